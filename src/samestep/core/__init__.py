@@ -1,0 +1,1 @@
+"""Pure functions and the records that every other layer shares."""

@@ -1,0 +1,29 @@
+"""Every error that samestep raises on purpose, and the exit codes that report them."""
+
+from enum import IntEnum
+
+
+class SamestepError(Exception):
+    """The base of all of samestep's errors. Its message is meant for the user."""
+
+
+class UsageError(SamestepError, ValueError):
+    """The caller made a mistake, so a retry would fail the same way."""
+
+
+class DataError(SamestepError):
+    """A corpus, manifest, ledger or checkpoint is missing, changed or damaged."""
+
+
+class JobFailed(SamestepError):
+    """The job stopped on every rank. All that was committed is safe."""
+
+
+class Exit(IntEnum):
+    FINISHED = 0
+    FAILED = 1  # The program keeps crashing, or its data or a disk is unusable.
+    USAGE = 2  # A bad command line, or settings that the ledger refuses.
+    MISMATCH = 3  # The ranks disagree on a reduction.
+    NOT_REPRODUCIBLE = 4  # A retry or a replay gave other bits, or the states drifted apart.
+    STOPPED = 75  # Stopped on request, with a checkpoint. This is EX_TEMPFAIL: run it again.
+    INTERRUPTED = 130

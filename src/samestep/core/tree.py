@@ -1,0 +1,56 @@
+"""The one tree that every sum follows, and the one way that work is cut into runs.
+
+Leaves are added in pairs (0+1, 2+3, ...), an odd last one is carried up unchanged, and this
+repeats until one value is left. So a subtree is a run of leaves that starts at a multiple of a
+power of two and spans that many, or ends early at the last leaf.
+"""
+
+from collections.abc import Sequence
+from functools import lru_cache
+
+Span = tuple[int, int]
+"""The half-open run of leaves `[start, stop)`."""
+
+
+def cut(total: int, parts: int, index: int) -> range:
+    """Run `index` of `parts` consecutive runs. Sizes differ by at most one, larger first."""
+    size, larger = divmod(total, parts)
+    start = index * size + min(index, larger)
+    return range(start, start + size + (index < larger))
+
+
+@lru_cache(maxsize=4096)
+def cover(start: int, stop: int, leaves: int) -> tuple[Span, ...]:
+    """The fewest whole subtrees that make up `[start, stop)`, from left to right."""
+    spans = []
+    while start < stop:
+        width = start & -start or 1 << leaves.bit_length()
+        while min(start + width, leaves) > stop:
+            width //= 2
+        end = min(start + width, leaves)
+        spans.append((start, end))
+        start = end
+    return tuple(spans)
+
+
+def siblings(left: Span, right: Span, leaves: int) -> bool:
+    """Whether the tree adds these two subtrees to each other."""
+    return left[1] == right[0] and len(cover(left[0], right[1], leaves)) == 1
+
+
+@lru_cache(maxsize=4096)
+def merges(spans: Sequence[Span], leaves: int) -> bytes:
+    """The stack program that joins neighbouring subtrees (a tuple) into the one they make up.
+
+    Push input `i`, then `merges[i]` times replace the top two values by (lower op upper).
+    """
+    stack: list[Span] = []
+    counts = bytearray(len(spans))
+    for index, span in enumerate(spans):
+        while stack and siblings(stack[-1], span, leaves):
+            span = (stack.pop()[0], span[1])
+            counts[index] += 1
+        stack.append(span)
+    if len(stack) != 1:
+        raise ValueError(f"{spans} do not make up one subtree of {leaves} leaves")
+    return bytes(counts)

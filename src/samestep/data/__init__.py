@@ -1,0 +1,1 @@
+"""Manifests, corpus formats and record readers."""

@@ -1,0 +1,1 @@
+"""Pure state machines: events come in, and effects leave through an injected port."""
