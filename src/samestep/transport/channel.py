@@ -1,0 +1,42 @@
+"""A worker's end of the link to its agent. It blocks, since a worker has no event loop."""
+
+import socket
+from collections import deque
+from typing import Any
+
+from samestep.transport.frames import Parser, encode
+from samestep.transport.link import MAX_DESCRIPTORS, File
+
+
+class Channel:
+    def __init__(self, descriptor: int, message_type: Any) -> None:
+        self.descriptors: deque[int] = deque()
+        self._socket = socket.socket(fileno=descriptor)
+        self._socket.set_inheritable(False)
+        self._socket.setblocking(True)
+        self._parser = Parser(message_type)
+        self._inbox: deque[tuple[Any, Any]] = deque()
+        self._outbox: list[bytes] = []
+
+    def queue(self, message: object, file: File | None = None) -> None:
+        """Holds a message until the next `flush` or `receive`."""
+        self._outbox.append(encode(message))
+        if file is not None:
+            data = b"".join(self._outbox)
+            self._outbox = [data[socket.send_fds(self._socket, [data], [file.fileno()]) :]]
+            self.flush()
+
+    def flush(self) -> None:
+        if self._outbox:
+            self._socket.sendall(b"".join(self._outbox))
+            self._outbox.clear()
+
+    def receive(self) -> Any:
+        self.flush()
+        while not self._inbox:
+            data, descriptors, _, _ = socket.recv_fds(self._socket, 1 << 16, MAX_DESCRIPTORS)
+            if not data:
+                raise SystemExit("samestep: this worker's agent is gone")
+            self.descriptors += descriptors
+            self._inbox += self._parser.feed(data)
+        return self._inbox.popleft()[0]

@@ -1,0 +1,93 @@
+"""The wire format: a header, one msgpack message, and an optional raw payload.
+
+The header holds both lengths and a checksum of the message. A payload's checksum travels inside
+its message, because the sum that made the payload has already computed it.
+"""
+
+import struct
+from collections.abc import Callable
+from functools import cache
+from typing import Any
+
+import msgspec
+from xxhash import xxh3_64_intdigest
+
+MAX_BYTES = 64 << 20
+"""The limit on a message, and on a payload."""
+
+Place = Callable[[Any, int], memoryview]
+"""Given a message and the size of its payload, returns the memory to receive the payload in."""
+
+_HEADER = struct.Struct("<IIQ")
+_encode = msgspec.msgpack.Encoder().encode
+_decoder = cache(msgspec.msgpack.Decoder)
+
+
+class BadFrame(Exception):
+    """The peer sent something that is not a frame. It costs that peer the connection."""
+
+
+def encode(message: object, payload_bytes: int = 0) -> bytes:
+    body = _encode(message)
+    return _HEADER.pack(len(body), payload_bytes, xxh3_64_intdigest(body, payload_bytes)) + body
+
+
+class Parser:
+    """Turns a byte stream back into `(message, payload)` pairs.
+
+    While `hole` is set, the stream's next bytes belong there: read straight into it and call
+    `filled`. Otherwise, `feed` whatever was read.
+    """
+
+    def __init__(self, message_type: Any, place: Place | None = None) -> None:
+        self.hole: memoryview | None = None
+        self._decode = _decoder(message_type).decode
+        self._place = place
+        self._rest = bytearray()
+        self._unfinished: tuple[Any, memoryview] | None = None
+
+    def feed(self, data: bytes) -> list[tuple[Any, memoryview | None]]:
+        frames: list[tuple[Any, memoryview | None]] = []
+        if self._rest:
+            self._rest += data
+        at = 0
+        with memoryview(self._rest or data) as view:
+            while len(view) - at >= _HEADER.size:
+                size, payload_bytes, checksum = _HEADER.unpack_from(view, at)
+                if max(size, payload_bytes) > MAX_BYTES:
+                    raise BadFrame(f"a frame is over the limit of {MAX_BYTES} bytes")
+                end = at + _HEADER.size + size
+                if end > len(view):
+                    break
+                message = self._message(view[end - size : end], payload_bytes, checksum)
+                at = end
+                if not payload_bytes:
+                    frames.append((message, None))
+                    continue
+                if self._place is None:
+                    raise BadFrame("a payload came on a link that carries none")
+                self.hole = payload = self._place(message, payload_bytes)
+                self._unfinished = message, payload
+                present = min(payload_bytes, len(view) - at)
+                payload[:present] = view[at : at + present]
+                at += present
+                frames += self.filled(present)
+            if at or not self._rest:
+                self._rest = bytearray(view[at:])
+        return frames
+
+    def filled(self, count: int) -> list[tuple[Any, memoryview]]:
+        assert self.hole is not None and self._unfinished is not None
+        if count < len(self.hole):
+            self.hole = self.hole[count:]
+            return []
+        frame, self.hole, self._unfinished = self._unfinished, None, None
+        return [frame]
+
+    def _message(self, body: memoryview, payload_bytes: int, checksum: int) -> Any:
+        if xxh3_64_intdigest(body, payload_bytes) != checksum:
+            raise BadFrame("a frame's checksum is wrong")
+        try:
+            return self._decode(body)
+        except msgspec.DecodeError as error:
+            raise BadFrame(f"a frame holds no known message: {error}") from None

@@ -1,0 +1,185 @@
+"""A link carries frames over one socket, in order, without ever blocking its event loop.
+
+A link never reconnects: it reports `on_close` once, and later sends are dropped. Whatever is
+sent during one turn of the loop leaves in one system call.
+"""
+
+import socket
+from array import array
+from asyncio import AbstractEventLoop
+from collections import deque
+from collections.abc import Callable
+from itertools import islice
+from typing import Any, Protocol
+
+from samestep.transport.frames import BadFrame, Parser, Place, encode
+from samestep.transport.handshake import Handshake
+
+_READ_BYTES = 32 << 10
+_MAX_BUFFERS = 512  # Per system call. Linux allows 1024 buffers and 253 descriptors.
+MAX_DESCRIPTORS = 250
+
+
+class File(Protocol):
+    def fileno(self) -> int: ...
+
+
+class Link:
+    """`on_message(link, message, payload)` gets each frame; `on_close(link, reason)` the end.
+
+    With a `handshake`, frames wait until the peer has proved itself. Without one the socket is a
+    Unix socket, and files may travel with the messages: received ones queue in `descriptors`.
+    """
+
+    def __init__(
+        self,
+        loop: AbstractEventLoop,
+        sock: socket.socket,
+        message_type: Any,
+        on_message: Callable[["Link", Any, memoryview | None], None],
+        on_close: Callable[["Link", str], None],
+        *,
+        handshake: Handshake | None = None,
+        place: Place | None = None,
+    ) -> None:
+        self.socket = sock
+        self.closed = False
+        self.queued_bytes = 0
+        self.received_bytes = 0
+        self.descriptors: deque[int] = deque()
+        self._loop = loop
+        self._fd = sock.fileno()
+        self._parser = Parser(message_type, place)
+        self._on_message = on_message
+        self._on_close = on_close
+        self._handshake = handshake
+        self._local = handshake is None
+        self._greeting = handshake.challenge if handshake else b""
+        self._queue: deque[bytes | memoryview] = deque()
+        self._files: deque[File] = deque()
+        self._flush_due = self._blocked = False
+        sock.setblocking(False)
+        loop.add_reader(self._fd, self._read)
+        self._wait_for_room(bool(self._greeting))
+
+    @property
+    def proven(self) -> bool:
+        return self._handshake is None
+
+    def send(
+        self, message: object, payload: memoryview | None = None, file: File | None = None
+    ) -> None:
+        """Queues a frame. The payload is not copied, so it must not change until it has left."""
+        if self.closed:
+            return
+        head = encode(message, len(payload) if payload else 0)
+        self._queue.append(head)
+        self.queued_bytes += len(head)
+        if payload:
+            self._queue.append(payload)
+            self.queued_bytes += len(payload)
+        if file is not None:
+            self._files.append(file)
+        if not self._flush_due and not self._blocked:
+            self._flush_due = True
+            self._loop.call_soon(self.flush)
+
+    def flush(self) -> None:
+        """Writes what the socket will take now, without waiting for the loop's turn to end."""
+        self._flush_due = False
+        if self.closed:
+            return
+        try:
+            while self._greeting:
+                self._greeting = self._greeting[self.socket.send(self._greeting) :]
+            while self._queue and self.proven:
+                self._write()
+        except BlockingIOError:
+            self._wait_for_room(True)
+        except OSError as error:
+            self.fail(error.strerror or str(error))
+        else:
+            self._wait_for_room(False)
+
+    def close(self) -> None:
+        """Closes the link without calling `on_close`."""
+        if not self.closed:
+            self.closed = True
+            self._wait_for_room(False)
+            self._loop.remove_reader(self._fd)
+            self.socket.close()
+            self._queue.clear()
+            self._files.clear()
+            while self.descriptors:
+                socket.close(self.descriptors.pop())
+
+    def fail(self, reason: str) -> None:
+        """Closes the link. `on_close` runs later, so that no sender is ever re-entered."""
+        if not self.closed:
+            self.close()
+            self._loop.call_soon(self._on_close, self, reason)
+
+    def _write(self) -> None:
+        buffers = list(islice(self._queue, _MAX_BUFFERS))
+        files = array("i", [file.fileno() for file in islice(self._files, MAX_DESCRIPTORS)])
+        if len(files) < len(self._files):
+            buffers = [buffers[0][:1]]  # A descriptor must not arrive after its message.
+        rights = [(socket.SOL_SOCKET, socket.SCM_RIGHTS, files)] if files else []
+        sent = self.socket.sendmsg(buffers, rights)
+        for _ in files:
+            self._files.popleft()
+        self.queued_bytes -= sent
+        while sent:
+            first = self._queue.popleft()
+            if sent < len(first):
+                self._queue.appendleft(memoryview(first)[sent:])
+                return
+            sent -= len(first)
+
+    def _wait_for_room(self, blocked: bool) -> None:
+        if blocked != self._blocked:
+            self._blocked = blocked
+            if blocked:
+                self._loop.add_writer(self._fd, self.flush)
+            else:
+                self._loop.remove_writer(self._fd)
+
+    def _read(self) -> None:
+        try:
+            frames = self._receive()
+        except BlockingIOError:
+            return
+        except (OSError, EOFError, BadFrame) as error:
+            self.fail(getattr(error, "strerror", None) or str(error))
+            return
+        for message, payload in frames:
+            if not self.closed:
+                self._on_message(self, message, payload)
+
+    def _receive(self) -> list[tuple[Any, Any]]:
+        if self._handshake is not None:
+            data = self.socket.recv(self._handshake.wanted)
+            self._count(len(data))
+            self._greeting += self._handshake.feed(data)
+            if not self._handshake.wanted:
+                self._handshake = None
+            self.flush()
+            return []
+        if self._parser.hole is not None:
+            return self._parser.filled(self._count(self.socket.recv_into(self._parser.hole)))
+        if self._local:
+            data, descriptors, _, _ = socket.recv_fds(self.socket, _READ_BYTES, MAX_DESCRIPTORS)
+            self.descriptors += descriptors
+        else:
+            data = self.socket.recv(_READ_BYTES)
+        self._count(len(data))
+        frames = self._parser.feed(data)
+        if self._parser.hole is not None and not frames:
+            return self._receive()  # The rest of the payload is probably there already.
+        return frames
+
+    def _count(self, received: int) -> int:
+        if not received:
+            raise EOFError("the other end closed the connection")
+        self.received_bytes += received
+        return received

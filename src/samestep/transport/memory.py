@@ -1,0 +1,160 @@
+"""Shared memory: anonymous files (memfd) that are passed over Unix sockets and mapped.
+
+They have no name to leak and no `/dev/shm` limit, and they vanish with their last user. A fresh
+one costs about ten times as much to fill as a used one, so they are pooled.
+"""
+
+import ctypes
+import mmap
+import os
+import resource
+import weakref
+from collections import defaultdict, deque
+from collections.abc import Callable
+from itertools import count
+
+import numpy as np
+from numpy.typing import NDArray
+
+Bytes = NDArray[np.uint8]
+
+_MAP_FIXED = 0x10
+_MREMAP_MAYMOVE_FIXED_DONTUNMAP = 1 | 2 | 4
+_TABLE_BYTES = 2 << 20  # One page table maps this much, and an aligned one moves whole.
+_FAILED = ctypes.c_void_p(-1).value
+_IDLE_STEPS = 16
+
+_libc = ctypes.CDLL(None, use_errno=True)
+_pointer, _size, _int = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
+_libc.mmap.argtypes = [_pointer, _size, _int, _int, _int, ctypes.c_long]
+_libc.mremap.argtypes = [_pointer, _size, _size, _int, _pointer]
+_libc.munmap.argtypes = [_pointer, _size]
+_libc.mmap.restype = _libc.mremap.restype = _pointer
+_ids = count(1)
+
+
+def raise_descriptor_limit() -> None:
+    """Each region and link holds a descriptor, and the usual soft limit is only 1024."""
+    hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+
+
+def _mmap(address: int | None, size: int, flags: int, descriptor: int) -> int:
+    protection = mmap.PROT_READ | mmap.PROT_WRITE if descriptor >= 0 else 0
+    mapped: int = _libc.mmap(address, size, protection, flags, descriptor, 0)
+    if mapped == _FAILED:
+        raise MemoryError(f"cannot map {size} bytes: {os.strerror(ctypes.get_errno())}")
+    return mapped
+
+
+class _Addresses:
+    """A reserved run of addresses. It stays mapped while any array looks at it."""
+
+    def __init__(self, size: int) -> None:
+        slack = _TABLE_BYTES if size >= _TABLE_BYTES else 0
+        first = _mmap(None, size + slack, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1)
+        self.start = first + (-first % slack if slack else 0)
+        weakref.finalize(self, _libc.munmap, first, size + slack).atexit = False
+
+
+class _Window:
+    """The base of one lent array, and of every view of that array."""
+
+    def __init__(self, addresses: _Addresses, size: int, writable: bool) -> None:
+        self.addresses = addresses
+        data = (addresses.start, not writable)
+        self.__array_interface__ = {"version": 3, "shape": (size,), "typestr": "|u1", "data": data}
+
+
+class Region:
+    """One shared file and this process's mapping of it. Takes over the descriptor.
+
+    A `private` mapping sees what others write, but its own writes reach nobody else.
+    """
+
+    def __init__(self, descriptor: int, *, private: bool = False) -> None:
+        self.id = next(_ids)
+        self.size = os.fstat(descriptor).st_size
+        self._descriptor = descriptor
+        weakref.finalize(self, os.close, descriptor).atexit = False
+        self._addresses = _Addresses(self.size)
+        self._map(self._addresses, mmap.MAP_PRIVATE if private else mmap.MAP_SHARED)
+
+    @classmethod
+    def create(cls, size: int) -> "Region":
+        descriptor = os.memfd_create("samestep")
+        try:
+            os.posix_fallocate(descriptor, 0, size)  # Fail here, not with SIGBUS on first use.
+        except OSError as error:
+            os.close(descriptor)
+            raise MemoryError(f"cannot get {size} bytes of shared memory: {error}") from None
+        return cls(descriptor)
+
+    def fileno(self) -> int:
+        return self._descriptor
+
+    def lend(
+        self, size: int, on_return: Callable[[], object] | None = None, *, writable: bool = True
+    ) -> Bytes:
+        """The first `size` bytes. `on_return` runs, on any thread, when no view of them is left."""
+        window = _Window(self._addresses, size, writable)
+        if on_return is not None:
+            weakref.finalize(window, on_return).atexit = False
+        return np.asarray(window)
+
+    def seal(self) -> None:
+        """Cuts off every array lent so far: they stay usable, but their writes go nowhere.
+
+        The shared mapping moves to new addresses with its page tables, which takes microseconds,
+        and a private one takes its place.
+        """
+        old, new = self._addresses, _Addresses(self.size)
+        flags = _MREMAP_MAYMOVE_FIXED_DONTUNMAP
+        if _libc.mremap(old.start, self.size, self.size, flags, new.start) == _FAILED:
+            self._map(new, mmap.MAP_SHARED)  # Linux before 5.13.
+        self._map(old, mmap.MAP_PRIVATE)
+        self._addresses = new
+
+    def forget_writes(self) -> None:
+        """Makes a private mapping show the shared contents again, if it was written to."""
+        pages = self.size // mmap.PAGESIZE
+        with open("/proc/self/pagemap", "rb", buffering=0) as file:
+            first = self._addresses.start // mmap.PAGESIZE
+            entries = np.frombuffer(os.pread(file.fileno(), pages * 8, first * 8), np.uint64)
+        top_bits = entries >> 61  # present, swapped, backed by the file
+        if ((top_bits == 0b100) | (top_bits == 0b010)).any():
+            self._map(self._addresses, mmap.MAP_PRIVATE)
+
+    def _map(self, addresses: _Addresses, flags: int) -> None:
+        _mmap(addresses.start, self.size, flags | _MAP_FIXED, self._descriptor)
+
+
+class Pool:
+    """Keeps used regions for the next request of their size, until they have idled a while."""
+
+    def __init__(self) -> None:
+        self._free: defaultdict[int, deque[tuple[int, Region]]] = defaultdict(deque)
+        self._step = 0
+
+    def take(self, size: int) -> Region:
+        size = max(1, -(-size // mmap.PAGESIZE)) * mmap.PAGESIZE
+        free = self._free[size]
+        return free.pop()[1] if free else Region.create(size)
+
+    def give(self, region: Region) -> None:
+        """May be called from any thread."""
+        self._free[region.size].append((self._step, region))
+
+    def lend(self, size: int) -> tuple[Region, Bytes]:
+        """Memory that comes back by itself when no view of it is left."""
+        region = self.take(size)
+        return region, region.lend(size, lambda: self.give(region))
+
+    def age(self) -> list[int]:
+        """Call once a step. Frees the regions that have idled too long, and returns their ids."""
+        self._step += 1
+        freed = []
+        for free in list(self._free.values()):
+            while free and free[0][0] < self._step - _IDLE_STEPS:
+                freed.append(free.popleft()[1].id)
+        return freed
