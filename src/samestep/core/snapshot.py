@@ -1,0 +1,80 @@
+"""The safetensors layout, written straight into a buffer and read as views of one.
+
+The library can do neither: it returns a new bytes object, which costs a second copy of the
+state, and it writes metadata in no fixed order, so equal states would give different files.
+"""
+
+import json
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import ml_dtypes
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core.errors import DataError, UsageError
+
+DTYPE_NAMES: dict[np.dtype[Any], str] = {
+    np.dtype(np.bool_): "BOOL",
+    np.dtype(ml_dtypes.bfloat16): "BF16",
+    np.dtype(np.complex64): "C64",
+    **{np.dtype(f"u{size}"): f"U{8 * size}" for size in (1, 2, 4, 8)},
+    **{np.dtype(f"i{size}"): f"I{8 * size}" for size in (1, 2, 4, 8)},
+    **{np.dtype(f"f{size}"): f"F{8 * size}" for size in (2, 4, 8)},
+}
+_DTYPES = {name: dtype for dtype, name in DTYPE_NAMES.items()}
+METADATA = "__metadata__"
+_LENGTH_BYTES = 8
+_MAX_HEADER_BYTES = 100_000_000  # The safetensors library opens nothing larger.
+
+
+def write(
+    arrays: Mapping[str, NDArray[Any]],
+    metadata: Mapping[str, str],
+    allocate: Callable[[int], NDArray[np.uint8]],
+) -> NDArray[np.uint8]:
+    """Call `allocate` once, and set every byte of the buffer that it returns."""
+    # The format allows no gaps, so only widest-first keeps every array aligned.
+    names = sorted(arrays, key=lambda name: -arrays[name].itemsize)
+    entries: dict[str, Any] = {METADATA: dict(metadata)}
+    end = 0
+    for name in names:
+        array = arrays[name]
+        start, end = end, end + array.nbytes
+        entries[name] = {
+            "dtype": DTYPE_NAMES[array.dtype],
+            "shape": array.shape,
+            "data_offsets": (start, end),
+        }
+    header = json.dumps(entries, separators=(",", ":")).encode()
+    header += b" " * (-(_LENGTH_BYTES + len(header)) % 64)
+    if len(header) > _MAX_HEADER_BYTES:
+        raise UsageError(
+            f"the state's plain values and names take {len(header):,} bytes, and the limit is "
+            f"{_MAX_HEADER_BYTES:,}; keep long lists of numbers in arrays"
+        )
+    prefix = len(header).to_bytes(_LENGTH_BYTES, "little") + header
+    buffer = allocate(len(prefix) + end)
+    buffer[: len(prefix)] = np.frombuffer(prefix, np.uint8)
+    data = buffer[len(prefix) :]
+    for name in names:
+        np.copyto(_view(data, entries[name]), arrays[name])
+    return buffer
+
+
+def read(buffer: Any) -> tuple[dict[str, NDArray[Any]], dict[str, str]]:
+    """Return the arrays, as views of `buffer`, and the metadata."""
+    raw = np.frombuffer(buffer, np.uint8)
+    try:
+        start = _LENGTH_BYTES + int.from_bytes(raw[:_LENGTH_BYTES].tobytes(), "little")
+        entries = json.loads(raw[_LENGTH_BYTES:start].tobytes())
+        metadata = entries.pop(METADATA, {})
+        return {name: _view(raw[start:], entry) for name, entry in entries.items()}, metadata
+    except (ValueError, KeyError, TypeError, AttributeError) as error:
+        raise DataError(f"the snapshot is not a whole safetensors file: {error}") from error
+
+
+def _view(data: NDArray[np.uint8], entry: Mapping[str, Any]) -> NDArray[Any]:
+    start, end = entry["data_offsets"]
+    view: NDArray[Any] = data[start:end].view(_DTYPES[entry["dtype"]]).reshape(entry["shape"])
+    return view

@@ -1,0 +1,30 @@
+"""Random numbers are a function of (seed, step, slot), so a retry or a stand-in redraws them."""
+
+import random
+import sys
+
+import numpy as np
+import xxhash
+
+
+def part_seed(seed: int, step: int, slot: int) -> int:
+    return _hash(b"part %d %d %d" % (seed, step, slot))
+
+
+def loop_seed(seed: int, step: int) -> int:
+    """The seed for the code that follows a step's commit. It is the same on every rank."""
+    return _hash(b"loop %d %d" % (seed, step))
+
+
+def seed_generators(value: int) -> None:
+    """Seed Python's, NumPy's and, if the program has imported it, torch's global generator."""
+    # All three are Mersenne Twisters, so each gets other bits lest they draw the same numbers.
+    random.seed(value)
+    np.random.seed((value >> 31) & 0xFFFF_FFFF)
+    if (torch := sys.modules.get("torch")) is not None:
+        # torch.manual_seed also visits every kind of accelerator, at 100 times the cost.
+        torch.default_generator.manual_seed(value)
+
+
+def _hash(label: bytes) -> int:
+    return xxhash.xxh3_64_intdigest(label) >> 1  # 63 bits, so that it fits an int64 array.

@@ -1,0 +1,87 @@
+"""Tensors as arrays and back, sharing memory. torch is used only if the program imported it."""
+
+import sys
+from typing import Any
+
+import ml_dtypes
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core.errors import UsageError
+
+_BFLOAT16 = np.dtype(ml_dtypes.bfloat16)
+
+
+def is_tensor(value: object) -> bool:
+    torch = sys.modules.get("torch")
+    return torch is not None and isinstance(value, torch.Tensor)
+
+
+def is_torch_dtype(dtype: object) -> bool:
+    torch = sys.modules.get("torch")
+    return torch is not None and isinstance(dtype, torch.dtype)
+
+
+def as_array(value: Any) -> NDArray[Any]:
+    """View an array, a tensor or a number as an array, which may not be contiguous."""
+    if type(value) is np.ndarray:
+        array = value
+    elif is_tensor(value):
+        return _tensor_as_array(value)
+    else:
+        try:
+            array = np.asarray(value)
+        except (ValueError, TypeError, RuntimeError) as error:
+            raise UsageError(f"this {type(value).__name__} is not one array: {error}") from error
+    if array.dtype.kind not in "biufc" and array.dtype != _BFLOAT16:
+        raise UsageError(
+            "expected an array, a tensor or a number of at most 64 bits, "
+            f"but got a {type(value).__name__} whose dtype is {array.dtype}"
+        )
+    return array
+
+
+def as_dtype(dtype: Any) -> np.dtype[Any]:
+    """The NumPy dtype for a NumPy or torch one."""
+    try:
+        # ml_dtypes has taught NumPy the name "bfloat16".
+        found: np.dtype[Any] = np.dtype(
+            str(dtype).removeprefix("torch.") if is_torch_dtype(dtype) else dtype
+        )
+    except (TypeError, ValueError) as error:
+        raise UsageError(f"{dtype!r} is not a dtype that NumPy can hold") from error
+    return found
+
+
+def tensor_view(array: NDArray[Any]) -> Any:
+    """A tensor on the memory of a writable array, which it keeps alive."""
+    torch = sys.modules["torch"]
+    if array.dtype == _BFLOAT16:
+        return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
+    return torch.from_numpy(array)
+
+
+def tensor_copy(array: NDArray[Any]) -> Any:
+    """A private, writable tensor."""
+    torch = sys.modules["torch"]
+    # torch's own memory is always aligned alike, and alignment can change a BLAS kernel's bits.
+    tensor = torch.empty(array.shape, dtype=getattr(torch, array.dtype.name), device="cpu")
+    np.copyto(_tensor_as_array(tensor), array)
+    return tensor
+
+
+def _tensor_as_array(tensor: Any) -> NDArray[Any]:
+    torch = sys.modules["torch"]
+    if not tensor.is_cpu:
+        raise UsageError(f"this tensor is on {tensor.device}, and samestep works in CPU memory")
+    if tensor.layout is not torch.strided:
+        raise UsageError(f"this tensor is {tensor.layout}; call .to_dense() on it first")
+    array: NDArray[Any]
+    try:
+        if tensor.dtype is torch.bfloat16:
+            array = tensor.detach().view(torch.int16).numpy().view(_BFLOAT16)
+        else:
+            array = tensor.numpy(force=True)
+    except (TypeError, ValueError, RuntimeError) as error:
+        raise UsageError(f"this {tensor.dtype} tensor cannot be read: {error}") from error
+    return array
