@@ -1,0 +1,16 @@
+"""Builds the one native module. Everything else is in pyproject.toml."""
+
+from setuptools import Extension, setup
+
+kernels = Extension(
+    "samestep.core._kernels",
+    sources=["src/samestep/core/_kernels.c"],
+    depends=["src/samestep/core/_loops.h"],
+    libraries=["m"],
+    # These follow the user's CFLAGS, so they win. Ignoring traps changes no value, and lets loops
+    # that compare floats be vectorised.
+    extra_compile_args=["-O3", "-g0", "-fno-fast-math", "-ffp-contract=off", "-fno-trapping-math"],
+    py_limited_api=True,
+)
+
+setup(ext_modules=[kernels], options={"bdist_wheel": {"py_limited_api": "cp311"}})
