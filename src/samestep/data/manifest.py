@@ -1,0 +1,240 @@
+"""The manifest: which files hold the records, how many each has, and how to shuffle them.
+
+Record ids number the files end to end, source after source. The fingerprint covers all that
+decides what a step sees and nothing else: no path, no time stamp. So a corpus can be copied,
+renamed or mounted elsewhere in the middle of a run.
+"""
+
+import math
+import os
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import numpy as np
+import xxhash
+from msgspec.structs import replace
+
+from samestep.core.errors import DataError, UsageError
+from samestep.core.order_shuffle import Blocks, Ids
+from samestep.core.order_steps import whole_number
+
+MANIFEST_VERSION = 1
+MAX_RECORDS = 2**48
+ROOT_VARIABLE = "SAMESTEP_DATA_ROOT"
+
+Count = Annotated[int, msgspec.Meta(ge=0)]
+StrPath = str | os.PathLike[str]
+
+
+class Layout(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """How the bytes of a source's files become records."""
+
+    format: str
+    dtype: str | None = None
+    window: int | None = None
+    stride: int | None = None
+    columns: tuple[str, ...] | None = None
+
+
+class Files(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Where a source's records are. The lists have one item a file."""
+
+    root: str
+    table: str
+    """The file of offsets and checksums. Seekable copies lie beside it."""
+    layout: Layout
+    digest: str
+    """Of every record's checksum, so of the content."""
+    paths: list[str]
+    sizes: list[Count]
+    """Of the file that is read, which is the copy if there is one."""
+    entries: list[Count]
+    """In the table: one a record, or one a block."""
+    copies: dict[int, str] = {}
+
+    def original(self, file: int) -> str:
+        return os.path.join(self.root, self.paths[file])
+
+    def stored(self, file: int) -> str:
+        """The path that the file's records are read from."""
+        if copy := self.copies.get(file):
+            return os.path.join(os.path.dirname(self.table), copy)
+        return self.original(file)
+
+
+class Source(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    name: str
+    weight: Annotated[float, msgspec.Meta(gt=0)] = 1.0
+    blocks: Blocks | None = None
+    """Which order applies: the block order with these settings, or else the full shuffle."""
+    counts: list[Count]
+    files: Files | None = None
+    """None if records are just their ids."""
+
+
+class _Version(msgspec.Struct):
+    samestep_manifest: int
+
+
+class _Stored(_Version):
+    folder: str
+    """Where it was saved. Paths that did not move along with it are found from there."""
+    sources: list[Source]
+
+
+@dataclass(frozen=True)
+class Place:
+    """Where a record is stored."""
+
+    source: str
+    file: int
+    path: str | None
+    """None if records are just their ids."""
+    index: int
+    """Among the records of its file, from 0."""
+
+
+class Manifest:
+    def __init__(self, sources: Iterable[Source]) -> None:
+        self.sources = tuple(sources)
+        self.records = sum(sum(source.counts) for source in self.sources)
+        if self.records > MAX_RECORDS:
+            raise UsageError(f"a manifest holds at most 2**48 records, not {self.records}")
+
+    @classmethod
+    def from_counts(cls, counts: Iterable[int]) -> "Manifest":
+        """A manifest with no files behind it, whose records are just their ids."""
+        if not isinstance(counts, Iterable):
+            raise UsageError(f"from_counts takes one count for each file, as in [{counts!r}]")
+        return cls([Source(name="ids", counts=[whole_number("a count", n, 0) for n in counts])])
+
+    @classmethod
+    def mix(cls, weighted: Mapping[str, tuple["Manifest", float]]) -> "Manifest":
+        """Interleave manifests, given as `{name: (manifest, weight)}`."""
+        sources = []
+        for name, (manifest, weight) in weighted.items():
+            if len(manifest.sources) != 1:
+                raise UsageError(f"{name} is a mixture itself; mix its sources directly")
+            if not manifest.records:
+                raise UsageError(f"{name} has no records; leave it out of the mixture")
+            if not 0 < weight < math.inf:
+                raise UsageError(f"the weight of {name} must be above 0 and finite, not {weight}")
+            sources.append(replace(manifest.sources[0], name=name, weight=float(weight)))
+        return cls(sources)
+
+    @classmethod
+    def load(cls, path: StrPath, *, root: StrPath | None = None) -> "Manifest":
+        """Read a manifest. `root`, or $SAMESTEP_DATA_ROOT, says where its corpus is now."""
+        stored = _read(Path(path))
+        here = os.path.dirname(os.path.realpath(path))
+        root = root or os.environ.get(ROOT_VARIABLE)
+        roots = [_join(stored.folder, s.files.root) for s in stored.sources if s.files]
+
+        def resolve(files: Files) -> Files:
+            if root:
+                old = _join(stored.folder, files.root)
+                found = _join(
+                    os.path.abspath(root), os.path.relpath(old, os.path.commonpath(roots))
+                )
+            else:
+                found = _follow(files.root, files.paths[0], here, stored.folder)
+            return replace(files, root=found, table=_follow(files.table, "", here, stored.folder))
+
+        return cls(replace(s, files=s.files and resolve(s.files)) for s in stored.sources)
+
+    def save(self, path: StrPath) -> None:
+        """Write the manifest whole or not at all."""
+        target = Path(os.path.realpath(path))
+
+        def relative(files: Files) -> Files:
+            root, table = (os.path.relpath(p, target.parent) for p in (files.root, files.table))
+            return replace(files, root=root, table=table)
+
+        sources = [replace(s, files=s.files and relative(s.files)) for s in self.sources]
+        draft = target.with_name(f".{target.name}.{os.getpid()}")
+        try:
+            with draft.open("wb") as out:
+                stored = _Stored(MANIFEST_VERSION, str(target.parent), sources)
+                out.write(msgspec.json.encode(stored) + b"\n")
+                out.flush()
+                os.fsync(out.fileno())
+            draft.replace(target)
+        except OSError as error:
+            draft.unlink(missing_ok=True)
+            raise DataError(f"cannot write the manifest {path}: {error.strerror}") from error
+
+    @cached_property
+    def fingerprint(self) -> str:
+        facts = [
+            (s.name if len(self.sources) > 1 else "", s.weight, s.blocks, s.counts)
+            + ((s.files.layout, s.files.digest) if s.files else ())
+            for s in self.sources
+        ]
+        return xxhash.xxh3_128_hexdigest(msgspec.json.encode(facts))
+
+    @cached_property
+    def first_ids(self) -> Ids:
+        """The id of each source's first record."""
+        return starts([sum(source.counts) for source in self.sources])[:-1]
+
+    def place(self, record_id: int) -> Place:
+        """The file that holds a record. `Feed.offset` adds the byte offset."""
+        if not 0 <= record_id < self.records:
+            raise UsageError(f"record ids run from 0 to {self.records - 1}, not to {record_id}")
+        number = int(holding(self.first_ids, np.array(record_id)))
+        source = self.sources[number]
+        firsts = starts(source.counts) + self.first_ids[number]
+        file = int(holding(firsts, np.array(record_id)))
+        path = source.files.original(file) if source.files else None
+        return Place(source.name, file, path, record_id - int(firsts[file]))
+
+
+def starts(counts: Iterable[int]) -> Ids:
+    """Where each of these consecutive runs starts, and then where the last one ends."""
+    return np.cumsum([0, *counts], dtype=np.int64)
+
+
+def holding(firsts: Ids, items: Ids) -> Ids:
+    """The run that holds each item, given the runs' `starts`."""
+    return firsts.searchsorted(items, side="right") - 1
+
+
+def _read(path: Path) -> _Stored:
+    remedy = "`samestep index PATH -o corpus.json` makes one"
+    try:
+        text = path.read_bytes()
+        version = msgspec.json.decode(text, type=_Version).samestep_manifest
+        if version != MANIFEST_VERSION:
+            raise DataError(
+                f"the manifest {path} has version {version} and this samestep reads version "
+                f"{MANIFEST_VERSION}; use the samestep that wrote it, or index the corpus again"
+            )
+        stored = msgspec.json.decode(text, type=_Stored)
+    except OSError as error:
+        raise DataError(f"cannot read the manifest {path}: {error.strerror}; {remedy}") from error
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise DataError(f"{path} is not a sound manifest ({error}); {remedy}") from error
+    for source in stored.sources:
+        if (files := source.files) and not (
+            0 < len(source.counts) == len(files.paths) == len(files.sizes) == len(files.entries)
+        ):
+            raise DataError(
+                f"{path} is not a sound manifest (its lists differ in length); {remedy}"
+            )
+    return stored
+
+
+def _join(folder: str, relative: str) -> str:
+    return os.path.normpath(os.path.join(folder, relative))
+
+
+def _follow(relative: str, witness: str, here: str, saved_in: str) -> str:
+    """The path as seen from the manifest's folder, or else from where it was saved."""
+    for folder in (here, saved_in):
+        if os.path.exists(_join(_join(folder, relative), witness)):
+            return _join(folder, relative)
+    return _join(here, relative)
