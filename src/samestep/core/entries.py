@@ -1,0 +1,185 @@
+"""The ledger's entries. They are stored data: never reorder or remove a field or reuse a tag.
+
+A new field goes last and has a default, so that every older ledger still opens.
+"""
+
+import struct
+from enum import IntEnum
+from typing import NamedTuple
+
+import msgspec
+from xxhash import xxh3_64_intdigest
+
+from samestep.core.errors import DataError, Exit
+
+MAX_MARKS = 256
+MAX_SCALARS = 16
+
+
+class Record(msgspec.Struct, array_like=True, frozen=True):
+    """An immutable value that is encoded as a list of its fields."""
+
+
+class Settings(Record, frozen=True):
+    """What decides the job's result, besides its program. It cannot change on resume."""
+
+    manifest: str  # The fingerprint.
+    seed: int
+    global_batch: tuple[tuple[int, int], ...]
+    slots: int | None
+    order_version: int
+    stateless: bool
+
+
+class Start(Record, frozen=True, tag=1):
+    """What the workers passed to `join`. It is written again when the limit is raised."""
+
+    settings: Settings
+    limit: int  # The job ends when this many steps are committed.
+    manifest_path: str  # Empty for a manifest that was never saved.
+    command: tuple[str, ...]
+    directory: str
+    environment: dict[str, str]  # Library versions and the like, to explain a later mismatch.
+
+    @property
+    def digest(self) -> int:
+        return digest_of((self.settings, self.limit))
+
+
+class Machine(Record, frozen=True):
+    id: int  # Random for each agent process.
+    address: str
+    workers: int
+    home: str  # Host and folder. The folder is locked, so one live agent has it at most.
+
+
+class Source(IntEnum):
+    """Where a view's first state comes from."""
+
+    LIVE = 0
+    CHECKPOINT = 1
+    FRESH = 2  # Rank 0's state as its program built it.
+
+
+class View(Record, frozen=True, tag=2):
+    """Assigns ranks to machines, in order, and says how they get the state of step `start`."""
+
+    number: int
+    machines: tuple[Machine, ...]
+    start: int
+    source: Source
+    state_digest: int | None  # What that state must hash to, if the ledger knows.
+    donors: tuple[Machine, ...]
+    needy: tuple[int, ...]  # Ids of the machines that must fetch the state from another.
+    dismissed: tuple[int, ...]  # Ids of the machines that a resize sends away.
+    reason: str
+    time: float
+
+    @property
+    def world_size(self) -> int:
+        return sum(machine.workers for machine in self.machines)
+
+
+class Timing(Record, frozen=True):
+    """Where a step's time went, in microseconds. It is no part of any digest."""
+
+    slowest_rank: int = 0
+    read_us: int = 0  # The slowest rank's.
+    compute_us: int = 0  # The slowest rank's, with the update that followed the last commit.
+    wait_us: int = 0  # How much sooner the fastest rank was done.
+    reduce_us: int = 0  # From the last contribution to the last result.
+    commit_us: int = 0  # How long the ledger took over the entry before.
+
+
+class Commit(Record, frozen=True, tag=3):
+    """One saved step. Its size is bounded, apart from `keys`, which seldom change."""
+
+    step: int
+    slots: int
+    next_slots: int
+    digest: int  # Of the step's results.
+    chain: int  # Of every step's digest so far.
+    state_sample: int  # Of the slice of the state that was checked at this step.
+    keys: tuple[str, ...] | None  # The results' names in order. None: as at the step before.
+    marks: bytes  # Two bytes of each result's digest. Key i shares mark i % MAX_MARKS.
+    scalars: dict[int, int | float]  # The first few scalar results, by their place in `keys`.
+    timing: Timing
+    time: float
+
+
+class Checkpoint(Record, frozen=True, tag=4):
+    """The state as of entering `step` is synced to disk."""
+
+    step: int
+    digest: int
+    time: float
+
+
+class Finish(Record, frozen=True, tag=5):
+    """The last step and the final checkpoint are durable, so the loops may end."""
+
+    step: int
+
+
+class Halt(Record, frozen=True, tag=6):
+    """These agents exit with this code. New agents may resume the job."""
+
+    code: Exit
+    reason: str
+    agents: tuple[int, ...]
+    time: float
+
+
+class Resize(Record, frozen=True, tag=7):
+    """Overrides `--machines` until the next halt, for agents that were started with `base`."""
+
+    machines: int
+    base: int
+
+
+class Fork(Record, frozen=True, tag=8):
+    """The history so far is a copy of another run's. Steps in `skips` are committed empty."""
+
+    parent: str
+    step: int
+    skips: tuple[tuple[int, int], ...]  # Half-open runs of steps.
+    time: float
+
+
+Entry = Start | View | Commit | Checkpoint | Finish | Halt | Resize | Fork
+
+encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Entry).decode
+
+
+def decode(payload: bytes) -> Entry:
+    try:
+        entry: Entry = _decode(payload)
+    except msgspec.DecodeError as error:
+        raise DataError(f"a ledger entry is damaged, or from a later release: {error}") from None
+    return entry
+
+
+def digest_of(value: object) -> int:
+    return xxh3_64_intdigest(encode(value))
+
+
+def chained(chain: int, step: int, digest: int) -> int:
+    return xxh3_64_intdigest(struct.pack("<QQQ", chain, step, digest))
+
+
+class Difference(NamedTuple):
+    name: str
+    first: object
+    second: object
+
+
+def difference(first: Start, second: Start) -> Difference | None:
+    """The first argument of `join` on which two programs disagree, with the limit last."""
+    for name in Settings.__struct_fields__:
+        values = getattr(first.settings, name), getattr(second.settings, name)
+        if values[0] != values[1]:
+            return Difference(name, *values)
+    if first.limit != second.limit:
+        return Difference("the limit in steps", first.limit, second.limit)
+    return None

@@ -1,0 +1,190 @@
+"""What agents say to the leader and to each other.
+
+Whatever belongs to an attempt names its (view, step). Anything sent to or by the leader may be
+lost or repeated: each heartbeat and its reply repeat all that matters.
+"""
+
+from enum import IntEnum
+
+from samestep.core.entries import Machine, Record, Start, Timing, View
+from samestep.core.errors import Exit
+from samestep.core.spec import Name, Spec
+
+
+class Policy(Record, frozen=True):
+    """The options of `samestep agent` that the leader enforces."""
+
+    machines: int
+    min_machines: int | None = None
+    deadline_s: float = 60.0
+    machine_timeout_s: float = 10.0
+    checkpoint_every_s: float = 300.0
+    keep_checkpoints: int = 2  # Besides the initial one.
+    until: int | None = None  # Checkpoint and stop on entering this step.
+
+    @property
+    def beat_s(self) -> float:
+        return min(self.machine_timeout_s / 10, 1.0)
+
+
+class Task(IntEnum):
+    """What the ranks do at the current step."""
+
+    WAIT = 0  # Nothing: the leader is calling the roll, in order to make a new view.
+    RUN = 1
+    SKIP = 2  # Commit the step empty, as a fork asked.
+    CLOSE = 3  # Only check and save the state, since the job is about to stop or finish.
+    FINISH = 4  # Leave the loop.
+
+
+class Standing(Record, frozen=True, tag=True):
+    """The leader's whole word. Within a view, a higher step means that the last one is saved."""
+
+    term: int
+    serial: int
+    view: int
+    step: int
+    task: Task
+    slots: int = 0
+    replayed: bool = False
+    start_digest: int = 0  # Workers may run only if what they passed to `join` has this digest.
+    save: bool = False  # Checkpoint the state of this step.
+    oldest_kept: int = 0  # Checkpoints below this step may go, except the initial one.
+    inquire: bool = False  # Nothing moves, so explain what you wait for.
+
+
+class Briefing(Record, frozen=True, tag=True):
+    """The leader's direct word to one agent, with the view if the agent may lack it."""
+
+    standing: Standing
+    view: View | None = None
+
+
+class Evict(Record, frozen=True, tag=True):
+    """These ranks stay late: replace their processes."""
+
+    view: int
+    ranks: tuple[int, ...]
+
+
+class Farewell(Record, frozen=True, tag=True):
+    code: Exit
+    reason: str
+
+
+class Outcome(Record, frozen=True):
+    spec: Spec
+    checksum: int
+    scalar: int | float | None
+
+
+class Vote(Record, frozen=True, tag=True):
+    """These machines' workers have finished the step, and hold these results."""
+
+    view: int
+    step: int
+    machines: tuple[int, ...]  # Places in the view.
+    outcomes: tuple[Outcome, ...]
+    state: dict[str, tuple[int, int]]  # For each checked key: its digest, and a rank that has it.
+    state_sample: int
+    timing: Timing
+
+
+class Stall(Record, frozen=True):
+    """All that an idle machine's ranks have contributed in this step, and all they wait for."""
+
+    contributed: tuple[tuple[Spec, tuple[int, ...]], ...]  # With the ranks that did.
+    awaited: tuple[tuple[Name, tuple[int, ...]], ...]  # With the ranks that do.
+    exited: tuple[int, ...]
+    healing: bool
+
+
+class Saved(Record, frozen=True):
+    view: int
+    step: int
+    digest: int
+    error: str = ""
+
+
+class Beat(Record, frozen=True, tag=True):
+    """An agent's whole state, as far as the leader needs it."""
+
+    machine: Machine
+    policy: Policy
+    number: int  # Rises, so that a late beat can be ignored.
+    heard: tuple[int, int]  # The term and serial of the standing that this beat reflects.
+    view: int
+    holds: int | None = None  # The step whose state a live worker could donate.
+    files: tuple[tuple[int, int], ...] = ()  # The step and digest of each checkpoint on disk.
+    start: Start | None = None
+    trouble: str = ""  # Why this view cannot go on.
+    unreachable: tuple[int, ...] = ()
+    failure: Farewell | None = None  # Why the job cannot go on.
+    busy: tuple[int, ...] = ()  # Ranks that are not blocked in the library.
+    starting: bool = False  # Some of those have yet to call `join`.
+    waited_s: float = 0.0  # How long a rank has been blocked, with nothing moving.
+    idle: bool = False  # Every rank is blocked or gone, and nothing moves.
+    stall: Stall | None = None
+    vote: Vote | None = None
+    saved: Saved | None = None
+    exited: bool = False  # Every worker has exited 0.
+    stop: bool = False
+    pid: int = 0
+    worker_pids: tuple[int, ...] = ()
+
+
+class Greeting(Record, frozen=True, tag=True):
+    """Opens a link between agents, so that no frame reaches another job on a reused port."""
+
+    recipient: int
+
+
+class Chunk(Record, frozen=True, tag=True):
+    """Part of a reduction. The payload is the sums of `span`'s subtrees, or the result."""
+
+    view: int
+    step: int
+    spec: Spec
+    index: int
+    span: tuple[int, int] | None  # None marks a chunk of the result.
+    checksum: int
+
+
+class Fetch(Record, frozen=True, tag=True):
+    """Asks for share `share` of `shares` of the state as of `step`."""
+
+    view: int
+    step: int
+    sender: Machine
+    share: int
+    shares: int
+
+
+class Piece(Record, frozen=True, tag=True):
+    """Some bytes of that state. `size` and `digest` describe all of it."""
+
+    view: int
+    step: int
+    size: int
+    digest: int
+    offset: int
+
+
+class StopRequest(Record, frozen=True, tag=True):
+    """From the command line. The leader answers with `Accepted`."""
+
+
+class ResizeRequest(Record, frozen=True, tag=True):
+    """From the command line. The leader answers with `Accepted` once the ledger has it."""
+
+    machines: int
+
+
+class Accepted(Record, frozen=True, tag=True):
+    refusal: str = ""
+
+
+ToLeader = Beat | Vote
+FromLeader = Standing | Briefing | Evict | Farewell
+OfAttempt = Chunk | Vote | Fetch | Piece
+BetweenAgents = Greeting | Standing | OfAttempt

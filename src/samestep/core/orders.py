@@ -1,0 +1,99 @@
+"""What an agent and its workers say to each other, over a link that loses nothing.
+
+Arrays travel beside these messages. `run` numbers a worker's `Go` orders, so that whatever an
+abandoned run of the body sent can be ignored.
+"""
+
+from samestep.core.entries import Record, Start
+from samestep.core.errors import Exit
+from samestep.core.messages import Farewell, Task
+from samestep.core.spec import Name, Spec
+
+
+class Assignment(Record, frozen=True):
+    """While this stays the same, a new view needs nothing from the worker."""
+
+    step: int
+    task: Task
+    slots: int
+    rank: int
+    world_size: int
+    replayed: bool
+
+
+class Go(Record, frozen=True, tag=True):
+    """Abandon any run of the body, and do this."""
+
+    run: int
+    assignment: Assignment
+    check_all: bool  # Digest the whole state, not just a slice.
+
+
+class Result(Record, frozen=True, tag=True):
+    """Comes with the result's bytes."""
+
+    spec: Spec
+
+
+class Committed(Record, frozen=True, tag=True):
+    pass
+
+
+class Donate(Record, frozen=True, tag=True):
+    """Send your state, which is that of `step`."""
+
+    step: int
+
+
+class Admit(Record, frozen=True, tag=True):
+    """Ends `join`. Comes with the state of `step`, unless the worker's own is to be kept."""
+
+    step: int
+    rank: int
+    world_size: int
+
+
+class Joined(Record, frozen=True, tag=True):
+    start: Start
+
+
+class Contribution(Record, frozen=True, tag=True):
+    """Comes with the bytes of one leaf, or of the sum of a subtree."""
+
+    run: int
+    spec: Spec
+    span: tuple[int, int]
+
+
+class Waiting(Record, frozen=True, tag=True):
+    run: int
+    name: Name
+
+
+class Done(Record, frozen=True, tag=True):
+    run: int
+    state: dict[str, int]
+    state_sample: int
+    read_us: int
+    compute_us: int
+
+
+class Donation(Record, frozen=True, tag=True):
+    """Comes with the state."""
+
+    step: int
+
+
+class Unhurried(Record, frozen=True, tag=True):
+    on: bool
+
+
+class Crashing(Record, frozen=True, tag=True):
+    """The worker's last words. With a `code`, a retry cannot help."""
+
+    detail: str
+    code: Exit | None = None
+
+
+ToWorker = Go | Result | Committed | Donate | Admit | Farewell
+FromWorker = Joined | Contribution | Waiting | Done | Donation | Unhurried | Crashing

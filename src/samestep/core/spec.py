@@ -1,0 +1,84 @@
+"""What a reduction is. Contributions meet only if their whole specs are equal."""
+
+import math
+from collections.abc import Iterable
+from typing import Literal
+
+import numpy as np
+
+from samestep.core import arithmetic
+from samestep.core.entries import Record
+
+Op = Literal["sum", "mean", "min", "max", "broadcast", "gather"]
+
+Name = tuple[str, str]
+"""A group's name and a key. The group of all ranks has the empty name."""
+
+KEY_LIST: Name = ("", "")
+"""Where `map_reduce` lists its keys for ranks that have no records. No digest includes it."""
+
+
+class Spec(Record, frozen=True, cache_hash=True):
+    group: str
+    key: str
+    op: Op
+    dtype: str
+    shape: tuple[int, ...]
+    members: tuple[tuple[int, int], ...]  # The group's slots as half-open runs. Empty: all ranks.
+    first: int  # The group's slots from this one on contribute,
+    leaves: int  # and this many do. The others only receive.
+
+    @property
+    def name(self) -> Name:
+        return self.group, self.key
+
+    @property
+    def result_shape(self) -> tuple[int, ...]:
+        return (self.leaves, *self.shape) if self.op == "gather" else self.shape
+
+    @property
+    def result_dtype(self) -> np.dtype[np.generic]:
+        dtype = arithmetic.DTYPES[self.dtype]
+        return dtype if self.copies else arithmetic.result_dtype(dtype, self.op)
+
+    @property
+    def result_bytes(self) -> int:
+        return math.prod(self.result_shape) * self.result_dtype.itemsize
+
+    @property
+    def copies(self) -> bool:
+        """Whether the result is the contributions end to end, with no arithmetic."""
+        return self.op in ("broadcast", "gather")
+
+    def members_below(self, slot: int) -> int:
+        if not self.members:
+            return slot
+        return sum(min(stop, slot) - start for start, stop in self.members if start < slot)
+
+    def leaves_of(self, slots: range) -> tuple[int, int]:
+        """The run of leaves that these slots contribute."""
+        start, stop = (self.members_below(slot) - self.first for slot in (slots.start, slots.stop))
+        return min(max(start, 0), self.leaves), min(max(stop, 0), self.leaves)
+
+    def reaches(self, slots: range) -> bool:
+        """Whether whoever holds these slots gets the result."""
+        return not self.members or self.members_below(slots.stop) > self.members_below(slots.start)
+
+
+def label(name: Name) -> str:
+    group, key = name
+    return f"{group}/{key}" if group else key
+
+
+def runs(numbers: Iterable[int]) -> tuple[tuple[int, int], ...]:
+    """A set of numbers as rising half-open runs."""
+    found: list[tuple[int, int]] = []
+    for number in sorted(set(numbers)):
+        start = found.pop()[0] if found and found[-1][1] == number else number
+        found.append((start, number + 1))
+    return tuple(found)
+
+
+def spell(numbers: Iterable[int]) -> str:
+    """A set of numbers for a message: `0-3, 7`."""
+    return ", ".join(f"{a}-{b - 1}" if b > a + 1 else str(a) for a, b in runs(numbers))

@@ -1,0 +1,87 @@
+"""The job as its ledger tells it: a fold over the entries, the same on every coordinator."""
+
+from array import array
+from collections import deque
+
+from samestep.core.entries import (
+    Checkpoint,
+    Commit,
+    Entry,
+    Finish,
+    Fork,
+    Halt,
+    Resize,
+    Source,
+    Start,
+    View,
+)
+from samestep.core.errors import Exit
+from samestep.core.messages import Farewell
+
+
+class History:
+    def __init__(self) -> None:
+        self.start: Start | None = None
+        self.first_start: Start | None = None
+        self.view: View | None = None
+        self.step_in_view = 0  # How far the ledger shows the current view to have come.
+        self.slots = 0  # Of the step at the cursor.
+        self.chain = 0
+        self.keys: tuple[str, ...] = ()
+        self.commit_indexes = array("Q")  # Where in the ledger each step's commit is.
+        self.key_lists: list[tuple[int, tuple[str, ...]]] = []  # Each with its first step.
+        self.checkpoints: dict[int, Checkpoint] = {}
+        self.finished = False
+        self.halt: Halt | None = None  # Until the job is resumed.
+        self.resize: Resize | None = None
+        self.forks: list[Fork] = []
+        self.farewells: dict[int, Farewell] = {}  # By agent id.
+        self.recent_commits: deque[Commit] = deque(maxlen=100)
+        self.recent_views: deque[View] = deque(maxlen=10)
+
+    @property
+    def cursor(self) -> int:
+        """The number of committed steps, which is also the next step's number."""
+        return len(self.commit_indexes)
+
+    def skips(self, step: int) -> bool:
+        return any(start <= step < stop for fork in self.forks for start, stop in fork.skips)
+
+    def keys_at(self, step: int) -> tuple[str, ...]:
+        return next((keys for first, keys in reversed(self.key_lists) if first <= step), ())
+
+    def apply(self, index: int, entry: Entry) -> None:
+        match entry:
+            case Commit():
+                self.commit_indexes.append(index)
+                self.step_in_view = self.cursor
+                self.slots, self.chain = entry.next_slots, entry.chain
+                self.recent_commits.append(entry)
+                if entry.keys is not None:
+                    self.keys = entry.keys
+                    self.key_lists.append((entry.step, entry.keys))
+            case View():
+                self.view, self.step_in_view, self.halt = entry, entry.start, None
+                self.recent_views.append(entry)
+                goodbye = Farewell(Exit.FINISHED, "the job was resized, and this machine left it")
+                self.farewells.update(dict.fromkeys(entry.dismissed, goodbye))
+                if entry.source is Source.FRESH and not self.cursor:
+                    self.checkpoints.clear()  # Nothing yet depends on the old initial state.
+            case Start():
+                self.start, self.first_start = entry, self.first_start or entry
+                self.finished &= entry.limit == self.cursor
+                if not self.slots and self.view is not None:
+                    self.slots = entry.settings.slots or self.view.world_size
+            case Checkpoint():
+                self.checkpoints[entry.step] = entry
+            case Finish():
+                self.finished = True
+            case Halt():
+                self.halt, self.resize = entry, None
+                farewell = Farewell(entry.code, entry.reason)
+                self.farewells.update(dict.fromkeys(entry.agents, farewell))
+            case Resize():
+                self.resize = entry
+            case Fork():
+                self.forks.append(entry)
+                self.finished = False
