@@ -5,7 +5,6 @@ object's `load_state_dict` breaks this, the restore fails rather than train on o
 """
 
 import json
-import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -22,6 +21,7 @@ from samestep.worker.state_tree import (
     array_of,
     child_name,
     is_array,
+    is_module,
     is_stateful,
 )
 from samestep.worker.tensors import is_tensor
@@ -140,14 +140,15 @@ class _Restorer(Builder):
         (current.update if isinstance(current, dict | set) else current.extend)(built)
         return current
 
-    def build_object(self, node: Node, current: Any, name: str) -> Any:
+    def build_object(self, node: Node, frozen: list[str], current: Any, name: str) -> Any:
         if not is_stateful(current):
             raise UsageError(
                 f"state {name!r} was saved from an object with state_dict, and this rank has no "
                 "such object to load it into; put the object in the state before calling join"
             )
-        torch = sys.modules.get("torch")
-        if torch is not None and isinstance(current, torch.nn.Module):
+        if is_module(current):
+            for label, parameter in current.named_parameters():
+                parameter.requires_grad = label not in frozen
             # Filling the module's own tensors saves a second copy of the model.
             template = current.state_dict()
             saved = _Restorer(self._arrays, reuse_containers=False).build(node, template, name)

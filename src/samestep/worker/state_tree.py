@@ -19,7 +19,7 @@ from samestep.worker.tensors import as_array, is_tensor, tensor_copy
 
 Node = Any
 
-MAPPINGS = {kind.__name__: kind for kind in (dict, OrderedDict, Counter, defaultdict)}
+MAPPINGS: dict[str, Any] = {t.__name__: t for t in (dict, OrderedDict, Counter, defaultdict)}
 SEQUENCES = {kind.__name__: kind for kind in (list, tuple, deque)}
 _SETS = {kind.__name__: kind for kind in (set, frozenset)}
 _FACTORIES = {kind.__name__: kind for kind in (int, float, list, dict, set)}
@@ -31,6 +31,11 @@ def is_array(value: object) -> bool:
 
 def is_stateful(value: object) -> bool:
     return hasattr(value, "state_dict") and hasattr(value, "load_state_dict")
+
+
+def is_module(value: object) -> bool:
+    torch = sys.modules.get("torch")
+    return torch is not None and isinstance(value, torch.nn.Module)
 
 
 def child_name(name: str, key: object) -> str:
@@ -78,7 +83,7 @@ class Flattener:
         if kind in (bytes, bytearray):
             return [kind.__name__, *self._store(np.frombuffer(value, np.uint8), name)]
         if is_stateful(value):
-            return ["object", self.flatten(value.state_dict(), name)]
+            return ["object", self.flatten(value.state_dict(), name), _frozen_parameters(value)]
         return self._flatten_container(value, name)
 
     def _flatten_container(self, value: Any, name: str) -> Node:
@@ -125,8 +130,8 @@ class Builder:
                 if source.dtype != np.dtype(dtype):
                     source = source.view(dtype).reshape(shape)
                 return self.build_array(source, current, tensor=tag == "tensor")
-            case ["object", inner]:
-                return self.build_object(inner, current, name)
+            case ["object", inner, frozen]:
+                return self.build_object(inner, frozen, current, name)
             case ["int", digits]:
                 return int(digits, 16)
             case ["float", bits]:
@@ -146,7 +151,7 @@ class Builder:
     def build_array(self, source: NDArray[Any], current: Any, *, tensor: bool) -> Any:
         return tensor_copy(source) if tensor and "torch" in sys.modules else source.copy()
 
-    def build_object(self, node: Node, current: Any, name: str) -> Any:
+    def build_object(self, node: Node, frozen: list[str], current: Any, name: str) -> Any:
         return self.build(node, None, name)
 
     def build_container(
@@ -164,6 +169,12 @@ class Builder:
             key = self.build(key_node)
             mapping[key] = self.build(item, old.get(key), child_name(name, key))
         return mapping
+
+
+def _frozen_parameters(value: Any) -> list[str]:
+    """Training can freeze and thaw parameters, and a module's state_dict does not say which."""
+    parameters = value.named_parameters() if is_module(value) else ()
+    return [name for name, parameter in parameters if not parameter.requires_grad]
 
 
 def _dtype_name(dtype: np.dtype[Any]) -> str:

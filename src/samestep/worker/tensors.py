@@ -1,6 +1,9 @@
 """Tensors as arrays and back, sharing memory. torch is used only if the program imported it."""
 
+import math
 import sys
+import weakref
+from collections import deque
 from typing import Any
 
 import ml_dtypes
@@ -10,6 +13,11 @@ from numpy.typing import NDArray
 from samestep.core.errors import UsageError
 
 _BFLOAT16 = np.dtype(ml_dtypes.bfloat16)
+_ALIGNMENT = 64  # As in torch's own tensors. Alignment can change a BLAS kernel's bits.
+_MIN_POOLED_BYTES = 1 << 20
+
+# Large blocks that no tensor refers to any more. Reusing one saves a page fault per page.
+_idle_blocks: deque[NDArray[np.uint8]] = deque()
 
 
 def is_tensor(value: object) -> bool:
@@ -63,11 +71,35 @@ def tensor_view(array: NDArray[Any]) -> Any:
 
 def tensor_copy(array: NDArray[Any]) -> Any:
     """A private, writable tensor."""
-    torch = sys.modules["torch"]
-    # torch's own memory is always aligned alike, and alignment can change a BLAS kernel's bits.
-    tensor = torch.empty(array.shape, dtype=getattr(torch, array.dtype.name), device="cpu")
+    tensor = empty_tensor(array.shape, array.dtype)
     np.copyto(_tensor_as_array(tensor), array)
     return tensor
+
+
+def empty_tensor(shape: tuple[int, ...], dtype: np.dtype[Any]) -> Any:
+    """Like `torch.empty`, but a large tensor reuses the memory of one that has been dropped."""
+    nbytes = math.prod(shape) * dtype.itemsize
+    if nbytes < _MIN_POOLED_BYTES:
+        torch = sys.modules["torch"]
+        return torch.empty(shape, dtype=getattr(torch, dtype.name), device="cpu")
+    block = _take_block(nbytes + _ALIGNMENT)
+    # The tensor's storage is the only holder of this array, and outlives every view of it.
+    array = np.ndarray(
+        shape, np.int16 if dtype == _BFLOAT16 else dtype, block, -block.ctypes.data % _ALIGNMENT
+    )
+    weakref.finalize(array, _idle_blocks.append, block)
+    tensor = tensor_view(array)
+    return tensor.view(sys.modules["torch"].bfloat16) if dtype == _BFLOAT16 else tensor
+
+
+def _take_block(nbytes: int) -> NDArray[np.uint8]:
+    for _ in range(len(_idle_blocks)):
+        block = _idle_blocks.popleft()
+        if block.nbytes == nbytes:
+            return block
+        _idle_blocks.append(block)
+    _idle_blocks.clear()  # Sizes have changed. This keeps the pool within the program's own peak.
+    return np.empty(nbytes, np.uint8)
 
 
 def _tensor_as_array(tensor: Any) -> NDArray[Any]:
@@ -76,12 +108,9 @@ def _tensor_as_array(tensor: Any) -> NDArray[Any]:
         raise UsageError(f"this tensor is on {tensor.device}, and samestep works in CPU memory")
     if tensor.layout is not torch.strided:
         raise UsageError(f"this tensor is {tensor.layout}; call .to_dense() on it first")
-    array: NDArray[Any]
+    bfloat16 = tensor.dtype is torch.bfloat16
     try:
-        if tensor.dtype is torch.bfloat16:
-            array = tensor.detach().view(torch.int16).numpy().view(_BFLOAT16)
-        else:
-            array = tensor.numpy(force=True)
+        array: NDArray[Any] = (tensor.view(torch.int16) if bfloat16 else tensor).numpy(force=True)
     except (TypeError, ValueError, RuntimeError) as error:
         raise UsageError(f"this {tensor.dtype} tensor cannot be read: {error}") from error
-    return array
+    return array.view(_BFLOAT16) if bfloat16 else array
