@@ -1,0 +1,210 @@
+"""The consensus node of one coordinator, joined to real sockets, a real disk and a timer.
+
+Everything runs on the event loop but the syncs, which have a thread, so that no heartbeat ever
+waits for the disk. A disk that fails is tried again for ever, while the others go on without it.
+"""
+
+import logging
+import threading
+from asyncio import AbstractEventLoop
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from queue import SimpleQueue
+from random import SystemRandom
+
+from samestep.core.errors import DataError, UsageError
+from samestep.protocol.consensus import TICK_S, Listener, Message, Node, Write
+from samestep.storage.ledger import CorruptLedger, Ledger
+from samestep.storage.mark import Mark
+from samestep.transport.tcp import Line
+
+log = logging.getLogger(__name__)
+_RETRY_S = 0.5
+_PATIENCE_TICKS = 20  # Every start and failover waits a moment, which is not worth a warning.
+
+
+class Replica:
+    """The listener is first called from the loop, never from this constructor."""
+
+    def __init__(
+        self,
+        loop: AbstractEventLoop,
+        *,
+        me: str,
+        coordinators: Sequence[str],
+        folder: Path,
+        secret: bytes,
+        listener: Listener,
+    ) -> None:
+        if me not in coordinators or len(set(coordinators)) != len(coordinators):
+            raise UsageError(
+                f"the coordinators {','.join(coordinators)} must name {me}, and each address once"
+            )
+        self._loop, self._me, self._folder, self._secret = loop, me, folder, secret
+        self._coordinators, self._listener = coordinators, listener
+        self._closed = False
+        self._waited: tuple[str | None, int] = (None, 0)
+        self._start(learned=0)
+        self._lines = {address: self._dial(address) for address in coordinators if address != me}
+        self._timer = loop.call_later(0, self._tick)
+
+    def append(self, payloads: list[bytes]) -> None:
+        """Only between the listener's `lead` and `follow`. Each is learned later, in order."""
+        self._node.append(payloads)
+
+    def read(self, index: int) -> bytes:
+        for _, payload in self.read_range(index, index + 1):
+            return payload
+        raise IndexError(f"{self._me} has not learned entry {index}")
+
+    def read_range(self, start: int, stop: int) -> list[tuple[int, bytes]]:
+        """The learned entries from `start` up to, but not including, `stop`."""
+        try:
+            return self._node.read_range(start, stop)
+        except CorruptLedger as error:
+            self._loop.call_soon(self._restart, self._node, error)
+            raise
+
+    def confirm(self, callback: Callable[[], None]) -> None:
+        """Call back once a majority has confirmed the lead anew; never, if it is lost first."""
+        self._node.confirm(callback)
+
+    @property
+    def waiting_for(self) -> str | None:
+        return self._node.waiting_for
+
+    def receive(self, message: Message) -> None:
+        line = self._lines.get(message.sender)
+        if line and line.link.closed and not self._closed:  # It is back, so do not wait to redial.
+            line.close()
+            self._lines[message.sender] = self._dial(message.sender)
+        self._run(self._node.receive, message)
+
+    def peer_closed(self, address: str) -> None:
+        self._run(self._node.peer_closed, address)
+
+    def close(self) -> None:
+        if not self._closed:
+            self._node.close()
+            self._closed = True
+            self._timer.cancel()
+            for line in self._lines.values():
+                line.close()
+            self._disk.close()
+
+    # The node's host.
+
+    def send(self, address: str, message: Message) -> None:
+        line = self._lines.get(address)
+        if line:
+            line.send(message)
+
+    def soon(self, callback: Callable[[], None]) -> None:
+        self._post(self._node, callback)
+
+    def _start(self, learned: int) -> None:
+        def report(count: int, error: DataError | None) -> None:
+            if error is None:
+                self._post(node, lambda: node.synced(count))
+            elif isinstance(error, CorruptLedger):
+                self._post(node, lambda: self._restart(node, error))
+            else:
+                self._post(node, lambda: node.disk_stuck(str(error)))
+
+        self._disk = _Disk(self._me, self._folder, len(self._coordinators), report)
+        self._node = node = Node(
+            me=self._me,
+            coordinators=self._coordinators,
+            found=self._disk.found,
+            disk=self._disk,
+            host=self,
+            listener=self._listener,
+            random=SystemRandom(),
+            learned=learned,
+        )
+
+    def _restart(self, node: Node, error: CorruptLedger) -> None:
+        """Take a new boot id, as a new process would. Opening the ledger sets the bad one aside."""
+        if node is self._node and not self._closed:
+            node.disk_stuck(str(error))
+            self._disk.close()
+            self._start(node.learned)
+
+    def _post(self, node: Node, callback: Callable[[], None]) -> None:
+        """From any thread. The callback is dropped if its node has been replaced by then."""
+        self._loop.call_soon_threadsafe(lambda: self._run(callback) if node is self._node else None)
+
+    def _run(self, event: Callable[..., None], *arguments: object) -> None:
+        if not self._closed:
+            try:
+                event(*arguments)
+            except CorruptLedger as error:
+                self._restart(self._node, error)
+
+    def _dial(self, address: str) -> Line:
+        return Line(self._loop, address, self._secret, Message, self.receive)
+
+    def _tick(self) -> None:
+        self._timer = self._loop.call_later(TICK_S, self._tick)
+        self._run(self._node.tick)
+        reason = self.waiting_for
+        ticks = self._waited[1] + 1 if reason == self._waited[0] else 0
+        self._waited = reason, ticks
+        if reason and ticks == _PATIENCE_TICKS:
+            log.warning("coordinator %s waits: %s", self._me, reason)
+
+
+class _Disk:
+    """The ledger and its mark, written by one thread. Writes that queue up share a sync."""
+
+    def __init__(
+        self,
+        address: str,
+        folder: Path,
+        coordinators: int,
+        report: Callable[[int, DataError | None], None],
+    ) -> None:
+        self._ledger = ledger = Ledger(folder, coordinators=coordinators)
+        position = ledger.outline.position
+        self._mark = Mark(address, folder, ledger.database_id, ledger.promised, position)
+        self.found = Write(ledger.promised, ledger.outline, self._mark.vouches)
+        self._report = report
+        self._queue: SimpleQueue[Write | None] = SimpleQueue()
+        self._closing = threading.Event()
+        self._thread = threading.Thread(target=self._serve, name="ledger", daemon=True)
+        self._thread.start()
+
+    def write(self, write: Write) -> None:
+        self._queue.put(write)
+
+    def read(self, term: int, start: int, stop: int) -> Iterator[bytes]:
+        return self._ledger.read(term, start, stop)
+
+    def close(self) -> None:
+        self._closing.set()
+        self._queue.put(None)
+        self._thread.join()
+        self._mark.close()
+        self._ledger.close()
+
+    def _serve(self) -> None:
+        while True:
+            batch = [self._queue.get()]
+            batch += [self._queue.get() for _ in range(self._queue.qsize())]
+            writes = [write for write in batch if write]
+            if (writes and not self._sync(writes)) or batch[-1] is None:
+                return
+
+    def _sync(self, writes: list[Write]) -> bool:
+        while True:
+            try:
+                self._ledger.write(writes)
+            except DataError as error:
+                self._report(0, error)
+                if self._closing.wait(_RETRY_S):
+                    return False
+            else:
+                if writes[-1].voter:
+                    self._mark.write(writes[-1].promised, writes[-1].outline.position)
+                self._report(len(writes), None)
+                return True

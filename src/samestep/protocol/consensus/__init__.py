@@ -1,0 +1,28 @@
+"""Agreement on the ledger, even when a minority of disks come back empty or old.
+
+`docs/ledger.md` lists the seven rules, and comments here cite them by number.
+
+    messages      what coordinators send each other
+    log           one coordinator's copy, and the order in which it reaches the disk
+    peers         who can be heard, and whether an election could be won
+    election      the candidate (rules 2 to 4)
+    replication   the leader and the follower (rules 5 and 6)
+    node          one coordinator: picks its role, and tells the listener what is reported
+"""
+
+from samestep.protocol.consensus.log import Disk, Write
+from samestep.protocol.consensus.messages import Block, Message, Outline, Position
+from samestep.protocol.consensus.node import TICK_S, Host, Listener, Node
+
+__all__ = [
+    "TICK_S",
+    "Block",
+    "Disk",
+    "Host",
+    "Listener",
+    "Message",
+    "Node",
+    "Outline",
+    "Position",
+    "Write",
+]

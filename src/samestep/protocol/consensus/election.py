@@ -1,0 +1,95 @@
+"""One attempt to win a term (rules 2 to 4). A winner holds every entry that was ever reported.
+
+The candidate promises to itself, gathers promises, has the whole set confirm them, and copies
+the set's most advanced log. Each stage repeats its requests on every tick.
+"""
+
+from samestep.protocol.consensus.log import Copy, Log
+from samestep.protocol.consensus.messages import (
+    Ballot,
+    Confirm,
+    Confirmed,
+    Fetched,
+    Message,
+    Outline,
+    Prepare,
+    Promise,
+    Send,
+)
+from samestep.protocol.consensus.peers import Peers
+
+
+class Candidate:
+    def __init__(self, log: Log, peers: Peers, boot: int, send: Send) -> None:
+        polled = peers.heard.values()
+        term = 1 + max([log.promised, *(status.promised for status in polled)])
+        self.ballot = Ballot(peers.me, term, (boot, *(status.boot for status in polled)))
+        self._log, self._peers, self._send = log, peers, send
+        self._promises: dict[str, Promise] = {}
+        self._unconfirmed: set[str] | None = None  # None until the set is complete.
+        self._copy: Copy | None = None
+        log.promise(term)
+
+    @property
+    def adopted(self) -> Outline | None:
+        """The log to continue, once the term is won and all of that log is on hand."""
+        return self._copy.target if self._copy and self._copy.done else None
+
+    def is_hopeless(self) -> bool:
+        present = {
+            address: status.voter
+            for address, status in self._peers.reachable.items()
+            if status.boot in self.ballot.roster and status.promised <= self.ballot.term
+        }
+        present[self._peers.me] = self._log.voter
+        if self._unconfirmed is not None:
+            return not self._promises.keys() <= present.keys()
+        # A promise overrules a status, which may be older or newer than it.
+        voters = present | {address: p.voter for address, p in self._promises.items()}
+        return not self._peers.can_elect(voters.values())
+
+    def receive(self, message: Message) -> None:
+        match message:
+            case Promise(ballot=self.ballot) if self._unconfirmed is None:
+                self._count(message)
+            case Confirmed(ballot=self.ballot) if self._unconfirmed:
+                self._unconfirmed.discard(message.sender)
+                self._copy_if_confirmed()
+            case Fetched() if self._copy:
+                if block := self._copy.take(message.block):
+                    self._log.stage(self._copy.target, block)
+                self._copy.pull()
+
+    def synced(self) -> None:
+        log = self._log
+        if self._copy:
+            self._copy.pull()
+        elif not self._promises and log.durable.promised == self.ballot.term:
+            self._count(Promise(self._peers.me, self.ballot, log.voter, log.outline))
+            self.tick()
+
+    def tick(self) -> None:
+        me = self._peers.me
+        if self._copy:
+            self._copy.tick()
+        elif self._unconfirmed is not None:
+            for address in sorted(self._unconfirmed):
+                self._send(address, Confirm(me, self.ballot))
+        elif self._promises:  # Rule 3: its own promise comes first.
+            for address, status in self._peers.heard.items():
+                if address not in self._promises and status.boot in self.ballot.roster:
+                    self._send(address, Prepare(me, self.ballot))
+
+    def _count(self, promise: Promise) -> None:
+        self._promises[promise.sender] = promise
+        if self._peers.can_elect([each.voter for each in self._promises.values()]):
+            # Rule 4. A member that has lost its disk since it promised has another boot id.
+            self._unconfirmed = self._promises.keys() - {self._peers.me}
+            self.tick()
+            self._copy_if_confirmed()
+
+    def _copy_if_confirmed(self) -> None:
+        if not self._unconfirmed:
+            best = max(self._promises.values(), key=lambda promise: promise.outline.position)
+            self._copy = Copy(self._log, best.outline, self._peers.me, best.sender, self._send)
+            self._copy.pull()

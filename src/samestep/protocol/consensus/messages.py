@@ -1,0 +1,151 @@
+"""What coordinators send each other. Any message may be lost, late or repeated.
+
+A term is won at most once, and its leader writes each index once. So (term, index) names the
+same entry everywhere, and two logs that share a term agree on all that comes before it.
+"""
+
+from bisect import bisect_right
+from collections.abc import Callable
+from operator import itemgetter
+from typing import NamedTuple
+
+from msgspec import Struct
+
+
+class Position(NamedTuple):
+    """How advanced a log is. The term counts first: a long log may be a stale one."""
+
+    term: int
+    length: int
+
+
+class Outline(Struct, frozen=True, array_like=True):
+    """A log without its payloads.
+
+    Each opening is (term, index of the term's first entry). It stands for the empty entry with
+    which a leader starts, and takes no index, so payloads are numbered from 0 without gaps.
+    """
+
+    openings: tuple[tuple[int, int], ...] = ()
+    length: int = 0
+
+    @property
+    def term(self) -> int:
+        return self.openings[-1][0] if self.openings else 0
+
+    @property
+    def position(self) -> Position:
+        return Position(self.term, self.length)
+
+    def term_at(self, index: int) -> tuple[int, int]:
+        """The term of an entry, and the index at which that term's entries stop."""
+        at = bisect_right(self.openings, index, key=itemgetter(1)) - 1
+        return self.openings[at][0], self._stop(at)
+
+    def shared_with(self, other: "Outline") -> int:
+        """How many leading entries the two logs have in common."""
+        for at in reversed(range(min(len(self.openings), len(other.openings)))):
+            if self.openings[at] == other.openings[at]:
+                return min(self._stop(at), other._stop(at))
+        return 0
+
+    def _stop(self, at: int) -> int:
+        return self.openings[at + 1][1] if at + 1 < len(self.openings) else self.length
+
+
+class Block(Struct, frozen=True, array_like=True):
+    """Consecutive entries of one term."""
+
+    term: int
+    start: int
+    payloads: list[bytes]
+
+    @property
+    def stop(self) -> int:
+        return self.start + len(self.payloads)
+
+
+class Ballot(Struct, frozen=True, array_like=True):
+    """One election: who stands, for which term, and the boot ids that may take part (rule 2)."""
+
+    leader: str
+    term: int
+    roster: tuple[int, ...]
+
+
+class _Message(Struct, array_like=True, tag=lambda name: f"ledger.{name.lower()}"):
+    sender: str
+
+
+class Status(_Message):
+    """The heartbeat, and a standing answer to rule 2's poll. It never waits for the disk.
+
+    It only decides who campaigns and when, so a stale one costs time and nothing else.
+    """
+
+    coordinators: tuple[str, ...]
+    boot: int
+    promised: int
+    voter: bool
+    position: Position
+    leader: str | None  # Who leads or campaigns, as far as the sender can hear.
+    hears: tuple[str, ...]
+
+
+class Prepare(_Message):
+    ballot: Ballot
+
+
+class Promise(_Message):
+    ballot: Ballot
+    voter: bool
+    outline: Outline
+
+
+class Confirm(_Message):
+    ballot: Ballot
+
+
+class Confirmed(_Message):
+    ballot: Ballot
+
+
+class Refuse(_Message):
+    ballot: Ballot
+    boot: int
+    promised: int
+
+
+class Append(_Message):
+    """The end of the leader's log. With no payloads it repeats how long that log is."""
+
+    ballot: Ballot
+    block: Block
+    reported: int
+    probe: int  # Echoed by the next `Stored`, to prove that the reply is fresh.
+    outline: Outline | None  # Sent until the follower has acknowledged the opening.
+
+
+class Stored(_Message):
+    """The sender's disk holds this much of the leader's log, the opening included."""
+
+    ballot: Ballot
+    length: int
+    probe: int
+
+
+class Fetch(_Message):
+    """Asks for entries by their names. That needs no ballot, since a name has one meaning."""
+
+    term: int
+    start: int
+
+
+class Fetched(_Message):
+    block: Block
+
+
+Message = (
+    Status | Prepare | Promise | Confirm | Confirmed | Refuse | Append | Stored | Fetch | Fetched
+)
+Send = Callable[[str, Message], None]

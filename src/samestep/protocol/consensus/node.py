@@ -1,0 +1,336 @@
+"""One coordinator's part in the ledger. Its listener hears reported entries only, in order.
+
+A leader must win a new term whenever a peer restarts (rule 2). If it continues its own log,
+the listener is not told: appends wait for a moment and the job carries on.
+"""
+
+from collections import deque
+from collections.abc import Callable, Collection
+from random import Random
+from typing import Protocol
+
+from samestep.protocol.consensus.election import Candidate
+from samestep.protocol.consensus.log import Disk, Log, Write
+from samestep.protocol.consensus.messages import (
+    Append,
+    Ballot,
+    Confirm,
+    Confirmed,
+    Fetch,
+    Fetched,
+    Message,
+    Prepare,
+    Promise,
+    Refuse,
+    Status,
+    Stored,
+)
+from samestep.protocol.consensus.peers import SILENCE_TICKS, Peers
+from samestep.protocol.consensus.replication import Follower, Leader
+
+TICK_S = 0.05
+_HUNG_DISK_TICKS = 200
+
+
+class Listener(Protocol):
+    def learned(self, index: int, payload: bytes) -> None:
+        """The next reported entry. Indexes run from 0, without gaps, after every start."""
+
+    def lead(self, term: int) -> None:
+        """This coordinator leads, and has learned every entry of earlier leaders."""
+
+    def follow(self) -> None:
+        """It leads no longer. Entries that it had appended may be learned yet, or never."""
+
+
+class Host(Protocol):
+    def send(self, address: str, message: Message) -> None: ...
+
+    def soon(self, callback: Callable[[], None]) -> None:
+        """Call back once other events have had their turn."""
+
+
+class Node:
+    """The host calls `receive`, `synced` and `peer_closed`, and `tick` every `TICK_S`."""
+
+    def __init__(
+        self,
+        *,
+        me: str,
+        coordinators: Collection[str],
+        found: Write,
+        disk: Disk,
+        host: Host,
+        listener: Listener,
+        random: Random,
+        learned: int = 0,
+    ) -> None:
+        self.log = Log(disk, found)
+        self.peers = Peers(me, coordinators)
+        self.boot = random.getrandbits(63)
+        self.role: Candidate | Leader | Follower | None = None
+        self.learned = learned
+        self.leading = False  # As far as the listener knows.
+        self._me, self._host, self._listener, self._random = me, host, listener, random
+        self._reported = 0
+        self._promise: Promise | None = None
+        self._held_back: list[bytes] = []
+        self._confirming: deque[tuple[int, Callable[[], None]]] = deque()
+        self._announced: object = None
+        self._delivering = False
+        self._backoff_ticks = 0
+        self._deferred_ticks = 0
+        self._disk_wait_ticks = 0
+        self._disk_trouble: str | None = None
+
+    # What the listener may ask.
+
+    def append(self, payloads: list[bytes]) -> None:
+        if not self.leading:
+            raise RuntimeError(f"{self._me} was asked to append, but does not lead")
+        if isinstance(self.role, Leader):
+            self.role.append(payloads)
+        else:
+            self._held_back += payloads
+
+    def confirm(self, callback: Callable[[], None]) -> None:
+        """Call back once a majority has confirmed the lead anew; never, if it is lost first."""
+        if self.leading:
+            probe = self.role.probe() if isinstance(self.role, Leader) else 0
+            self._confirming.append((probe, callback))
+            self._host.soon(self._deliver)
+
+    def read_range(self, start: int, stop: int) -> list[tuple[int, bytes]]:
+        """The learned entries of a range."""
+        entries: list[tuple[int, bytes]] = []
+        start, stop = max(start, 0), min(stop, self.learned, self._reported)
+        while start < stop:
+            block = self.log.read(start, stop)
+            entries += enumerate(block.payloads, start)
+            start = block.stop
+        return entries
+
+    @property
+    def waiting_for(self) -> str | None:
+        """Why this coordinator cannot vote, or has no leader."""
+        if self._disk_trouble:
+            return self._disk_trouble
+        leader = self.peers.leader()
+        if self.leading or isinstance(self.role, Leader) or (leader and self.log.voter):
+            return None
+        if leader:
+            return f"cannot vote until it has copied the ledger from {leader}"
+        return self.peers.obstacle(self.log.voter)
+
+    # Events.
+
+    def receive(self, message: Message) -> None:
+        if self._disk_trouble:
+            return
+        role = self.role
+        match message:
+            case Append():
+                self._on_append(message)
+            case Stored() if isinstance(role, Leader):
+                role.acknowledge(message)
+            case Status():
+                self.peers.hear(message)
+                self._review()
+            case Prepare():
+                self._on_prepare(message.ballot)
+            case Confirm() if self._admit(message.ballot):
+                self._host.send(message.sender, Confirmed(self._me, message.ballot))
+            case Refuse() if isinstance(role, Candidate) and role.ballot == message.ballot:
+                self.peers.hear_refusal(message)
+                self._start_over()
+            case Fetch():
+                self._on_fetch(message)
+            case Fetched() if isinstance(role, Follower):
+                role.take(message.block)
+            case Promise() | Confirmed() | Fetched() if isinstance(role, Candidate):
+                role.receive(message)
+                self._take_office()
+        self._deliver()
+
+    def synced(self, count: int) -> None:
+        """The oldest `count` unsynced writes are durable, and marked."""
+        promised_before = self.log.durable.promised
+        self.log.synced(count)
+        self._disk_wait_ticks, self._disk_trouble = 0, None
+        if self.log.durable.promised != promised_before:
+            self._send_promise()
+        if self.role:
+            self.role.synced()
+            self._take_office()
+        self._deliver()
+
+    def disk_stuck(self, reason: str) -> None:
+        """Fall silent until a write succeeds, so that the others go on without this one."""
+        self._disk_trouble = reason
+        self._resign()
+
+    def peer_closed(self, address: str) -> None:
+        self.peers.forget(address)
+        self._review()
+
+    def close(self) -> None:
+        if isinstance(self.role, Leader):
+            self.role.tick()  # The followers have yet to hear that the last entry is reported.
+
+    def tick(self) -> None:
+        self.peers.tick()
+        self._disk_wait_ticks += bool(self.log.unsynced)
+        if self._disk_wait_ticks > _HUNG_DISK_TICKS and not self._disk_trouble:
+            self.disk_stuck(f"its disk has synced nothing for {_HUNG_DISK_TICKS * TICK_S:.0f} s")
+        self._backoff_ticks = max(0, self._backoff_ticks - 1)
+        self._deferred_ticks += 1
+        self._announced = None
+        self._review()
+        if self.role:
+            self.role.tick()
+
+    # Answering other coordinators.
+
+    def _admit(self, ballot: Ballot) -> bool:
+        """Rules 2 and 5: refuse a roster that lacks this boot, and a term below the promise."""
+        if self.boot in ballot.roster and ballot.term >= self.log.promised:
+            return True
+        self._refuse(ballot)
+        return False
+
+    def _refuse(self, ballot: Ballot) -> None:
+        self._host.send(ballot.leader, Refuse(self._me, ballot, self.boot, self.log.promised))
+
+    def _on_prepare(self, ballot: Ballot) -> None:
+        if not self._admit(ballot):
+            return
+        if ballot.term > self.log.promised:
+            self._resign()
+            self.log.promise(ballot.term)
+            self._promise = Promise(self._me, ballot, self.log.voter, self.log.outline)
+        elif self._promise and self._promise.ballot == ballot:
+            self._send_promise()
+        else:
+            self._refuse(ballot)  # Rule 3: this term is promised to another.
+
+    def _send_promise(self) -> None:
+        if self._promise and self._promise.ballot.term == self.log.durable.promised:
+            self._host.send(self._promise.ballot.leader, self._promise)
+
+    def _on_append(self, append: Append) -> None:
+        ballot, role = append.ballot, self.role
+        if not self._admit(ballot):
+            return
+        if not isinstance(role, Follower) or role.ballot.term < ballot.term:
+            outline = append.outline or self.log.outline  # Left out once this log is the leader's.
+            if outline.term != ballot.term:
+                return
+            self._resign()
+            role = self.role = Follower(self.log, self._me, ballot, outline, self._host.send)
+        if role.ballot == ballot:
+            role.append(append)
+
+    def _on_fetch(self, fetch: Fetch) -> None:
+        outline = self.log.outline
+        if fetch.start < outline.length and outline.term_at(fetch.start)[0] == fetch.term:
+            block = self.log.read(fetch.start, outline.length)
+            self._host.send(fetch.sender, Fetched(self._me, block))
+
+    # Choosing a role.
+
+    def _review(self) -> None:
+        if self._disk_trouble:
+            return
+        role = self.role
+        if isinstance(role, Leader):
+            if role.supporters() <= len(self.peers.reachable) and self._could_win():
+                self._campaign()  # To take in a new boot, or to get above a stray promise.
+            elif role.supporters() < self.peers.majority:
+                self._resign()
+        elif isinstance(role, Candidate):
+            if role.is_hopeless():
+                self._start_over()
+        elif self.peers.leader() or not self._could_win():
+            self._deferred_ticks = 0
+        elif not self._backoff_ticks and self._deferred_ticks >= self._rank() * SILENCE_TICKS:
+            self._campaign()
+        self._announce()
+
+    def _could_win(self) -> bool:
+        return self.peers.can_elect([self.log.voter, *(s.voter for s in self.peers.free())])
+
+    def _rank(self) -> int:
+        """How many peers should stand first. A longer log has less to copy, and ties go by name."""
+        position = self.log.outline.position
+        return sum((s.position, self._me) > (position, s.sender) for s in self.peers.free())
+
+    def _campaign(self) -> None:
+        self.role = Candidate(self.log, self.peers, self.boot, self._host.send)
+
+    def _start_over(self) -> None:
+        if self.leading and self._could_win():
+            self._campaign()
+        else:
+            self._resign()
+            self._backoff_ticks = self._random.randint(1, 4)
+        self._announce()
+
+    def _take_office(self) -> None:
+        candidate = self.role
+        if not isinstance(candidate, Candidate) or (adopted := candidate.adopted) is None:
+            return
+        if adopted != self.log.outline:
+            self._resign()  # Another has led in between, and the listener must learn of it.
+        self.role = Leader(self.log, self.peers, candidate.ballot, adopted, self._host.send)
+        # Any acknowledgement in this term is newer than the questions asked before it.
+        self._confirming = deque((0, callback) for _, callback in self._confirming)
+        held_back, self._held_back = self._held_back, []
+        self.role.append(held_back)
+
+    def _resign(self) -> None:
+        self.role = None
+        self._deferred_ticks = 0
+        self._held_back = []
+        self._confirming.clear()
+        if self.leading:
+            self.leading = False
+            self._listener.follow()
+
+    def _announce(self) -> None:
+        """Send a status if its news could start or stop an election, and once a tick."""
+        log, peers = self.log, self.peers
+        leader = self._me if isinstance(self.role, Leader | Candidate) else peers.leader()
+        news = (leader, tuple(peers.heard))
+        if news != self._announced:
+            self._announced = news
+            state = (self.boot, log.promised, log.voter, log.outline.position)
+            status = Status(self._me, peers.coordinators, *state, *news)
+            for address in peers.others:
+                self._host.send(address, status)
+
+    # Telling the listener.
+
+    def _deliver(self) -> None:
+        """Pass on one block of what is reported. The rest of a backlog waits its turn."""
+        role = self.role
+        if isinstance(role, Leader | Follower):
+            self._reported = max(self._reported, role.reported or 0)
+        if self._delivering:
+            return
+        if self.learned < self._reported:
+            for payload in self.log.read(self.learned, self._reported).payloads:
+                self.learned += 1
+                self._listener.learned(self.learned - 1, payload)
+        if self.learned < self._reported:
+            self._delivering = True
+            self._host.soon(self._deliver_more)
+        elif isinstance(role, Leader) and role.reported is not None:
+            if not self.leading:
+                self.leading = True
+                self._listener.lead(role.ballot.term)
+            while self._confirming and role.is_confirmed(self._confirming[0][0]):
+                self._confirming.popleft()[1]()
+
+    def _deliver_more(self) -> None:
+        self._delivering = False
+        self._deliver()

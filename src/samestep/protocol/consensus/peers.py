@@ -1,0 +1,88 @@
+"""What one coordinator knows of the others. It decides timing, and never safety.
+
+Silence is counted in this coordinator's own ticks and not by a clock, so one that was itself
+paused or starved does not wake up blaming everybody else.
+"""
+
+from collections.abc import Collection
+
+from samestep.protocol.consensus.messages import Refuse, Status
+
+SILENCE_TICKS = 10
+
+
+class Peers:
+    def __init__(self, me: str, coordinators: Collection[str]) -> None:
+        self.me = me
+        self.coordinators = tuple(sorted(coordinators))
+        self.others = [address for address in self.coordinators if address != me]
+        self.majority = len(self.coordinators) // 2 + 1
+        self.heard: dict[str, Status] = {}
+        self.reachable: dict[str, Status] = {}  # Those of `heard` who hear this one too.
+        self.stranger: Status | None = None  # One that was given another list of coordinators.
+        self._silence: dict[str, int] = {}
+
+    def hear(self, status: Status) -> None:
+        if status.coordinators != self.coordinators:
+            self.stranger = status
+            return
+        if self.stranger and self.stranger.sender == status.sender:
+            self.stranger = None
+        self.heard[status.sender] = status
+        self._silence[status.sender] = 0
+        if self.me in status.hears:
+            self.reachable[status.sender] = status
+        else:
+            self.reachable.pop(status.sender, None)
+
+    def hear_refusal(self, refusal: Refuse) -> None:
+        status = self.heard.get(refusal.sender)
+        if status and (status.boot != refusal.boot or status.promised < refusal.promised):
+            self.forget(refusal.sender)  # Its next status will say what has changed.
+
+    def forget(self, address: str) -> None:
+        self.heard.pop(address, None)
+        self.reachable.pop(address, None)
+
+    def tick(self) -> None:
+        for address in list(self.heard):
+            self._silence[address] += 1
+            if self._silence[address] > SILENCE_TICKS:
+                self.forget(address)
+
+    def leader(self) -> str | None:
+        """The reachable peer that leads or campaigns, in the highest term."""
+        claims = [(s.promised, s.sender) for s in self.reachable.values() if s.leader == s.sender]
+        return max(claims)[1] if claims else None
+
+    def free(self) -> list[Status]:
+        """The reachable peers that hear no other leader."""
+        return [s for s in self.reachable.values() if s.leader in (None, self.me)]
+
+    def can_elect(self, voters: Collection[bool]) -> bool:
+        """Rule 3, given one flag for each member of a set: a majority of voters, or everyone."""
+        return sum(voters) >= self.majority or len(voters) == len(self.coordinators)
+
+    def obstacle(self, voter: bool) -> str:
+        """Why there is no leader, in words for the operator."""
+        if self.stranger:
+            return (
+                f"{self.stranger.sender} was started with the coordinators "
+                f"{','.join(self.stranger.coordinators)} and {self.me} with "
+                f"{','.join(self.coordinators)}; give them all the same list"
+            )
+        voters = [voter, *(status.voter for status in self.reachable.values())]
+        if self.can_elect(voters):
+            return "an election is under way"
+        missing = ", ".join(address for address in self.others if address not in self.reachable)
+        if all(voters):
+            return (
+                f"no leader can be elected without {self.majority} of the "
+                f"{len(self.coordinators)} coordinators; cannot reach {missing}"
+            )
+        return (
+            f"no leader can be elected without {self.majority} voters or all "
+            f"{len(self.coordinators)} coordinators, and {sum(voters)} of those in reach can vote "
+            f"(after a first start, a reboot or a changed disk, none can until it has caught up); "
+            f"start {missing}, with an empty folder if its own is lost"
+        )

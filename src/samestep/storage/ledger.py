@@ -1,0 +1,299 @@
+"""A coordinator's ledger on disk: one SQLite database, in a folder that it holds locked.
+
+`write` returns only after a full sync. Every row has a checksum, and a database that fails any
+check is kept aside and treated as empty, which the consensus rules survive.
+"""
+
+import fcntl
+import logging
+import os
+import sqlite3
+import tempfile
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import closing, contextmanager
+from dataclasses import dataclass
+from itertools import pairwise
+from pathlib import Path
+from typing import cast
+
+import msgspec
+from xxhash import xxh3_64_intdigest
+
+from samestep.core.errors import DataError, UsageError
+from samestep.protocol.consensus import Block, Outline, Position, Write
+
+logger = logging.getLogger(__name__)
+
+FORMAT_VERSION = 1
+DATABASE = "ledger.sqlite"
+
+# `openings` is apart from `head` because it grows with every election and seldom changes.
+_SCHEMA = f"""
+    BEGIN;
+    CREATE TABLE head (value BLOB, checksum INTEGER);
+    CREATE TABLE openings (value BLOB);
+    CREATE TABLE entries (
+        term INTEGER, number INTEGER, payload BLOB, checksum INTEGER, PRIMARY KEY (term, number)
+    ) WITHOUT ROWID;
+    INSERT INTO head VALUES (NULL, NULL);
+    INSERT INTO openings VALUES (x'90');
+    PRAGMA user_version = {FORMAT_VERSION};
+"""
+_OPENINGS = msgspec.msgpack.Decoder(tuple[tuple[int, int], ...])
+
+
+class CorruptLedger(DataError):
+    """A ledger fails its checks."""
+
+
+class _Head(msgspec.Struct, array_like=True):
+    database_id: bytes
+    coordinators: int
+    promised: int
+    length: int
+    openings_checksum: int
+
+
+def _checksum(value: bytes, term: int = 0, index: int = 0) -> int:
+    return xxh3_64_intdigest(value, (term << 40) + index) >> 1  # SQLite's integers are signed.
+
+
+class Ledger:
+    """One thread may `write` while another calls `read`."""
+
+    outline: Outline
+    _head: _Head
+    _writer: sqlite3.Connection
+    _reader: sqlite3.Connection
+
+    def __init__(self, folder: Path, *, coordinators: int) -> None:
+        self._path = folder / DATABASE
+        try:
+            folder.mkdir(parents=True, exist_ok=True)
+            self._lock = os.open(folder, os.O_RDONLY)
+        except OSError as error:
+            raise DataError(f"cannot use {folder} for a ledger: {error.strerror}") from error
+        try:
+            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            os.close(self._lock)
+            raise UsageError(
+                f"{folder} is in use by another coordinator; give each one a folder of its own"
+            ) from None
+        try:
+            try:
+                self._open(coordinators)
+            except CorruptLedger as error:
+                logger.error("%s; it is kept in %s. Starting empty", error, self._set_aside())
+                self._open(coordinators)
+        except BaseException:
+            os.close(self._lock)
+            raise
+
+    @property
+    def database_id(self) -> bytes:
+        return self._head.database_id
+
+    @property
+    def promised(self) -> int:
+        return self._head.promised
+
+    def write(self, writes: Sequence[Write]) -> None:
+        """Apply the writes in one synced transaction. If that fails, it may be tried again."""
+        outline, checksum = self.outline, self._head.openings_checksum
+        with _explained(self._path), self._writer as database:
+            database.execute("BEGIN")
+            for write in writes:
+                if write.block:
+                    self._insert(write.block)
+                if write.outline.term != outline.term:
+                    checksum = self._adopt(outline, write.outline)
+                outline = write.outline
+            head = msgspec.structs.replace(
+                self._head,
+                promised=writes[-1].promised,
+                length=outline.length,
+                openings_checksum=checksum,
+            )
+            _write_head(database, head)
+        self._head, self.outline = head, outline
+
+    def read(self, term: int, start: int, stop: int) -> Iterator[bytes]:
+        return _read(self._reader, self._path, term, start, stop)
+
+    def close(self) -> None:
+        self._reader.close()
+        self._writer.close()
+        os.close(self._lock)
+
+    def _open(self, coordinators: int) -> None:
+        with _explained(self._path):
+            database = sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
+            try:
+                self._head, self.outline = self._check(database, coordinators)
+            except BaseException:
+                database.close()
+                raise
+            self._writer = database
+            self._reader = sqlite3.connect(self._path, isolation_level=None)
+
+    def _check(self, database: sqlite3.Connection, coordinators: int) -> tuple[_Head, Outline]:
+        database.execute("PRAGMA journal_mode = WAL")
+        database.execute("PRAGMA synchronous = FULL")
+        # A sync costs half as much once the write-ahead log has stopped growing.
+        database.execute("PRAGMA wal_autocheckpoint = 256")
+        found = _read_head(database, self._path)
+        if found is None:
+            found = _Head(os.urandom(16), coordinators, 0, 0, _checksum(b"\x90")), Outline()
+            database.executescript(_SCHEMA)
+            _write_head(database, found[0])
+            database.execute("COMMIT")
+        head, outline = found
+        if head.coordinators != coordinators:
+            raise UsageError(
+                f"{self._path} belongs to a job with {head.coordinators} coordinators, not "
+                f"{coordinators}; a majority of another number might lack a commit, so resume "
+                f"with {head.coordinators}"
+            )
+        if (verdict := database.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
+            raise CorruptLedger(f"{self._path} is corrupt ({verdict})")
+        for _ in _read_all(database, self._path, outline):
+            pass
+        # What a killed process wrote may be readable and yet not synced.
+        database.execute("PRAGMA wal_checkpoint(PASSIVE)")
+        os.fsync(self._lock)
+        return found
+
+    def _set_aside(self) -> Path:
+        aside = Path(tempfile.mkdtemp(prefix="corrupt-", dir=self._path.parent))
+        # The database goes first: SQLite discards a log that it finds beside an empty one.
+        for path in sorted(self._path.parent.glob(f"{DATABASE}*")):
+            path.rename(aside / path.name)
+        return aside
+
+    def _insert(self, block: Block) -> None:
+        values: list[int | bytes] = []
+        for index, payload in enumerate(block.payloads, block.start):
+            values += block.term, index, payload, _checksum(payload, block.term, index)
+        # One statement, since `executemany` would queue for the interpreter's lock on every row.
+        rows = ",".join(["(?,?,?,?)"] * len(block.payloads))
+        self._writer.execute(f"INSERT OR REPLACE INTO entries VALUES {rows}", values)
+
+    def _adopt(self, old: Outline, new: Outline) -> int:
+        """Record new openings, and delete the rows that they leave out of the log."""
+        spans = set(pairwise(((0, 0), *new.openings))) - set(pairwise(((0, 0), *old.openings)))
+        self._writer.executemany(
+            "DELETE FROM entries WHERE (term, number) >= (?, ?) AND term < ?",
+            [(term, stop, next_term) for (term, _), (next_term, stop) in spans],
+        )
+        value = msgspec.msgpack.encode(new.openings)
+        self._writer.execute("UPDATE openings SET value = ?", (value,))
+        return _checksum(value)
+
+
+@dataclass(frozen=True)
+class StoredLog:
+    """A folder's log as it was when read. Its last entries may not have been reported."""
+
+    folder: Path
+    position: Position
+    payloads: Iterator[bytes]
+
+
+def read_log(folder: Path) -> StoredLog:
+    """Read without changing the ledger, even while its coordinator runs. None is an empty log."""
+    path = folder / DATABASE
+
+    def snapshot() -> Iterator[Outline | bytes]:
+        uri = f"{path.resolve().as_uri()}?mode=ro"
+        with _explained(path), closing(sqlite3.connect(uri, uri=True)) as database:
+            database.execute("BEGIN")
+            found = _read_head(database, path)
+            outline = found[1] if found else Outline()
+            yield outline
+            yield from _read_all(database, path, outline)
+
+    if not path.exists():
+        return StoredLog(folder, Position(0, 0), iter(()))
+    items = snapshot()
+    return StoredLog(folder, cast(Outline, next(items)).position, cast(Iterator[bytes], items))
+
+
+def most_advanced_log(folders: Iterable[Path]) -> StoredLog:
+    """The log that an election among these folders would adopt. Corrupt ones count as empty."""
+    logs, errors = [], []
+    for folder in folders:
+        try:
+            logs.append(read_log(folder))
+        except CorruptLedger as error:
+            errors.append(error)
+    for log in sorted(logs, key=lambda log: log.position, reverse=True):
+        try:
+            for _ in log.payloads:
+                pass
+        except CorruptLedger as error:
+            errors.append(error)
+        else:
+            for skipped in errors:
+                logger.warning("%s; reading %s instead", skipped, log.folder)
+            return read_log(log.folder)
+    raise errors[0] if errors else DataError("there is no coordinator's folder to read")
+
+
+@contextmanager
+def _explained(path: Path) -> Iterator[None]:
+    """Tell a damaged database, which is given up, from a disk in trouble, which is not."""
+    try:
+        yield
+    except sqlite3.Error as error:
+        code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
+        if code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR):
+            raise CorruptLedger(f"{path} is corrupt ({error})") from error
+        raise DataError(
+            f"cannot use {path}: {error}; nothing is lost, so free some space or repair the disk"
+        ) from error
+    except (TypeError, UnicodeDecodeError) as error:  # A damaged cell has another type.
+        raise CorruptLedger(f"{path} is corrupt ({error})") from error
+
+
+def _write_head(database: sqlite3.Connection, head: _Head) -> None:
+    value = msgspec.msgpack.encode(head)
+    database.execute("UPDATE head SET value = ?, checksum = ?", (value, _checksum(value)))
+
+
+def _read_head(database: sqlite3.Connection, path: Path) -> tuple[_Head, Outline] | None:
+    (version,) = database.execute("PRAGMA user_version").fetchone()
+    if version == 0 and not database.execute("SELECT 1 FROM sqlite_schema").fetchall():
+        return None
+    if version > FORMAT_VERSION:
+        raise DataError(
+            f"{path} has format {version} and this samestep reads format {FORMAT_VERSION}; "
+            "use the release that wrote it"
+        )
+    row = database.execute("SELECT head.*, openings.value FROM head, openings").fetchone()
+    value, checksum, openings = row
+    if _checksum(value) == checksum:
+        head = msgspec.msgpack.decode(value, type=_Head)
+        if _checksum(openings) == head.openings_checksum:
+            return head, Outline(_OPENINGS.decode(openings), head.length)
+    raise CorruptLedger(f"{path} is corrupt (its head fails its checksum)")
+
+
+def _read(
+    database: sqlite3.Connection, path: Path, term: int, start: int, stop: int
+) -> Iterator[bytes]:
+    query = "SELECT payload, checksum FROM entries WHERE term = ? AND number >= ? AND number < ?"
+    index = start
+    with _explained(path):
+        for payload, checksum in database.execute(f"{query} ORDER BY number", (term, start, stop)):
+            if _checksum(payload, term, index) != checksum:
+                break
+            yield payload
+            index += 1
+    if index != stop:
+        raise CorruptLedger(f"{path} is corrupt (entry {index} is missing or fails its checksum)")
+
+
+def _read_all(database: sqlite3.Connection, path: Path, outline: Outline) -> Iterator[bytes]:
+    for (term, start), (_, stop) in pairwise((*outline.openings, (0, outline.length))):
+        yield from _read(database, path, term, start, stop)
