@@ -151,7 +151,7 @@ def test_golden_sums():
 @pytest.mark.parametrize("name", DTYPES)
 def test_fold_equals_the_serial_pairwise_reference(name):
     rng = np.random.default_rng(1)
-    for count, length in [(1, 33), (2, 0), (3, 1), (5, 1025), (8, 2051), (15, 100), (37, 67)]:
+    for count, length in [(1, 33), (2, 0), (3, 1), (5, 1025), (8, 2051), (15, 1100), (37, 1030)]:
         inputs = awkward(rng, name, count, length)
         for op in OPS:
             assert reduce(inputs, op).tobytes() == reference(inputs, op).tobytes(), (count, op)
@@ -161,7 +161,7 @@ def test_fold_equals_the_serial_pairwise_reference(name):
 def test_placement_and_chunking_change_no_bit(name):
     rng = np.random.default_rng(2)
     for op in OPS * 5:
-        leaves, length = int(rng.integers(1, 50)), 203
+        leaves, length = int(rng.integers(1, 50)), 1203
         inputs = awkward(rng, name, leaves, length)
         machines = pairwise(sorted({0, leaves, *rng.integers(0, leaves, 4).tolist()}))
         spans = tuple(span for a, b in machines for span in tree.cover(a, b, leaves))

@@ -42,6 +42,7 @@ enum {
     BLOCK = 1024,   /* Elements folded at a time, so that the stack stays in the L1 cache. */
     MAX_DEPTH = 32, /* The stack that a tree of 2^31 leaves needs. */
     LINE = 64,
+    PAGE = 4096,
 };
 
 struct fold {
@@ -92,6 +93,8 @@ INLINE double min64(double a, double b) {
     return float64((b < a ? 0 : bits64(a)) | (a < b ? 0 : bits64(b)));
 }
 
+INLINE float from_bfloat16(uint32_t half) { return float32(half << 16); }
+
 INLINE float from_float16(uint32_t half) {
     uint32_t size = half & 0x7FFF;
     uint32_t normal = (size << 13) + (size < 0x7C00 ? 112 << 23 : 224 << 23);
@@ -126,7 +129,7 @@ INLINE uint32_t to_float16(float x) {
 INLINE void widen(char *restrict out, const char *restrict in, size_t n, enum type type) {
     switch (type) {
     case F16: MAP(u16, f32, from_float16(x));
-    case BF16: MAP(u16, u32, (uint32_t)x << 16);
+    case BF16: MAP(u16, f32, from_bfloat16(x));
     case BOOL: MAP(u8, i64, x != 0);
     case I8: MAP(i8, i64, x);
     case I16: MAP(i16, i64, x);
@@ -191,14 +194,17 @@ INLINE void merge(char *out, const char *lower, const char *upper, size_t n, enu
     }
 }
 
-/* How many inputs from `first` on are a whole float32 subtree that `add_subtree` can take. */
+/* ---- The common case: sums of whole subtrees of float32 or bfloat16 ---- */
+
+/* How many inputs from `first` on `add_subtree` can take at once, or 1. */
 INLINE size_t subtree_width(const struct fold *job, size_t first) {
-    if (job->op > MEAN) return 1;
-    for (size_t width = 8; width >= 4; width /= 2) {
+    enum type type = job->types[first];
+    if (job->op > MEAN || (type != F32 && type != BF16)) return 1;
+    for (size_t width = 8; width >= 2; width /= 2) {
         bool whole = first + width <= job->count;
         for (size_t k = 0; whole && k < width; k++) {
             int merges = job->merges[first + k], needed = __builtin_ctzl(k + 1);
-            whole = job->types[first + k] == F32 &&
+            whole = job->types[first + k] == type &&
                     (k + 1 < width ? merges == needed : merges >= needed);
         }
         if (whole) return width;
@@ -206,15 +212,34 @@ INLINE size_t subtree_width(const struct fold *job, size_t first) {
     return 1;
 }
 
-/* Reading several inputs side by side keeps more loads in flight than reading them in turn. */
-INLINE void add_subtree(char *restrict out, const char **inputs, size_t start, size_t n,
-                        size_t width) {
-#define AT(k) ((const f32 *)inputs[k])[start + i]
-#define FOUR(k) ((AT(k) + AT(k + 1)) + (AT(k + 2) + AT(k + 3)))
-    if (width == 8)
-        for (size_t i = 0; i < n; i++) ((f32 *)out)[i] = FOUR(0) + FOUR(4);
-    else
-        for (size_t i = 0; i < n; i++) ((f32 *)out)[i] = FOUR(0);
+/* CPUs stop reading ahead at the end of a page, and shared memory has small ones. */
+INLINE void read_ahead(const char *line) { __builtin_prefetch(line + PAGE, 0, 2); }
+
+/* Reading inputs side by side keeps more loads in flight than reading them in turn. */
+INLINE void add_lines(char *restrict out, const char **inputs, size_t start, const size_t width,
+                      const enum type type) {
+#define AT(k)                                                                                      \
+    (type == F32 ? ((const f32 *)inputs[k])[start + i]                                             \
+                 : from_bfloat16(((const u16 *)inputs[k])[start + i]))
+#define TWO(k) (AT(k) + AT(k + 1))
+#define FOUR(k) (TWO(k) + TWO(k + 2))
+    const size_t per_line = LINE / SIZE[type];
+    for (size_t line = 0; line < BLOCK; line += per_line) {
+        for (size_t k = 0; k < width; k++) read_ahead(inputs[k] + (start + line) * SIZE[type]);
+        for (size_t lane = 0, i = line; lane < per_line; lane++, i++)
+            ((f32 *)out)[i] = width == 8 ? FOUR(0) + FOUR(4) : width == 4 ? FOUR(0) : TWO(0);
+    }
+}
+
+/* One full block. The constants give each case a loop of its own. */
+INLINE void add_subtree(char *out, const char **inputs, size_t start, size_t width,
+                        enum type type) {
+    if (type == F32 && width == 8) add_lines(out, inputs, start, 8, F32);
+    else if (type == F32 && width == 4) add_lines(out, inputs, start, 4, F32);
+    else if (type == F32) add_lines(out, inputs, start, 2, F32);
+    else if (width == 8) add_lines(out, inputs, start, 8, BF16);
+    else if (width == 4) add_lines(out, inputs, start, 4, BF16);
+    else add_lines(out, inputs, start, 2, BF16);
 }
 
 /* ---- Whole vectors ---- */
@@ -223,10 +248,14 @@ INLINE void add_subtree(char *restrict out, const char **inputs, size_t start, s
 INLINE void stream(char *out, const char *in, size_t size) {
     size_t done = 0;
 #ifdef __x86_64__
-    done = -(uintptr_t)out % 16 < size ? -(uintptr_t)out % 16 : size;
+    done = -(uintptr_t)out % LINE < size ? -(uintptr_t)out % LINE : size;
     memcpy(out, in, done);
-    for (; done + 16 <= size; done += 16)
-        _mm_stream_si128((__m128i *)(out + done), _mm_loadu_si128((const __m128i *)(in + done)));
+    for (; done + LINE <= size; done += LINE) {
+        read_ahead(in + done);
+        for (int i = 0; i < LINE / 16; i++)
+            _mm_stream_si128((__m128i *)(out + done) + i,
+                             _mm_loadu_si128((const __m128i *)(in + done) + i));
+    }
 #endif
     memcpy(out + done, in + done, size - done);
 }
@@ -247,11 +276,11 @@ INLINE uint64_t fold(const struct fold *job) {
     for (size_t start = 0; start < job->length; start += BLOCK) {
         size_t n = job->length - start < BLOCK ? job->length - start : BLOCK, depth = 0;
         for (size_t next = 0; next < job->count;) {
-            size_t width = subtree_width(job, next);
+            size_t width = n == BLOCK ? subtree_width(job, next) : 1;
             enum type type = job->types[next];
             const char *input = job->inputs[next] + start * SIZE[type];
             stack[depth] = scratch[depth];
-            if (width > 1) add_subtree(scratch[depth], job->inputs + next, start, n, width);
+            if (width > 1) add_subtree(scratch[depth], job->inputs + next, start, width, type);
             else if (type != job->partial) widen(scratch[depth], input, n, type);
             else stack[depth] = input;
             depth++;
