@@ -5,6 +5,7 @@ object's `load_state_dict` breaks this, the restore fails rather than train on o
 """
 
 import json
+import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -160,7 +161,27 @@ class _Restorer(Builder):
             current.load_state_dict(saved)
         except (RuntimeError, ValueError, KeyError) as error:
             raise UsageError(f"state {name!r} does not fit the saved one: {error}") from error
+        torch = sys.modules.get("torch")
+        if torch is not None and isinstance(current, torch.optim.Optimizer):
+            _repair_optimizer(current, saved)
         return current
+
+
+def _repair_optimizer(optimizer: Any, saved: dict[str, Any]) -> None:
+    """Give the loaded tensors the dtype and the layout that training would have left them in.
+
+    torch rounds each to its parameter's dtype, float32 state of a bfloat16 model included. A
+    snapshot keeps no strides, and fused kernels assume those of the parameter.
+    """
+    groups = zip(optimizer.param_groups, saved.get("param_groups", ()), strict=False)
+    for group, saved_group in groups:
+        for parameter, number in zip(group["params"], saved_group["params"], strict=True):
+            for key, value in saved["state"].get(number, {}).items():
+                if is_tensor(value) and key in optimizer.state.get(parameter, ()):
+                    if value.shape == parameter.shape and not parameter.is_contiguous():
+                        like = sys.modules["torch"].empty_like(parameter, dtype=value.dtype)
+                        value = like.copy_(value)
+                    optimizer.state[parameter][key] = value
 
 
 def _read(buffer: Any) -> tuple[Node, dict[str, NDArray[Any]], dict[str, str]]:

@@ -1,0 +1,186 @@
+import numpy as np
+import pytest
+
+from samestep.core.errors import UsageError
+from samestep.worker import tensors
+from samestep.worker.seeding import seed_generators
+from samestep.worker.state import State, decode
+from samestep.worker.state_guard import watch_optimizers
+
+torch = pytest.importorskip("torch")
+nn, optim, schedules = torch.nn, torch.optim, torch.optim.lr_scheduler
+
+OPTIMIZERS = {
+    "adamw": optim.AdamW,
+    "fused": lambda parameters: optim.AdamW(parameters, fused=True),
+    "momentum": lambda parameters: optim.SGD(parameters, lr=0.1, momentum=0.9),
+    "nadam": optim.NAdam,
+    "adagrad": optim.Adagrad,
+    "rmsprop": optim.RMSprop,
+}
+SCHEDULERS = {
+    "lambda": lambda o: schedules.LambdaLR(o, lambda step: 1 / (step + 1)),
+    "multistep": lambda o: schedules.MultiStepLR(o, [1, 4]),
+    "onecycle": lambda o: schedules.OneCycleLR(o, 0.1, total_steps=10),
+    "restarts": lambda o: schedules.CosineAnnealingWarmRestarts(o, 2),
+    "cyclic": lambda o: schedules.CyclicLR(o, 0.01, 0.1),
+    "sequential": lambda o: schedules.SequentialLR(
+        o, [schedules.LinearLR(o), schedules.CosineAnnealingLR(o, 5)], [2]
+    ),
+}
+
+
+def snapshot(state):
+    return bytes(state.snapshot(lambda nbytes: np.empty(nbytes, np.uint8)))
+
+
+def build(optimizer="adamw", scheduler="lambda", dtype=torch.float32, width=4):
+    model = nn.Sequential(nn.Linear(width, width), nn.BatchNorm1d(width), nn.Linear(width, width))
+    model[2].weight = model[0].weight
+    optimizer = OPTIMIZERS[optimizer](model.to(dtype).parameters())
+    return {"model": model, "optimizer": optimizer, "scheduler": SCHEDULERS[scheduler](optimizer)}
+
+
+def train(values, steps):
+    for step in steps:
+        seed_generators(step)
+        values["optimizer"].zero_grad()
+        inputs = torch.randn(5, 4, dtype=values["model"][0].weight.dtype)
+        values["model"](inputs).square().sum().backward()
+        values["optimizer"].step()
+        values["scheduler"].step()
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"optimizer": name} for name in OPTIMIZERS]
+    + [{"scheduler": name} for name in SCHEDULERS]
+    + [{"optimizer": name, "dtype": torch.bfloat16} for name in OPTIMIZERS],
+    ids=str,
+)
+def test_a_joiner_and_a_rewound_rank_train_on_like_the_donor(options):
+    donor, joiner = State(build(**options)), State(build(**options))
+    initial = snapshot(donor)
+    train(donor.values, range(3))
+    weight = joiner.values["model"][0].weight
+    joiner.restore(snapshot(donor))
+    assert joiner.values["model"][2].weight is weight
+    train(donor.values, range(3, 6))
+    train(joiner.values, range(3, 6))
+    assert snapshot(joiner) == snapshot(donor)
+
+    joiner.restore(initial)
+    assert snapshot(joiner) == initial
+    train(joiner.values, range(6))
+    assert snapshot(joiner) == snapshot(donor)
+
+
+def test_a_fused_optimizer_of_a_channels_last_model_is_restored():
+    def step(state):
+        weight = state.values["model"].weight
+        weight.grad = weight.detach().square()
+        state.values["optimizer"].step()
+
+    models = [nn.Conv2d(3, 3, 2).to(memory_format=torch.channels_last) for _ in range(2)]
+    donor, joiner = (
+        State({"model": model, "optimizer": OPTIMIZERS["fused"](model.parameters())})
+        for model in models
+    )
+    step(donor)
+    joiner.restore(snapshot(donor))
+    step(donor)
+    step(joiner)
+    assert snapshot(joiner) == snapshot(donor)
+
+
+def test_a_joiner_learns_what_was_frozen():
+    donor, joiner = State(build()), State(build())
+    donor.values["model"][1].requires_grad_(False)
+    joiner.restore(snapshot(donor))
+    assert [p.requires_grad for p in joiner.values["model"][1].parameters()] == [False, False]
+
+
+def test_decoded_state_loads_into_fresh_objects():
+    trained, fresh = build(), build()
+    train(trained, range(2))
+    for key, saved in decode(snapshot(State(trained))).items():
+        fresh[key].load_state_dict(saved)
+    assert snapshot(State(fresh)) == snapshot(State(trained))
+
+
+@pytest.mark.parametrize("other", [{"width": 5}, {"dtype": torch.float64}])
+def test_another_model_is_refused(other):
+    with pytest.raises(UsageError, match="state 'model'"):
+        State(build(**other)).restore(snapshot(State(build())))
+
+
+def test_digests_name_a_buffer():
+    state = State(build())
+    before = state.digests(0, whole=True)
+    state.values["model"][1].running_mean += 1
+    assert dict(state.digests(0, whole=True).items() - before.items()).keys() == {
+        "model.1.running_mean"
+    }
+
+
+@pytest.mark.parametrize("missing", ["model", "optimizer", "scheduler"])
+def test_training_what_is_not_in_the_state_is_refused(missing):
+    values = build()
+    kept = {key: value for key, value in values.items() if key != missing}
+    with watch_optimizers(kept), pytest.raises(UsageError, match=f'"{missing}": {missing}'):
+        train(values, range(1))
+
+
+def test_wrapped_stateless_and_scratch_optimizers_are_allowed():
+    values, probe, plain = build(), build(), nn.Linear(1, 1)
+
+    class Trainer:
+        load_state_dict = None
+
+        def state_dict(self):
+            return {key: value.state_dict() for key, value in values.items()}
+
+    with watch_optimizers({"trainer": Trainer(), "plain": plain}):
+        train(values, range(1))
+        train(probe, range(1))
+        plain(torch.ones(1)).backward()
+        optim.SGD(plain.parameters(), lr=0.1).step()
+    assert values["scheduler"].last_epoch == probe["scheduler"].last_epoch == 1
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.int64, torch.bool])
+@pytest.mark.parametrize("shape", [(), (0, 2), (3, 2), (1 << 20,)])
+def test_tensors_become_arrays_and_come_back(dtype, shape):
+    tensor = torch.ones(shape, dtype=dtype, requires_grad=dtype.is_floating_point)
+    array = tensors.as_array(tensor)
+    assert array.dtype == tensors.as_dtype(dtype)
+    copy = tensors.tensor_copy(array)
+    assert copy.dtype == dtype and torch.equal(copy, tensor)
+    tensors.tensor_view(array).zero_()
+    assert not tensor.any() and copy.all()
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_memory_is_reused_only_after_its_last_view_is_gone(dtype):
+    ones = tensors.as_array(torch.ones(1 << 20, dtype=dtype))
+    view = tensors.tensor_copy(ones)[:5]
+    address = view.data_ptr()
+    other = tensors.tensor_copy(np.zeros_like(ones))
+    assert view.all() and other.data_ptr() != address
+    del view
+    assert tensors.tensor_copy(ones).data_ptr() == address
+
+
+@pytest.mark.parametrize(
+    ("value", "message"),
+    [
+        (torch.eye(2).to_sparse(), "to_dense"),
+        (torch.empty(1, device="meta"), "CPU memory"),
+        ([[1], [1, 2]], "not one array"),
+        ("text", "got a str"),
+        (None, "got a NoneType"),
+    ],
+)
+def test_what_is_not_an_array_is_refused(value, message):
+    with pytest.raises(UsageError, match=message):
+        tensors.as_array(value)
