@@ -138,10 +138,11 @@ class Ledger:
             self._reader = sqlite3.connect(self._path, isolation_level=None)
 
     def _check(self, database: sqlite3.Connection, coordinators: int) -> tuple[_Head, Outline]:
+        database.execute("PRAGMA page_size = 1024")  # A commit's two pages then fit one disk block.
         database.execute("PRAGMA journal_mode = WAL")
         database.execute("PRAGMA synchronous = FULL")
         # A sync costs half as much once the write-ahead log has stopped growing.
-        database.execute("PRAGMA wal_autocheckpoint = 256")
+        database.execute("PRAGMA wal_autocheckpoint = 512")
         found = _read_head(database, self._path)
         if found is None:
             found = _Head(os.urandom(16), coordinators, 0, 0, _checksum(b"\x90")), Outline()

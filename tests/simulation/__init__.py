@@ -1,0 +1,1 @@
+"""Seeded simulations of the production protocol code. `python -m tests.simulation -h` runs them."""

@@ -1,0 +1,200 @@
+"""Production consensus nodes on simulated disks, and a referee who sees all of them."""
+
+from random import Random
+
+from samestep.protocol.consensus import TICK_S, Node, Outline, Write
+from samestep.protocol.consensus.replication import Leader
+
+from .world import Process, require
+
+EMPTY = Write(0, Outline(), False)
+
+
+class Seat:
+    """What outlives a coordinator's process: its disk, and the mark in its machine's memory."""
+
+    def __init__(self, address):
+        self.address = address
+        self.database_id, self.head, self.rows = 0, EMPTY, {}
+        self.backups = []
+        self.mark = None
+        self.damaged = False
+        self.harmed = False  # Was ever damaged.
+        self.sync_s = 0.001
+
+    def apply(self, write):
+        if write.block:
+            for index, payload in enumerate(write.block.payloads, write.block.start):
+                self.rows[write.block.term, index] = payload
+        if write.outline.term != self.head.outline.term:
+            outline = write.outline
+            self.rows = {
+                (term, index): payload
+                for (term, index), payload in self.rows.items()
+                if term >= outline.term or outline.term_at(index)[0] == term
+            }
+        self.head = write
+
+    def holds(self, index, payload):
+        outline = self.head.outline
+        return index < outline.length and self.rows[outline.term_at(index)[0], index] == payload
+
+    def back_up(self):
+        self.backups.append((self.database_id, self.head, dict(self.rows)))
+
+    def damage(self, random):
+        """Roll the disk back, or empty it."""
+        blank = (random.getrandbits(32), EMPTY, {})
+        self.database_id, self.head, rows = random.choice([blank, *self.backups[-3:]])
+        self.rows = dict(rows)
+        self.damaged = self.harmed = True
+
+    def mark_vouches(self):
+        database_id, promised, position = self.mark or (None, 0, 0)
+        return (
+            database_id == self.database_id
+            and self.head.promised >= promised
+            and self.head.outline.position >= position
+        )
+
+
+class Coordinator(Process):
+    """The host and the disk of a node, as `Replica` is in production. Subclasses are the user."""
+
+    def __init__(self, ledger, seat):
+        super().__init__(ledger.world, seat.address)
+        self.ledger, self.seat = ledger, seat
+        self._unsynced, self._syncing = [], False
+        voter = seat.mark_vouches()
+        if voter:
+            seat.damaged = False
+        else:
+            seat.mark = None
+        self.node = Node(
+            me=self.address,
+            coordinators=ledger.addresses,
+            found=Write(seat.head.promised, seat.head.outline, voter),
+            disk=self,
+            host=self,
+            listener=self,
+            random=Random(self.world.random.getrandbits(64)),
+        )
+        self._tick_s = TICK_S * self.world.random.uniform(0.9, 1.1)
+        self.after(0, self._tick)
+
+    def receive(self, _sender, message):
+        self.node.receive(message)
+
+    def die(self):
+        super().die()
+        for write in self._unsynced[: self.world.random.randint(0, len(self._unsynced))]:
+            self.seat.apply(write)  # It reached the disk, but not the mark.
+
+    def _tick(self):
+        self.after(self._tick_s, self._tick)
+        self.node.tick()
+
+    # The node's ports.
+
+    def send(self, address, message):
+        self.world.send(self.address, address, message)
+
+    def soon(self, callback):
+        self.after(0, callback)
+
+    def read(self, term, start, stop):
+        return [self.seat.rows[term, index] for index in range(start, stop)]
+
+    def write(self, write):
+        self._unsynced.append(write)
+        self._sync()
+
+    def learned(self, index, payload):
+        self.ledger.check_report(self, index, payload)
+
+    def lead(self, term):
+        self.world.note("lead", self.address, term)
+
+    def follow(self):
+        self.world.note("follow", self.address)
+
+    def _sync(self):
+        if self._unsynced and not self._syncing:
+            self._syncing = True
+            self.after(self.seat.sync_s * self.world.random.random(), self._synced)
+
+    def _synced(self):
+        seat, count = self.seat, self.world.random.randint(1, len(self._unsynced))
+        for write in self._unsynced[:count]:
+            seat.apply(write)
+            self.ledger.check_write(self, write)
+        del self._unsynced[:count]
+        if seat.head.voter:
+            seat.mark = (seat.database_id, seat.head.promised, seat.head.outline.position)
+            seat.damaged = False
+        self._syncing = False
+        self._sync()
+        self.node.synced(count)
+
+
+class Ledger:
+    """Some coordinators, the faults that they must survive, and the checks on what they report."""
+
+    def __init__(self, world, size, program):
+        self.world = world
+        self.addresses = [f"c{number}" for number in range(size)]
+        self.seats = {address: Seat(address) for address in self.addresses}
+        self.reported = []
+        self._program = program
+        self._winners = {}
+
+    def running(self):
+        processes = (self.world.processes.get(address) for address in self.addresses)
+        return [process for process in processes if process and process.alive]
+
+    def leaders(self):
+        return [each for each in self.running() if isinstance(each.node.role, Leader)]
+
+    def start(self, *addresses):
+        running = [each.address for each in self.running()]
+        for address in addresses or self.addresses:
+            if address not in running:
+                self._program(self, self.seats[address])
+
+    def crash(self, address, *, reboot=False, damage=False):
+        world, seat = self.world, self.seats[address]
+        if world.processes[address].alive:
+            world.processes[address].die()
+            world.note("coordinator crash", address)
+        if reboot:
+            seat.mark = None
+            world.note("coordinator reboot", address)
+        else:  # Its kernel closes its sockets.
+            for peer in self.running():
+                if (address, peer.address) not in world.cuts:
+                    peer.after(0.002, peer.node.peer_closed, address)
+        damaged = {each.address for each in self.seats.values() if each.damaged} | {address}
+        if damage and len(damaged) <= len(self.seats) // 2:
+            seat.damage(world.random)
+            world.note("disk rollback", address, seat.head)
+        elif world.random.random() < 0.5:
+            seat.back_up()
+
+    def check_write(self, coordinator, write):
+        if write.voter and write.block is None and isinstance(coordinator.node.role, Leader):
+            ballot = coordinator.node.role.ballot
+            winner = self._winners.setdefault(ballot.term, ballot)
+            require(winner == ballot, f"term {ballot.term} was won twice")
+
+    def check_report(self, coordinator, index, payload):
+        if index < len(self.reported):
+            require(
+                self.reported[index] == payload,
+                f"{coordinator.address} learned another entry {index} than was reported before",
+            )
+            return
+        require(index == len(self.reported), f"{coordinator.address} skipped to entry {index}")
+        self.reported.append(payload)
+        # A disk that was damaged since it acknowledged the entry did its duty.
+        copies = sum(seat.holds(index, payload) or seat.harmed for seat in self.seats.values())
+        require(copies > len(self.seats) // 2, f"entry {index} was reported with {copies} copies")

@@ -1,0 +1,42 @@
+"""Bugs for the simulator to find. Each is the production code with one phrase changed."""
+
+import inspect
+import sys
+import textwrap
+from unittest.mock import patch
+
+from samestep.protocol.consensus.election import Candidate
+from samestep.protocol.consensus.log import Log
+from samestep.protocol.consensus.node import Node
+from samestep.protocol.consensus.replication import Follower, Leader
+
+LEDGER_BUGS = {
+    "early rejoin": (Log.__init__, "= found.voter", "= True"),
+    "a promise makes a voter": (Log.promise, "= term", "= term; self.voter = True"),
+    "no roster": (Node._admit, "self.boot in ballot.roster and", ""),
+    "a term promised twice": (Node._on_prepare, "term > self", "term >= self"),
+    "no confirm round": (Candidate._count, "self._promises.keys() - {self._peers.me}", "set()"),
+    "the longest log wins": (Candidate._copy_if_confirmed, ".position", ".length"),
+    "no fence": (Node._admit, "and ballot.term >= self.log.promised", ""),
+    "a vote before the copy ends": (Follower.take, "copy.held < self._opening", "False"),
+    "an adopted entry is reported": (Leader.__init__, "| None = None", "= adopted.length"),
+    "an acknowledgement counted twice": (
+        Leader._count,
+        "self._stored[address] =",
+        "self._stored[address] = self._stored[address * 2] =",
+    ),
+    "an old term's acknowledgement": (Leader.acknowledge, "stored.ballot == self.ballot", "True"),
+    "acknowledged before the sync": (Follower._acknowledge, ".durable.outline", ".outline"),
+    "a stale confirmation": (Leader.is_confirmed, "echoed >= probe", "True"),
+}
+
+
+def plant(method, phrase, replacement):
+    """A context in which the method's source reads differently."""
+    source = textwrap.dedent(inspect.getsource(method))
+    if source.count(phrase) != 1:
+        raise LookupError(f"{method.__qualname__} no longer says {phrase!r} once")
+    module, defined = sys.modules[method.__module__], {}
+    exec(source.replace(phrase, replacement), vars(module), defined)
+    owner = getattr(module, method.__qualname__.split(".")[0])
+    return patch.object(owner, method.__name__, defined[method.__name__])

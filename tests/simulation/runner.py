@@ -1,0 +1,19 @@
+"""Runs one seed of a scenario, and says how to see a failure again."""
+
+from . import consensus
+from .world import Violation, World
+
+SCENARIOS = {"ledger": consensus.simulate}
+
+
+def run_seed(scenario, seed, trace=False):
+    """Returns a count of what happened."""
+    world = World(seed, trace)
+    try:
+        SCENARIOS[scenario](world)
+    except Exception as error:
+        raise Violation(
+            f"at {world.now:.4f} s, {type(error).__name__}: {error}\n"
+            f"replay: python -m tests.simulation {scenario} --first {seed} --seeds 1 --trace"
+        ) from error
+    return world.events
