@@ -19,11 +19,17 @@ class JobFailed(SamestepError):
     """The job stopped on every rank. All that was committed is safe."""
 
 
+class Unavailable(SamestepError):
+    """No leader answered in time. The job may be over, starting, or short of coordinators."""
+
+
 class Exit(IntEnum):
     FINISHED = 0
     FAILED = 1  # The program keeps crashing, or its data or a disk is unusable.
     USAGE = 2  # A bad command line, or settings that the ledger refuses.
     MISMATCH = 3  # The ranks disagree on a reduction.
     NOT_REPRODUCIBLE = 4  # A retry or a replay gave other bits, or the states drifted apart.
+    UNAVAILABLE = 69  # No leader answered the command line.
+    BUG = 70  # samestep itself crashed.
     STOPPED = 75  # Stopped on request, with a checkpoint. This is EX_TEMPFAIL: run it again.
     INTERRUPTED = 130

@@ -33,6 +33,7 @@ class History:
         self.checkpoints: dict[int, Checkpoint] = {}
         self.finished = False
         self.halt: Halt | None = None  # Until the job is resumed.
+        self.last_halt: Halt | None = None
         self.resize: Resize | None = None
         self.forks: list[Fork] = []
         self.farewells: dict[int, Farewell] = {}  # By agent id.
@@ -77,7 +78,7 @@ class History:
             case Finish():
                 self.finished = True
             case Halt():
-                self.halt, self.resize = entry, None
+                self.halt, self.last_halt, self.resize = entry, entry, None
                 farewell = Farewell(entry.code, entry.reason)
                 self.farewells.update(dict.fromkeys(entry.agents, farewell))
             case Resize():

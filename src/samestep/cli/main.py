@@ -1,0 +1,72 @@
+"""The `samestep` command: a table of subcommands, and the one place that reports their errors."""
+
+import logging
+import os
+import sys
+import traceback
+from collections.abc import Iterable
+from importlib import import_module
+from typing import Annotated
+
+import typer
+
+from samestep.core.errors import Exit, SamestepError, Unavailable, UsageError
+
+# Each command is the function of that name in its module. Only the one that was asked for is
+# imported, because hundreds of agents may start on one machine.
+COMMANDS = {
+    "index": "index",
+    "run": "run",
+    "coordinator": "roles",
+    "agent": "roles",
+    "status": "status",
+    "stop": "control",
+    "resize": "control",
+}
+_TAKE_A_SCRIPT = {"run", "launch", "agent", "replay"}
+
+
+def build(names: Iterable[str]) -> typer.Typer:
+    app = typer.Typer(add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False)
+    app.callback()(_common)
+    for name in names:
+        command = getattr(import_module(f"samestep.cli.{COMMANDS[name]}"), name)
+        settings = {"allow_interspersed_args": name not in _TAKE_A_SCRIPT}
+        app.command(context_settings=settings)(command)
+    return app
+
+
+def _print_version(wanted: bool) -> None:
+    if wanted:
+        print(import_module("importlib.metadata").version("samestep"))
+        raise typer.Exit
+
+
+def _common(
+    version: Annotated[
+        bool, typer.Option("--version", help="Print the version.", callback=_print_version)
+    ] = False,
+) -> None:
+    """Data-parallel training whose result no crash can change."""
+
+
+def main() -> None:
+    logging.basicConfig(format="samestep: %(message)s")
+    try:
+        build(COMMANDS.keys() & sys.argv[1:2] or COMMANDS)(prog_name="samestep")
+    except UsageError as error:
+        _leave(str(error), Exit.USAGE)
+    except Unavailable as error:
+        _leave(str(error), Exit.UNAVAILABLE)
+    except SamestepError as error:
+        _leave(str(error))
+    except OSError as error:
+        _leave(f"{os.fsdecode(error.filename)}: {error.strerror}" if error.filename else str(error))
+    except Exception:
+        traceback.print_exc()
+        sys.exit(Exit.BUG)
+
+
+def _leave(message: str, code: Exit = Exit.FAILED) -> None:
+    print(f"samestep: {message}", file=sys.stderr)
+    sys.exit(code)

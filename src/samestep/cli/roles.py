@@ -1,0 +1,91 @@
+"""`samestep coordinator` and `samestep agent`: one process each, which nothing here restarts."""
+
+import os
+from pathlib import Path
+from typing import Annotated
+
+from typer import Exit, Option
+
+from samestep.cli.options import (
+    MAX_MACHINES,
+    SECRET_VARIABLE,
+    AgentOptions,
+    CheckpointDir,
+    Coordinators,
+    SecretFile,
+    Verbose,
+    check_coordinator_count,
+    log_as,
+    read_secret,
+    split_addresses,
+    takes_agent_options,
+)
+from samestep.core.errors import UsageError
+from samestep.transport.tcp import split_address
+
+
+def coordinator(
+    listen: Annotated[
+        str, Option(metavar="HOST:PORT", help="This coordinator's entry in --coordinators.")
+    ],
+    coordinators: Coordinators,
+    folder: Annotated[Path, Option("--dir", help="Where its ledger is kept: a local disk.")],
+    secret_file: SecretFile = None,
+    checkpoint_dir: CheckpointDir = None,
+    verbose: Verbose = False,
+) -> None:
+    """Hold one copy of a job's ledger, and lead the job when elected."""
+    addresses = split_addresses(coordinators)
+    check_coordinator_count(len(addresses))
+    if listen not in addresses:
+        raise UsageError(f"--listen {listen} must be one of --coordinators, spelled the same")
+    secret = read_secret(secret_file)
+    log_as(f"coordinator {listen}", verbose=verbose)
+    from samestep.coordinator.main import serve  # Neither role pays for the other's imports.
+
+    serve(
+        listen=listen,
+        coordinators=addresses,
+        folder=folder.absolute(),
+        secret=secret,
+        checkpoint_dir=checkpoint_dir and checkpoint_dir.absolute(),
+    )
+
+
+@takes_agent_options
+def agent(
+    options: AgentOptions,
+    coordinators: Coordinators,
+    folder: Annotated[Path, Option("--dir", help="This agent's own folder, for checkpoints.")],
+    machines: Annotated[int, Option(min=1, max=MAX_MACHINES, help="Machines in the job.")] = 1,
+    listen: Annotated[
+        str | None,
+        Option(
+            metavar="HOST:PORT",
+            help="Where other agents reach this one. Port 0 is any port.",
+            show_default="any port, on the route to the coordinators",
+        ),
+    ] = None,
+    secret_file: SecretFile = None,
+) -> None:
+    """Run one machine's workers. Agents beyond --machines wait as spares."""
+    addresses, policy = split_addresses(coordinators), options.policy(machines)
+    if listen is not None:
+        split_address(listen)
+    secret = read_secret(secret_file)
+    os.environ.pop(SECRET_VARIABLE, None)  # Training code often logs its whole environment.
+    log_as(folder.name if folder.name.startswith("agent") else "agent", verbose=options.verbose)
+    from samestep.agent.main import serve
+
+    code = serve(
+        coordinators=addresses,
+        secret=secret,
+        folder=folder.absolute(),
+        workers=options.workers,
+        policy=policy,
+        command=options.command,
+        threads=options.threads,
+        checkpoint_dir=options.checkpoint_dir and options.checkpoint_dir.absolute(),
+        listen=listen,
+    )
+    raise Exit(code)

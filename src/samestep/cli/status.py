@@ -1,0 +1,123 @@
+"""`samestep status`: how far a job has come, and what it waits for."""
+
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from rich.console import Console
+from rich.live import Live
+from rich.table import Table
+from rich.text import Text
+from typer import Option
+
+from samestep.cli.client import TIMEOUT_S, NoLeader, Target
+from samestep.cli.options import SecretFile
+from samestep.cli.progress import headline
+from samestep.core.status import Coordinator, Status
+
+Folder = Annotated[Path | None, Option("--dir", help="The folder of `samestep run`.")]
+Addresses = Annotated[
+    str | None, Option("--coordinators", metavar="A,B,C", help="Or the coordinators' HOST:PORT.")
+]
+Json = Annotated[bool, Option("--json", help="Print one line of JSON.")]
+Timeout = Annotated[float, Option(min=0.1, metavar="SECONDS", help="How long to await a leader.")]
+
+_WATCH_EVERY_S = 1.0
+
+
+def status(
+    folder: Folder = None,
+    coordinators: Addresses = None,
+    secret_file: SecretFile = None,
+    json: Json = False,
+    watch: Annotated[bool, Option("--watch", help="Repeat until the job ends.")] = False,
+    timeout: Timeout = TIMEOUT_S,
+) -> None:
+    """Show a job's progress, processes and recent faults, during a run or after it."""
+    target = Target.of_options(folder, coordinators, secret_file)
+    if watch:
+        return _watch(target, timeout, json=json)
+    try:
+        print_status(target.status(timeout), json=json)
+    except NoLeader as error:
+        if json:
+            print_status(error, json=True)
+        raise
+
+
+def print_status(news: Status | NoLeader, *, json: bool) -> None:
+    if not json:
+        Console().print(_table(news))
+    elif isinstance(news, Status):
+        print(msgspec.json.encode(news).decode(), flush=True)
+    else:
+        told = {"state": "unavailable", "waiting_for": str(news), "coordinators": news.coordinators}
+        print(msgspec.json.encode(told).decode(), flush=True)
+
+
+def _watch(target: Target, timeout_s: float, *, json: bool) -> None:
+    console = Console()
+    if json or not console.is_interactive:
+        for news in _updates(target, timeout_s):
+            print_status(news, json=json)
+        return
+    with Live(console=console, auto_refresh=False) as live:
+        for news in _updates(target, timeout_s):
+            live.update(_table(news), refresh=True)
+
+
+def _updates(target: Target, timeout_s: float) -> Iterator[Status | NoLeader]:
+    while True:
+        try:
+            status = target.status(timeout_s)
+        except NoLeader as error:
+            yield error
+        else:
+            yield status
+            if status.over:
+                return
+        time.sleep(_WATCH_EVERY_S)
+
+
+def _table(news: Status | NoLeader) -> Table:
+    table = Table.grid(padding=(0, 2))
+    table.add_column(style="bold", no_wrap=True)
+    table.add_column(overflow="fold")
+    rows = _rows(news) if isinstance(news, Status) else [("state", "no leader answers")]
+    for label, text in *rows, ("coordinators", "\n".join(map(_coordinator, news.coordinators))):
+        if text:
+            table.add_row(label, Text(text))  # Not markup: it may quote the user's program.
+    return table
+
+
+def _rows(status: Status) -> Iterator[tuple[str, str]]:
+    halt = status.last_halt if status.state in ("stopped", "failed") else None
+    yield "state", f"{status.state}: {halt.reason}" if halt else status.state
+    yield "progress", headline(status)
+    yield "digest", status.digest
+    spares = sum(agent.spare for agent in status.agents)
+    yield (
+        "world",
+        f"{status.world_size} workers on {status.machines} machines, "
+        f"{spares} spare, view {status.view}",
+    )
+    phases = status.step_time_s.items()
+    yield "step time", ", ".join(f"{phase} {time_s * 1e3:,.1f} ms" for phase, time_s in phases)
+    yield "slowest", ", ".join(f"rank {rank} in {n} steps" for rank, n in status.slowest_ranks)
+    yield "results", ", ".join(f"{key} {value:.6g}" for key, value in status.scalars.items())
+    yield "checkpoints", ", ".join(f"step {step}" for step in status.checkpoints[-5:])
+    yield (
+        "faults",
+        "\n".join(
+            f"{time.strftime('%b %d %H:%M:%S', time.localtime(fault.time))} "
+            f"step {fault.step}: {fault.reason}"
+            for fault in status.faults
+        ),
+    )
+
+
+def _coordinator(one: Coordinator) -> str:
+    facts = one.address or one.dir, one.pid and f"pid {one.pid}", one.leader and "leader"
+    return ", ".join(str(fact) for fact in (*facts, one.waiting_for) if fact)

@@ -1,0 +1,132 @@
+"""Answers to `samestep status`. Only a leader that a majority still follows describes the job."""
+
+import os
+from collections import Counter
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from statistics import fmean
+from typing import Protocol
+
+from samestep.core.entries import Halt
+from samestep.core.errors import Exit
+from samestep.core.messages import Beat, Standing, Task
+from samestep.core.status import (
+    Agent,
+    Coordinator,
+    Ending,
+    Fault,
+    Presence,
+    Report,
+    State,
+    Status,
+    StatusRequest,
+    Worker,
+)
+from samestep.protocol.history import History
+
+_PHASES = "read", "compute", "wait", "reduce", "commit"
+_HALTED: dict[Exit, State] = {Exit.FINISHED: "finished", Exit.STOPPED: "stopped"}
+
+
+class Replica(Protocol):
+    @property
+    def waiting_for(self) -> str | None: ...
+    def confirm(self, callback: Callable[[], None], /) -> None: ...
+
+
+class Roster(Protocol):
+    @property
+    def beats(self) -> Mapping[int, Beat]: ...
+
+
+class Leader(Protocol):
+    @property
+    def roster(self) -> Roster: ...
+    @property
+    def wanted_machines(self) -> int: ...
+    @property
+    def standing(self) -> Standing: ...
+    @property
+    def waiting_for(self) -> str: ...
+
+
+def answer(
+    request: StatusRequest,
+    *,
+    address: str,
+    folder: Path,
+    replica: Replica,
+    history: History,
+    leader: Leader | None,
+    reply: Callable[[Presence | Report], None],
+) -> None:
+    own = Coordinator(address, os.getpid(), str(folder), waiting_for=replica.waiting_for or "")
+    reply(Presence(request.serial, own))
+    if leader is not None:
+        replica.confirm(
+            lambda: reply(Report(request.serial, address, _live(history, leader, request)))
+        )
+
+
+def recorded(history: History) -> Status:
+    """All that the ledger alone can tell, as of a job that no process is running."""
+    view, commits = history.view, history.recent_commits
+    span_s = commits[-1].time - commits[0].time if commits else 0
+    scalars = commits[-1].scalars if commits else {}
+    return Status(
+        state=_HALTED.get(history.halt.code, "failed") if history.halt else "interrupted",
+        committed_steps=history.cursor,
+        total_steps=history.start.limit if history.start else None,
+        digest=_hex(history.chain),
+        step=history.cursor,
+        view=view.number if view else 0,
+        world_size=view.world_size if view else 0,
+        machines=len(view.machines) if view else 0,
+        wanted_machines=len(view.machines) if view else 0,
+        steps_per_s=(len(commits) - 1) / span_s if span_s > 0 else None,
+        step_time_s={
+            phase: fmean([getattr(commit.timing, f"{phase}_us") for commit in commits]) / 1e6
+            for phase in (_PHASES if commits else ())
+        },
+        slowest_ranks=Counter(commit.timing.slowest_rank for commit in commits).most_common(3),
+        scalars={history.keys[place]: value for place, value in scalars.items()},
+        checkpoints=sorted(history.checkpoints),
+        faults=[
+            Fault(view.number, view.start, view.reason, view.time)
+            for view in history.recent_views
+            if view.number > 1
+        ],
+        last_halt=_ending(history.last_halt) if history.last_halt else None,
+    )
+
+
+def _live(history: History, leader: Leader, request: StatusRequest) -> Status:
+    status, beats, standing = recorded(history), leader.roster.beats, leader.standing
+    machines = history.view.machines if history.view and not history.halt else ()
+    status.waiting_for, status.wanted_machines = leader.waiting_for, leader.wanted_machines
+    if not history.halt or beats.keys() - history.farewells.keys():
+        if history.halt or standing.task is Task.WAIT:
+            status.state = "waiting"
+        else:
+            status.state = "replaying" if standing.replayed else "running"
+            status.step = standing.step
+    placed = {machine.id for machine in machines}
+    for id_, beat in beats.items():
+        it = beat.machine
+        status.agents.append(
+            Agent(_hex(id_), beat.pid, it.address, it.home, it.workers, spare=id_ not in placed)
+        )
+    for machine in machines if request.with_workers else ():
+        pids = dict(enumerate(beats[machine.id].worker_pids if machine.id in beats else ()))
+        for local in range(machine.workers):
+            rank = len(status.workers)
+            status.workers.append(Worker(rank, pids.get(local) or None, _hex(machine.id)))
+    return status
+
+
+def _ending(halt: Halt) -> Ending:
+    return Ending(halt.code, halt.reason, halt.time, tuple(map(_hex, halt.agents)))
+
+
+def _hex(value: int) -> str:
+    return f"{value:016x}"
