@@ -1,0 +1,32 @@
+# Every target sets up what it needs in .venv. That takes Python 3.11 or later and a C compiler.
+PYTHON ?= python3
+BIN := .venv/bin
+INSTALLED := .venv/installed
+
+.PHONY: demo test test-slow lint
+
+demo: $(INSTALLED)
+	rm -rf runs/demo
+	$(BIN)/python examples/prepare_corpus.py runs/demo/corpus
+	$(BIN)/samestep index runs/demo/corpus -o runs/demo/corpus.json
+	$(BIN)/samestep run --machines 3 --workers 2 --dir runs/demo/run \
+		examples/language_model.py --manifest runs/demo/corpus.json
+
+test: $(INSTALLED)
+	$(BIN)/pytest
+
+# A test may run a whole cluster, so each gets a few cores.
+test-slow: $(INSTALLED)
+	$(BIN)/pytest -m slow -n $$(( ($$(nproc) + 3) / 4 ))
+
+lint: $(INSTALLED)
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+
+$(BIN)/python:
+	$(PYTHON) -m venv .venv
+
+$(INSTALLED): pyproject.toml setup.py $(shell find src -name '*.[ch]') | $(BIN)/python
+	$(BIN)/pip install --quiet --editable '.[dev]'
+	touch $@
