@@ -1,0 +1,73 @@
+"""The command that runs each system on this machine, and a way to run one for its report."""
+
+import os
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import replace
+from pathlib import Path
+
+from options import Options
+from report import Report
+
+HERE = Path(__file__).resolve().parent
+SAMESTEP = str(Path(sys.executable).with_name("samestep"))
+RECORDS_A_WORKER = 52  # As in the target: 26,667 on 512 workers.
+
+# Each MPI's environment from install_mpi.sh, and what it needs to run in a container.
+MPIS = {
+    "Open MPI": ("openmpi", ["--allow-run-as-root", "--oversubscribe"]),
+    "MPICH": ("mpich", []),
+    "Intel MPI": ("intelmpi", ["-genv", "I_MPI_FABRICS", "shm"]),
+}
+
+
+@contextmanager
+def scratch() -> Iterator[Path]:
+    """A folder in TMPDIR. Commits wait for its disk, so a tmpfs would flatter samestep."""
+    with tempfile.TemporaryDirectory(prefix="samestep-benchmark-") as folder:
+        yield Path(folder)
+
+
+def samestep(
+    options: Options, folder: Path, workers: int, machines: int = 1, *more: str
+) -> list[str]:
+    options = replace(options, batch=options.batch or RECORDS_A_WORKER * workers * machines)
+    layout = [f"--workers={workers}", f"--machines={machines}", f"--dir={folder / 'run'}"]
+    return [SAMESTEP, "run", *layout, *more, str(HERE / "worker.py"), *options.arguments()]
+
+
+def gloo(options: Options, workers: int) -> list[str]:
+    return [sys.executable, str(HERE / "gloo.py"), f"--workers={workers}", *options.arguments()]
+
+
+def mpi_folder(name: str) -> Path:
+    return HERE.parent / f".venv-{MPIS[name][0]}"
+
+
+def mpi(name: str, workers: int, in_place: bool, options: Options) -> list[str]:
+    programs = mpi_folder(name) / "bin"
+    launcher = [str(programs / "mpiexec"), *MPIS[name][1], "-n", str(workers)]
+    program = [str(programs / "python"), str(HERE / "mpi.py"), *["--in-place"] * in_place]
+    return [*launcher, *program, *options.arguments()]
+
+
+def torchrun(options: Options, workers: int) -> list[str]:
+    launcher = [sys.executable, "-m", "torch.distributed.run", f"--nproc-per-node={workers}"]
+    meeting = ["--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1"]
+    program = [str(HERE / "torchrun_worker.py"), *options.arguments()]
+    return [*launcher, *meeting, "--max-restarts=1000", *program]
+
+
+def environment() -> dict[str, str]:
+    return os.environ | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+
+
+def run(command: list[str], report: Path) -> Report:
+    """Run a command whose options name `report` as --json. Its output shows only if it fails."""
+    done = subprocess.run(command, env=environment(), capture_output=True, text=True)
+    if done.returncode or not report.exists():
+        sys.exit(f"{' '.join(command)}\n{done.stdout}{done.stderr}exit code {done.returncode}")
+    return Report.load(report)
