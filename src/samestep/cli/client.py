@@ -48,6 +48,10 @@ class Client:
         self._report: Report | None = None
         self._accepted: Accepted | None = None
 
+    @property
+    def connected(self) -> bool:
+        return any(line.connected for line in self._lines)
+
     async def status(self, timeout_s: float, *, full: bool = True) -> Status:
         """The job as it was at some moment during this call. `full` adds the lists of processes."""
         self._serial += 1
@@ -163,9 +167,10 @@ class Target:
                 return await ask(client, timeout_s)
         give_up = time.monotonic() + timeout_s
         while self.folder.live:
-            addresses = self.folder.addresses()
-            secret = read_secret(self.folder.secret_file) if addresses else b""
-            with closing(Client(addresses, secret)) as client:
+            note = self.folder.note()
+            file = Path(note.secret_file) if note.secret_file else None
+            secret = read_secret(file) if note.coordinators else b""
+            with closing(Client(note.coordinators, secret)) as client:
                 try:
                     return await ask(client, min(timeout_s, _ROUND_S))
                 except NoLeader:

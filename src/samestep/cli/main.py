@@ -17,9 +17,11 @@ from samestep.core.errors import Exit, SamestepError, Unavailable, UsageError
 COMMANDS = {
     "index": "index",
     "run": "run",
+    "launch": "launch",
     "coordinator": "roles",
     "agent": "roles",
     "status": "status",
+    "metrics": "metrics",
     "stop": "control",
     "resize": "control",
 }

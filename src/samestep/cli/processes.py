@@ -22,7 +22,7 @@ _prctl = ctypes.CDLL(None).prctl
 class Processes:
     """Takes over SIGCHLD on the running event loop, so a program has one of these."""
 
-    def __init__(self, *, stdout: int | None, stderr: int | None, inherit: Sequence[int]) -> None:
+    def __init__(self, stdout: int | None, stderr: int | None, inherit: Sequence[int]) -> None:
         self._stdout, self._stderr, self._inherit = stdout, stderr, inherit
         self._children: dict[int, tuple[subprocess.Popen[bytes], Callable[[int], None]]] = {}
         _prctl(_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
@@ -49,8 +49,8 @@ class Processes:
         self._children[child.pid] = child, on_exit
         return child.pid
 
-    def kill_all(self) -> None:
-        """Returns when no descendant is left. No `on_exit` is called."""
+    def close(self) -> None:
+        """Kills every descendant, and returns when none is left. No `on_exit` is called."""
         for child, _ in self._children.values():
             child.returncode = -signal.SIGKILL
         self._children.clear()

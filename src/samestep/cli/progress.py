@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import os
 import sys
 import time
@@ -38,11 +39,10 @@ def headline(status: Status) -> str:
 class Progress:
     """For logs: a line now and then. Children write to their parent's own streams."""
 
-    child_stdout: int | None = None
-    child_stderr: int | None = None
+    streams: tuple[int | None, int | None] = None, None  # For the children's output and errors.
 
-    def __init__(self) -> None:
-        self._due = time.monotonic() + _LINE_EVERY_S / 2
+    def __init__(self, *, silent: bool = False) -> None:
+        self._due = math.inf if silent else time.monotonic() + _LINE_EVERY_S / 2
 
     @staticmethod
     def open() -> "Progress":
@@ -66,8 +66,8 @@ class _Bar(Progress):
     """All that is bound for the terminal passes through one pipe, to be printed above the bar."""
 
     def __init__(self, console: Console) -> None:
-        self._pipe, self.child_stderr = os.pipe()
-        self.child_stdout = self.child_stderr if sys.stdout.isatty() else None
+        self._pipe, inlet = os.pipe()
+        self.streams = inlet if sys.stdout.isatty() else None, inlet
         self._unfinished = b""
         self._live = Live(console=console, auto_refresh=False, transient=True)
         self._live.start()

@@ -2,29 +2,27 @@
 
 import asyncio
 import socket
-import sys
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
+from itertools import count
 from pathlib import Path
 from typing import Annotated
 
-import typer
 from typer import Option
 
-from samestep.cli.client import Client
 from samestep.cli.options import (
     AgentOptions,
     check_coordinator_count,
     log_as,
-    read_secret,
     takes_agent_options,
 )
-from samestep.cli.processes import Processes
+from samestep.cli.plan import Plan
 from samestep.cli.progress import Progress
-from samestep.cli.run_folder import RunFolder
-from samestep.cli.supervisor import End, Supervisor
-from samestep.core.errors import Exit, UsageError
+from samestep.cli.run_folder import Note, RunFolder
+from samestep.cli.supervisor import Supervisor
+from samestep.core.errors import UsageError
 
 MAX_LOCAL_MACHINES = 1024
+_POLL_S = 0.1  # Less than an agent takes to start, so none resumes a job that has just halted.
 
 
 @takes_agent_options
@@ -44,57 +42,45 @@ def run(
     log_as("samestep", verbose=options.verbose)
     home = RunFolder(folder)
     lock = home.lock()
-    before = len(home.addresses())
+    before = len(home.note().coordinators)
     if before and coordinators not in (None, before):
         raise UsageError(f"{folder} has {before} coordinators, and their number cannot change")
     fresh = not home.ledgers() and options.checkpoint_dir is None
     with ExitStack() as stack:
         addresses = [_reserve_port(stack) for _ in range(coordinators or before or 3)]
         home.make_secret()
-        home.publish(addresses)
-        common = [f"--coordinators={','.join(addresses)}", f"--secret-file={home.secret_file}"]
-
-        def coordinator(name: str, address: str) -> list[str]:
-            own = [f"--dir={home.path / name}", f"--listen={address}"]
-            return ["coordinator", *own, *common, *options.flags("checkpoint_dir", "verbose")]
-
-        def agent(name: str) -> list[str]:
-            own = [f"--dir={home.path / name}", "--listen=127.0.0.1:0", f"--machines={machines}"]
-            return ["agent", *own, *common, *options.flags(), "--", *options.command]
-
-        async def supervise() -> End:
-            with closing(Progress.open()) as progress:
-                processes = Processes(
-                    stdout=progress.child_stdout, stderr=progress.child_stderr, inherit=[lock]
-                )
-                names = {f"coordinator-{n}": address for n, address in enumerate(addresses)}
-                try:
-                    return await Supervisor(
-                        Client(addresses, read_secret(home.secret_file)),
-                        processes,
-                        progress,
-                        coordinators={name: coordinator(name, names[name]) for name in names},
-                        agent=agent,
-                        machines=machines,
-                        spares=spares,
-                    ).run(fresh=fresh)
-                finally:
-                    processes.kill_all()
-
-        try:
-            end = asyncio.run(supervise())
-        except KeyboardInterrupt:
-            end = End(Exit.INTERRUPTED, "interrupted; the same command resumes the job")
-    report(end)
+        home.publish(Note(addresses, str(home.secret_file)))
+        plan = Plan(
+            options=options,
+            folder=home.path,
+            secret_file=home.secret_file,
+            addresses=addresses,
+            coordinators=range(len(addresses)),
+            machines=machines,
+            agent_listen="127.0.0.1:0",
+            locks=[lock],
+        )
+        _WholeJob(plan, fresh=fresh, spares=spares).supervise().exit()
 
 
-def report(end: End) -> None:
-    if end.code is not Exit.FINISHED:
-        print(f"samestep: {end.reason}", file=sys.stderr)
-    if end.status is not None and end.code in (Exit.FINISHED, Exit.STOPPED):
-        steps = end.status.committed_steps
-        print(f"{end.code.name.lower()} after {steps:,} steps, digest {end.status.digest}")
-    raise typer.Exit(end.code)
+class _WholeJob(Supervisor):
+    def __init__(self, plan: Plan, *, fresh: bool, spares: int) -> None:
+        super().__init__(plan, fresh=fresh)
+        self._spares = spares
+
+    def staff(self, machines: int) -> None:
+        free = (number for number in count() if number not in self.agents)
+        while len(self.agents) < min(machines, MAX_LOCAL_MACHINES) + self._spares:
+            self.start_agent(next(free))
+
+    async def pause(self) -> None:
+        await asyncio.sleep(_POLL_S)
+
+    def leaderless(self) -> None:
+        """Every coordinator is restarted here, so a leader will come."""
+
+    def open_progress(self) -> Progress:
+        return Progress.open()
 
 
 def _reserve_port(stack: ExitStack) -> str:

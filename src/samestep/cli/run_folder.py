@@ -1,7 +1,7 @@
-"""The folder of `samestep run`. It is locked for as long as any process of the run lives.
+"""The folder of `run` or `launch`. A run's is locked for as long as any of its processes lives.
 
 secret           the job's secret, readable by its owner alone
-run.json         the coordinators' addresses, which mean nothing once the lock is free
+run.json         how to reach the coordinators
 coordinator-N/   a ledger
 agent-N/         checkpoints
 """
@@ -11,19 +11,22 @@ import os
 import secrets
 import time
 from pathlib import Path
+from tempfile import NamedTemporaryFile
 
 import msgspec
 
 from samestep.core import entries
 from samestep.core.errors import DataError, UsageError
 from samestep.protocol.history import History
-from samestep.storage.ledger import most_advanced_log
+from samestep.storage.ledger import DATABASE, most_advanced_log
 
 _LOCK_PATIENCE_S = 3.0
 
 
-class _Note(msgspec.Struct):
-    coordinators: list[str]
+class Note(msgspec.Struct):
+    coordinators: list[str] = []
+    secret_file: str | None = None  # None: the secret is in the environment.
+    launched: bool = False  # No lock spans machines, so this is set until the job ends.
     version: int = 1
 
 
@@ -50,7 +53,7 @@ class RunFolder:
             return False
         descriptor = os.open(self.path, os.O_RDONLY)
         try:
-            return not _try_lock(descriptor, fcntl.LOCK_SH)
+            return not _try_lock(descriptor, fcntl.LOCK_SH) or self.note().launched
         finally:
             os.close(descriptor)
 
@@ -58,21 +61,21 @@ class RunFolder:
         if not self.secret_file.exists():
             _replace(self.secret_file, f"{secrets.token_hex(32)}\n".encode())
 
-    def publish(self, coordinators: list[str]) -> None:
-        _replace(self._note, msgspec.json.encode(_Note(coordinators)))
+    def publish(self, note: Note) -> None:
+        if note != self.note():
+            _replace(self._note, msgspec.json.encode(note))
 
-    def addresses(self) -> list[str]:
-        """Those of the latest run's coordinators, if there was one."""
+    def note(self) -> Note:
         try:
-            return msgspec.json.decode(self._note.read_bytes(), type=_Note).coordinators
+            return msgspec.json.decode(self._note.read_bytes(), type=Note)
         except FileNotFoundError:
-            return []
+            return Note()
         except msgspec.DecodeError as error:
             raise DataError(f"{self._note} is damaged ({error}): delete it") from None
 
     def ledgers(self) -> list[Path]:
         """The coordinators' folders. The folder of one coordinator is accepted too."""
-        if (self.path / "ledger.sqlite").exists():
+        if (self.path / DATABASE).exists():
             return [self.path]
         return sorted(path for path in self.path.glob("coordinator-*") if path.is_dir())
 
@@ -95,10 +98,9 @@ def _try_lock(descriptor: int, kind: int) -> bool:
 
 def _replace(path: Path, content: bytes) -> None:
     """Whole or not at all, even through a power cut, and private from the first byte."""
-    draft = path.with_name(f"{path.name}.draft")
-    draft.unlink(missing_ok=True)
-    with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with NamedTemporaryFile(dir=path.parent, prefix=f"{path.name}.", delete=False) as draft:
+        draft.write(content)
+        draft.flush()
+        os.fsync(draft.fileno())
+    os.replace(draft.name, path)

@@ -1,0 +1,67 @@
+"""A list of hosts in Slurm's notation, and which of them this machine is."""
+
+import os
+import re
+import socket
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import islice
+
+from samestep.cli.options import MAX_MACHINES
+from samestep.core.errors import UsageError
+
+_ITEM = re.compile(r"(?:[^\s,\[]|\[[^\]]*\]?)+")
+_BRACKET = re.compile(r"(.*?)\[(\d{1,9}(?:-\d{1,9})?(?:,\d{1,9}(?:-\d{1,9})?)*)\](.*)")
+_HOST = re.compile(r"[\w.-]+", re.ASCII)
+
+
+def expand(text: str) -> list[str]:
+    """`a,gpu[08-10,15]` is a, gpu08, gpu09, gpu10 and gpu15. White space separates too."""
+    found = (host for item in _ITEM.findall(text) for host in _expand(item))
+    hosts = list(islice(found, MAX_MACHINES + 1))
+    if not 0 < len(hosts) <= MAX_MACHINES:
+        raise UsageError(f"--hosts must name from 1 to {MAX_MACHINES:,} machines")
+    if len(set(hosts)) < len(hosts):
+        raise UsageError("--hosts names a machine twice: use --workers for several on one")
+    return hosts
+
+
+def _expand(item: str) -> Iterator[str]:
+    if _HOST.fullmatch(item):
+        yield item
+    elif match := _BRACKET.fullmatch(item):
+        before, runs, after = match.groups()
+        for run in runs.split(","):
+            first, _, last = run.partition("-")
+            if int(last or first) < int(first):
+                raise UsageError(f"the range {run} in {item} runs backwards")
+            for number in range(int(first), int(last or first) + 1):
+                yield from _expand(f"{before}{number:0{len(first)}}{after}")
+    else:
+        raise UsageError(f"{item!r} is not a host: write names like a,b or node[01-64], no ports")
+
+
+def own_place(hosts: list[str], name: str | None) -> int:
+    """By `name` if given, else by Slurm's name for this node, its host name or its addresses."""
+    for own in [name] if name else [os.environ.get("SLURMD_NODENAME"), socket.gethostname()]:
+        if own in hosts:
+            return hosts.index(own)
+    places = []
+    if name is None:
+        short = socket.gethostname().partition(".")[0]
+        places = [at for at, host in enumerate(hosts) if host.partition(".")[0] == short]
+        if len(places) != 1:
+            places = [at for at, host in enumerate(hosts) if _is_local(host)]
+    if len(places) != 1:
+        raise UsageError(
+            f"cannot tell which of the hosts this machine ({name or socket.gethostname()}) is: "
+            "give --host, spelled as in --hosts"
+        )
+    return places[0]
+
+
+def _is_local(host: str) -> bool:
+    with suppress(OSError, UnicodeError), socket.socket() as probe:
+        probe.bind((host, 0))
+        return True
+    return False
