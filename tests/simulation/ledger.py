@@ -19,7 +19,6 @@ class Seat:
         self.backups = []
         self.mark = None
         self.damaged = False
-        self.harmed = False  # Was ever damaged.
         self.sync_s = 0.001
 
     def apply(self, write):
@@ -47,7 +46,7 @@ class Seat:
         blank = (random.getrandbits(32), EMPTY, {})
         self.database_id, self.head, rows = random.choice([blank, *self.backups[-3:]])
         self.rows = dict(rows)
-        self.damaged = self.harmed = True
+        self.damaged = True
 
     def mark_vouches(self):
         database_id, promised, position = self.mark or (None, 0, 0)
@@ -132,6 +131,7 @@ class Coordinator(Process):
         if seat.head.voter:
             seat.mark = (seat.database_id, seat.head.promised, seat.head.outline.position)
             seat.damaged = False
+        self.ledger.check_disks()
         self._syncing = False
         self._sync()
         self.node.synced(count)
@@ -195,6 +195,19 @@ class Ledger:
             return
         require(index == len(self.reported), f"{coordinator.address} skipped to entry {index}")
         self.reported.append(payload)
-        # A disk that was damaged since it acknowledged the entry did its duty.
-        copies = sum(seat.holds(index, payload) or seat.harmed for seat in self.seats.values())
-        require(copies > len(self.seats) // 2, f"entry {index} was reported with {copies} copies")
+        self.check_disks()
+
+    def check_disks(self):
+        """Whatever was reported or won, a majority remembers. Only damaged disks are excused.
+
+        This fails one or two faults sooner than an entry would be seen to be lost.
+        """
+        sound = [seat for seat in self.seats.values() if not seat.damaged]
+        spare = len(self.seats) // 2
+        term = max(self._winners, default=0)
+        forgetful = sum(seat.head.promised < term for seat in sound)
+        require(forgetful <= spare, f"term {term} was won, but a majority has not promised it")
+        if self.reported:
+            last = len(self.reported) - 1
+            lacking = sum(not seat.holds(last, self.reported[last]) for seat in sound)
+            require(lacking <= spare, f"entry {last} was reported, but a majority lacks it")

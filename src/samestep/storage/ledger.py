@@ -229,6 +229,8 @@ def most_advanced_log(folders: Iterable[Path]) -> StoredLog:
         except CorruptLedger as error:
             errors.append(error)
     for log in sorted(logs, key=lambda log: log.position, reverse=True):
+        if errors and not log.position.term:
+            break  # To answer that nothing was ever committed would hide the damage.
         try:
             for _ in log.payloads:
                 pass

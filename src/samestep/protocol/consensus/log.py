@@ -5,7 +5,7 @@ small blocks that change nothing, and one last write of the outline adopts them 
 """
 
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Protocol
 
 from msgspec import Struct
@@ -87,14 +87,21 @@ class Log:
         """One block from the front of a range that is not empty."""
         term, term_stop = self.outline.term_at(start)
         stop = min(stop, term_stop, start + BLOCK_ENTRIES)
-        for block in reversed(self._recent):
-            if block.term == term:
-                if block.start <= start < block.stop:
-                    cached = block.payloads[start - block.start : stop - block.start]
-                    return Block(term, start, cached)
-                if start < block.start:
-                    stop = min(stop, block.start)  # The disk may not have that one yet.
-        return Block(term, start, fill_block(self._disk.read(term, start, stop)))
+        return Block(term, start, fill_block(self._payloads(term, start, stop)))
+
+    def _payloads(self, term: int, start: int, stop: int) -> Iterator[bytes]:
+        while start < stop:
+            end = stop
+            for block in reversed(self._recent):
+                if block.term == term and block.start <= start < block.stop:
+                    end = min(stop, block.stop)
+                    yield from block.payloads[start - block.start : end - block.start]
+                    break
+                if block.term == term and start < block.start:
+                    end = min(end, block.start)  # The disk may not have that one yet.
+            else:
+                yield from self._disk.read(term, start, end)
+            start = end
 
     def _write(self, block: Block | None) -> None:
         if block is not None:
