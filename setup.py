@@ -1,4 +1,4 @@
-"""Builds the one native module. Everything else is in pyproject.toml."""
+"""Builds the native modules. Everything else is in pyproject.toml."""
 
 from setuptools import Extension, setup
 
@@ -13,4 +13,18 @@ kernels = Extension(
     py_limited_api=True,
 )
 
-setup(ext_modules=[kernels], options={"bdist_wheel": {"py_limited_api": "cp311"}})
+loops = [
+    Extension(
+        name.replace("/", "."),
+        sources=[f"src/{name}.c"],
+        depends=headers,
+        extra_compile_args=["-O3", "-g0"],
+        py_limited_api=True,
+    )
+    for name, headers in [
+        ("samestep/core/_permute", []),
+        ("samestep/data/_records", ["src/samestep/data/_scan.h"]),
+    ]
+]
+
+setup(ext_modules=[kernels, *loops], options={"bdist_wheel": {"py_limited_api": "cp311"}})

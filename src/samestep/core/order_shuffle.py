@@ -10,6 +10,8 @@ from math import isqrt
 import numpy as np
 from numpy.typing import NDArray
 
+from samestep.core import _permute
+
 Ids = NDArray[np.int64]
 
 
@@ -19,32 +21,13 @@ def derive_key(*parts: int | str) -> int:
     return int.from_bytes(blake2b(text, digest_size=8).digest(), "little")
 
 
-def _mix(z: NDArray[np.uint64]) -> NDArray[np.uint64]:
-    z = z * np.uint64(0xBF58476D1CE4E5B9)
-    return (z ^ (z >> np.uint64(32))) * np.uint64(0x94D049BB133111EB)
-
-
 def permute(values: Ids, tweaks: Ids, size: int, key: int, inverse: bool = False) -> Ids:
     """Send each value through the permutation of `[0, size)` that `key` and its tweak choose."""
-    rows = isqrt(size - 1) + 1
-    sides = (np.uint64(rows), np.uint64(-(-size // rows)))
-    rounds = range(8 if size > 1 << 16 else 24)
-    keys = _mix(tweaks.astype(np.uint64) + np.uint64(key))
-    keys = _mix(keys ^ (keys >> np.uint64(32)))
-    out = values.astype(np.uint64)
-    todo = np.arange(len(out))
-    while len(todo):
-        halves = list(np.divmod(out[todo], sides[1]))
-        own = keys[todo]
-        for turn in reversed(rounds) if inverse else rounds:
-            side = sides[turn & 1]
-            noise = _mix(halves[~turn & 1] + own + np.uint64(turn * 0x9E3779B97F4A7C15 % 2**64))
-            shift = (noise >> np.uint64(32)) * side >> np.uint64(32)
-            moved = halves[turn & 1] + (side - shift if inverse else shift)
-            halves[turn & 1] = np.minimum(moved, moved - side)
-        out[todo] = halves[0] * sides[1] + halves[1]
-        todo = todo[out[todo] >= size]
-    return out.astype(np.int64)
+    rounds = 8 if size > 1 << 16 else 24  # A round mixes less when the halves are small.
+    moved = np.array(values, np.int64)
+    tweaks = np.ascontiguousarray(tweaks, np.int64)
+    _permute.permute(moved, tweaks, size, isqrt(size - 1) + 1, key, rounds, inverse)
+    return moved
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,53 +1,159 @@
-"""What a worker reads: the ids and records of its slots, worked out ahead of the steps."""
+"""What a worker reads: the ids and records of its slots, worked out ahead of the steps.
+
+Every answer is the one that the order and the files give for that step and slot. Working ahead
+changes only when the work is done: a fault that is met early is reported by the step that it
+belongs to. No file is touched until the program first asks for records.
+"""
 
 from collections.abc import Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from samestep.core.errors import DataError
 from samestep.core.order import Order
 from samestep.core.order_shuffle import Ids
 from samestep.core.tree import cut
+from samestep.data import table
 from samestep.data.manifest import Manifest, holding
 from samestep.data.reader import Reader
 
+STRETCH_IDS = 16384
+STRETCH_RECORDS, STRETCH_BYTES = 2048, 4 << 20
+"""Limits on a stretch, unless one step is more. Two stretches are in memory at a time."""
+
+
+@dataclass(slots=True)
+class _Stretch:
+    """This rank's share of some consecutive steps of one size."""
+
+    steps: range
+    size: int
+    ids: Ids
+    stored: Future[Sequence[Any]] | None = None
+
 
 class Feed:
+    """For one thread."""
+
     def __init__(self, manifest: Manifest, order: Order) -> None:
         self._manifest, self._order = manifest, order
-        self._reader = Reader(manifest)
         self._names = np.array([source.name for source in manifest.sources])
-        self._held, self._slots, self._first, self._size = range(0), 0, 0, 0
-        self._rows = np.empty((0, 0), np.int64)
+        self._held, self._slots = range(0), 0
+        self._now = _Stretch(range(0), 0, np.empty((0, 0), np.int64))
+        self._next: _Stretch | None = None
+        self._thread: ThreadPoolExecutor | None = None
 
     def expect(self, step: int, held: range, slots: int) -> None:
         """Say which slots this rank holds at `step`. A hint: it never changes an answer."""
-        if (held, slots) != (self._held, self._slots) or not (
-            0 <= step - self._first < len(self._rows)
-        ):
-            self._held, self._slots, self._first = held, slots, step
-            self._size = self._order.size(step)
-            steps = max(1, 16384 * slots // max(1, self._size * len(held)))
-            self._rows = self._order.ahead(step, steps, held, slots)
+        if held != self._held or slots != self._slots:
+            self._held, self._slots = held, slots
+        elif step in self._now.steps:
+            return
+        elif self._next and step in self._next.steps:
+            self._now, self._next = self._next, None
+            return
+        self._forget()
+        self._now = self._plan(step, 1 if self._thread else STRETCH_IDS)
 
     def ids(self, step: int, slot: int, slots: int) -> Ids:
-        if slots != self._slots or slot not in self._held:
+        if (span := self._span(step, slot, slots)) is None:
             return self._order.slot_ids(step, slot, slots)
-        self.expect(step, self._held, slots)
-        columns, first = cut(self._size, slots, slot), cut(self._size, slots, self._held[0]).start
-        return self._rows[step - self._first, columns.start - first : columns.stop - first].copy()
+        return self._now.ids.ravel()[span].copy()
 
     def records(self, step: int, slot: int, slots: int) -> Sequence[Any]:
-        return self._reader.read(self.ids(step, slot, slots))
+        """Raises `DataError` if a file that holds one of them has changed or gone."""
+        if (span := self._span(step, slot, slots)) is None:
+            return self.reader.read(self._order.slot_ids(step, slot, slots))
+        if self._now.stored is None and len(self._now.steps) > 1:
+            self._now = self._plan(step, 1)  # The program is waiting, so read this step alone.
+            return self.records(step, slot, slots)
+        if self._next is None:
+            self._read_ahead(self._now)
+            self._next = self._plan(self._now.steps.stop, 2 * len(self._now.steps))
+            self._read_ahead(self._next)
+        ids = self._now.ids.ravel()[span]
+        try:
+            stored = self._read_ahead(self._now).result()[span]
+        except DataError:  # It may belong to another step or slot of the stretch.
+            stored = self.reader.fetch(ids, self._lanes(self._now))
+        return self.reader.decode(ids, stored)
 
     def sources(self, step: int, slot: int, slots: int) -> NDArray[np.str_]:
         """The name of each record's source."""
         return self._names[holding(self._manifest.first_ids, self.ids(step, slot, slots))]
 
     def offset(self, record_id: int) -> int | None:
-        """The record's byte offset in the file that `Manifest.place` names, if it has one."""
-        return self._reader.offset(record_id)
+        """The record's byte offset in its (decompressed) file. Rows and bare ids have none."""
+        self._manifest.place(record_id)  # Refuses an id that is out of range.
+        number = int(holding(self._manifest.first_ids, np.array(record_id)))
+        source = self._manifest.sources[number]
+        if not source.files or source.blocks:
+            return None
+        entry = record_id - int(self._manifest.first_ids[number])
+        return int(table.read_entries(source.files, entry, 1)["offset"][0])
+
+    @cached_property
+    def reader(self) -> Reader:
+        return Reader(self._manifest)
 
     def close(self) -> None:
-        pass
+        self._forget()
+        self._slots = 0
+        if self._thread:
+            self._thread.shutdown()
+            self._thread = None
+        if "reader" in vars(self):
+            self.reader.close()
+
+    def _span(self, step: int, slot: int, slots: int) -> slice | None:
+        """Where the slot lies in the current stretch, unless it is not one that we expect."""
+        if slots != self._slots or slot not in self._held:
+            return None
+        self.expect(step, self._held, slots)
+        now = self._now
+        columns, first = cut(now.size, slots, slot), cut(now.size, slots, self._held.start).start
+        row = (step - now.steps.start) * now.ids.shape[1] - first
+        return slice(row + columns.start, row + columns.stop)
+
+    def _plan(self, step: int, steps: int) -> _Stretch:
+        size = self._order.size(step)
+        most = self._records_ahead if self._thread else STRETCH_IDS
+        steps = min(steps, most // max(1, -(-size * len(self._held) // self._slots)))
+        ids = self._order.ahead(step, max(1, steps), self._held, self._slots)
+        return _Stretch(range(step, step + len(ids)), size, ids)
+
+    @cached_property
+    def _records_ahead(self) -> int:
+        """As many records as fit in a stretch, were they all of the bulkiest source."""
+        most = STRETCH_RECORDS
+        for source in self._manifest.sources:
+            if source.files:
+                most = min(
+                    most, STRETCH_BYTES * sum(source.counts) // (sum(source.files.sizes) + 1)
+                )
+            if source.blocks:  # A row keeps its whole block in memory.
+                most = min(most, source.blocks.rows)
+        return most
+
+    def _read_ahead(self, stretch: _Stretch) -> Future[Sequence[Any]]:
+        if stretch.stored is None:
+            self._thread = self._thread or ThreadPoolExecutor(1, "samestep-prefetch")
+            lanes = self._lanes(stretch)
+            stretch.stored = self._thread.submit(self.reader.fetch, stretch.ids.ravel(), lanes)
+        return stretch.stored
+
+    def _lanes(self, stretch: _Stretch) -> int:
+        """At most how many lanes the stretch reads from."""
+        width: int = stretch.ids.shape[1]
+        return min(width, width * self._order.lanes // stretch.size + 2)
+
+    def _forget(self) -> None:
+        for stretch in (self._now, self._next):
+            if stretch and stretch.stored:
+                stretch.stored.cancel()
+        self._next = None

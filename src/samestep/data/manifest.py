@@ -203,6 +203,20 @@ def holding(firsts: Ids, items: Ids) -> Ids:
     return firsts.searchsorted(items, side="right") - 1
 
 
+def is_manifest(path: StrPath) -> bool:
+    if not (os.path.isfile(path) and os.access(path, os.R_OK)):
+        return False
+    with open(path, "rb") as stream:
+        return b'"samestep_manifest"' in stream.read(64)
+
+
+def check_replaceable(path: StrPath) -> None:
+    """Refuse an output path that would cost the user a file."""
+    empty = os.path.isfile(path) and not os.path.getsize(path)
+    if os.path.exists(path) and not empty and not is_manifest(path):
+        raise UsageError(f"{path} exists and is not a manifest; choose another name with -o")
+
+
 def _read(path: Path) -> _Stored:
     remedy = "`samestep index PATH -o corpus.json` makes one"
     try:

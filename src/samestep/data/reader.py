@@ -1,43 +1,100 @@
-"""Records by id, from any mix of sources."""
+"""Records by id, from any mix of sources.
 
-import os
+Reading has two halves. `fetch` does the waiting, and gives values that nothing can change, so
+they may be read ahead and kept. `decode` makes fresh records from them for each call, so what a
+program does to its records never reaches a retry.
+"""
+
+import resource
+import threading
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, Protocol, cast
+
+import numpy as np
 
 from samestep.core.order_shuffle import Ids
-from samestep.data import table
-from samestep.data.manifest import Manifest, holding, starts
+from samestep.data import formats
+from samestep.data.manifest import Files, Manifest, Source, holding
+from samestep.data.ranges import RangeStore
+
+MAX_DESCRIPTORS = 4096
+
+
+class Store(Protocol):
+    def fetch(self, ids: Ids, lanes: int) -> Sequence[Any]: ...
+    def close(self) -> None: ...
 
 
 class Reader:
+    """Safe to share between threads."""
+
     def __init__(self, manifest: Manifest) -> None:
-        self._source = manifest.sources[0]
-        self._firsts = starts(self._source.counts)
+        self._manifest = manifest
+        self._lock = threading.Lock()
+        self._decoders = [
+            formats.load(source.files.layout).decode if source.files else _just_ids
+            for source in manifest.sources
+        ]
+        self._stores: dict[int, Store] = {}
 
     def read(self, ids: Ids) -> Sequence[Any]:
-        if not (files := self._source.files):
-            return ids.copy()
-        index, records = table.open_table(files), []
-        try:
-            for record, file in zip(ids.tolist(), holding(self._firsts, ids).tolist(), strict=True):
-                offset, length, checksum = table.read_entries(index, record, 1).item()
-                try:
-                    with open(files.stored(file), "rb", buffering=0) as stream:
-                        table.check_size(files, file, os.fstat(stream.fileno()).st_size)
-                        records.append(os.pread(stream.fileno(), length, offset))
-                except OSError as error:
-                    raise table.unreadable(files, file, error) from None
-                if table.checksums(records[-1:])[0] != checksum:
-                    raise table.changed(files, file, f"the record at byte {offset:,} differs")
-        finally:
-            os.close(index)
+        return self.decode(ids, self.fetch(ids))
+
+    def fetch(self, ids: Ids, lanes: int = 1) -> Sequence[Any]:
+        """`lanes` says how many the caller reads from, and so how many blocks are worth keeping."""
+        with self._lock:
+            if len(self._decoders) == 1:
+                return self._fetch(0, ids, lanes)
+            stored: list[Any] = [None] * len(ids)
+            for source, places in self._by_source(ids):
+                for place, item in zip(
+                    places, self._fetch(source, ids[places], lanes), strict=True
+                ):
+                    stored[place] = item
+            return stored
+
+    def decode(self, ids: Ids, stored: Sequence[Any]) -> Sequence[Any]:
+        if len(self._decoders) == 1:
+            return self._decoders[0](stored)
+        records = list(stored)
+        for source, places in self._by_source(ids):
+            decoded = self._decoders[source]([stored[place] for place in places])
+            for place, record in zip(places, decoded, strict=True):
+                records[place] = record
         return records
 
-    def offset(self, record_id: int) -> int | None:
-        if not (files := self._source.files):
-            return None
-        index = table.open_table(files)
-        try:
-            return int(table.read_entries(index, record_id, 1)["offset"][0])
-        finally:
-            os.close(index)
+    @property
+    def decoded_bytes(self) -> int:
+        """The size of all blocks decoded so far."""
+        return sum(getattr(store, "decoded_bytes", 0) for store in self._stores.values())
+
+    def close(self) -> None:
+        with self._lock:
+            while self._stores:
+                self._stores.popitem()[1].close()
+
+    def _by_source(self, ids: Ids) -> list[tuple[int, list[int]]]:
+        places: dict[int, list[int]] = {}
+        for place, source in enumerate(holding(self._manifest.first_ids, ids).tolist()):
+            places.setdefault(source, []).append(place)
+        return list(places.items())
+
+    def _fetch(self, number: int, ids: Ids, lanes: int) -> Sequence[Any]:
+        source = self._manifest.sources[number]
+        if not source.files:
+            return cast(list[int], ids.tolist())
+        if number not in self._stores:
+            self._stores[number] = self._open(source, source.files)
+        return self._stores[number].fetch(ids - self._manifest.first_ids[number], lanes)
+
+    def _open(self, source: Source, files: Files) -> Store:
+        if source.blocks:
+            from samestep.data.blocks import BlockStore  # It imports pyarrow, which is heavy.
+
+            return BlockStore(files, source.blocks)
+        allowed = min(resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4, MAX_DESCRIPTORS)
+        return RangeStore(files, allowed // len(self._decoders))
+
+
+def _just_ids(stored: Sequence[int]) -> Sequence[Any]:
+    return cast(Sequence[Any], np.array(stored, np.int64))

@@ -1,0 +1,169 @@
+"""`samestep index`: make the manifest of a corpus, or of a mixture of corpora."""
+
+import os
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from rich.console import Console
+from rich.filesize import decimal
+from rich.progress import BarColumn, DownloadColumn, Progress, TimeRemainingColumn
+
+from samestep.core.errors import UsageError
+from samestep.data.discovery import Found
+from samestep.data.formats import FORMATS
+from samestep.data.index import Watcher, build
+from samestep.data.manifest import Manifest, check_replaceable
+
+SHOWN = 5
+
+
+def index(
+    paths: Annotated[
+        list[Path] | None, typer.Argument(help="Files and folders.", show_default=False)
+    ] = None,
+    output: Annotated[Path, typer.Option("--output", "-o", help="The manifest to write.")] = Path(
+        "corpus.json"
+    ),
+    format: Annotated[
+        str | None, typer.Option(help=f"One of {', '.join(FORMATS)}. Default: by file name.")
+    ] = None,
+    include: Annotated[
+        list[str] | None,
+        typer.Option(metavar="GLOB", help="Take the files of a folder that match, as in '*.py'."),
+    ] = None,
+    dtype: Annotated[
+        str | None, typer.Option(help="The type of the tokens in files with no header.")
+    ] = None,
+    window: Annotated[int | None, typer.Option(min=1, help="Tokens in a record.")] = None,
+    stride: Annotated[
+        int | None, typer.Option(min=1, help="Tokens between records' starts. Default: the window.")
+    ] = None,
+    columns: Annotated[
+        list[str] | None,
+        typer.Option(metavar="A,B", help="Parquet or Arrow columns to read. Default: all."),
+    ] = None,
+    lanes: Annotated[
+        int | None,
+        typer.Option(min=1, max=65536, help="The most workers that Parquet or Arrow should suit."),
+    ] = None,
+    mix: Annotated[
+        list[str] | None,
+        typer.Option(metavar="MANIFEST=WEIGHT", help="Mix manifests. Give it once for each."),
+    ] = None,
+    jobs: Annotated[
+        int | None, typer.Option("--jobs", "-j", min=1, help="Processes. Default: one a core.")
+    ] = None,
+) -> None:
+    """Index a corpus where it lies, and write its manifest. If interrupted, run it again."""
+    if mix:
+        if any((paths, format, include, dtype, window, stride, columns, lanes)):
+            raise UsageError("--mix joins manifests and takes only -o. Index each source first")
+        manifest = _mix(mix, output)
+    else:
+        with _Display() as display:
+            manifest = build(
+                paths or [],
+                output,
+                format=format,
+                include=include or (),
+                dtype=dtype,
+                window=window,
+                stride=stride,
+                columns=[name.strip() for names in columns or () for name in names.split(",")],
+                lanes=lanes,
+                jobs=jobs,
+                watcher=display,
+            )
+    _summarise(manifest, output)
+
+
+def _mix(pairs: list[str], output: Path) -> Manifest:
+    check_replaceable(output)
+    weighted = {}
+    for pair in pairs:
+        name, _, number = pair.rpartition("=")
+        try:
+            path, weight = Path(name), float(number)
+        except ValueError:
+            raise UsageError(
+                f"--mix takes MANIFEST=WEIGHT, as in web.json=0.7, not {pair}"
+            ) from None
+        if path.stem in weighted:
+            raise UsageError(f"two sources would be called {path.stem}; rename one manifest")
+        if path.resolve() == output.resolve():
+            raise UsageError(f"{output} is one of the sources; choose another name with -o")
+        weighted[path.stem] = (Manifest.load(path), weight)
+    manifest = Manifest.mix(weighted)
+    manifest.save(output)
+    return manifest
+
+
+def _summarise(manifest: Manifest, output: Path) -> None:
+    files = sum(len(source.counts) for source in manifest.sources)
+    print(
+        f"{output}: {_count(manifest.records, 'record')} in {_count(files, 'file')}, "
+        f"fingerprint {manifest.fingerprint}"
+    )
+    weights = sum(source.weight for source in manifest.sources)
+    for source in manifest.sources:
+        if len(manifest.sources) > 1:
+            share = source.weight / weights
+            passes = share * manifest.records / sum(source.counts)
+            print(f"  {source.name}: {share:.1%} of each step, {passes:.3g} passes an epoch")
+        elif source.files and 0 in source.counts:
+            example = source.files.paths[source.counts.index(0)]
+            print(f"  no records in {_count(source.counts.count(0), 'file')}, such as {example}")
+    if lanes := max(source.blocks.lanes if source.blocks else 0 for source in manifest.sources):
+        print(f"  block order, which suits up to {lanes:,} workers (--lanes)")
+
+
+def _count(number: int, noun: str) -> str:
+    return f"{number:,} {noun}{'' if number == 1 else 's'}"
+
+
+class _Display(Watcher):
+    def __init__(self) -> None:
+        self._console = Console(stderr=True, markup=False, emoji=False, highlight=False)
+        self._bar = Progress(
+            BarColumn(),
+            DownloadColumn(),
+            TimeRemainingColumn(),
+            console=self._console,
+            auto_refresh=False,  # It would take a thread, and indexing forks.
+            transient=True,
+            disable=not self._console.is_terminal,
+        )
+        self._task = self._bar.add_task("")
+
+    def __enter__(self) -> "_Display":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if self._bar.live.is_started:
+            self._bar.stop()
+
+    def found(self, found: Found) -> None:
+        self._say(f"Indexing {_count(len(found.paths), f'{found.format} file')} in {found.root}")
+        if left_out := found.left_out:
+            names = [os.path.relpath(path, found.root) for path in left_out[:SHOWN]]
+            more = f" and {len(left_out) - SHOWN:,} more" if len(left_out) > SHOWN else ""
+            self._say(f"Left out, as not data: {', '.join(names)}{more} (see --include)")
+
+    def will_copy(self, files: int, size: int, folder: Path) -> None:
+        self._say(
+            f"Seekable copies of {_count(files, 'file')} will take about {decimal(size)} of disk "
+            f"in {folder}"
+        )
+
+    def started(self, total: int, resumed: int) -> None:
+        if resumed:
+            self._say(f"Resuming after {decimal(resumed)} of {decimal(total)}")
+        self._bar.update(self._task, total=total, completed=resumed)
+        self._bar.start()
+
+    def advanced(self, size: int) -> None:
+        self._bar.update(self._task, advance=size, refresh=True)
+
+    def _say(self, text: str) -> None:
+        self._console.print(text, soft_wrap=True)

@@ -1,0 +1,36 @@
+"""Fits the block order to a corpus. It depends on the data alone, never on a job or a machine."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core.order_shuffle import Blocks
+from samestep.core.order_steps import whole_number
+from samestep.data.manifest import starts
+
+POOL_BYTES = 4 << 30
+"""What all lanes' windows take together, over the whole job, unless that leaves too few lanes."""
+FEWEST_LANES, MOST_LANES = 128, 4096
+
+
+def choose_blocks(
+    rows: NDArray[np.uint32], blocks_per_file: Sequence[int], decoded_bytes: int, lanes: int | None
+) -> tuple[list[int], Blocks]:
+    """Each file's records and the order's settings, given the rows of every stored block."""
+    firsts, first_blocks = starts(rows), starts(blocks_per_file)
+    records = int(firsts[-1])
+    sizes, repeats = np.unique(rows, return_counts=True)
+    usual = int(sizes[np.argmax(sizes * repeats)])
+    in_file = firsts[:-1] - np.repeat(firsts[first_blocks[:-1]], blocks_per_file)
+    aligned = int(((rows == usual) & (in_file % usual == 0)).sum()) * usual
+    if aligned >= 0.75 * records:
+        block, window = usual, 2
+    else:
+        # Even cuts miss the real bounds, so each wastes about one stored block. Make them rare.
+        block, window = 4 * round(np.average(rows, weights=rows)), 1
+    if lanes is None:
+        fit = POOL_BYTES * records // max(block * window * decoded_bytes, 1)
+        lanes = min(max(1 << max(fit.bit_length() - 1, 0), FEWEST_LANES), MOST_LANES)
+    counts: list[int] = np.diff(firsts[first_blocks]).tolist()
+    return counts, Blocks(rows=block, window=window, lanes=whole_number("--lanes", lanes, 1))

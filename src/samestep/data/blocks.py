@@ -1,0 +1,79 @@
+"""Reads records that are rows of blocks, and keeps the blocks that the lanes are working on."""
+
+import math
+import os
+from collections import OrderedDict
+from collections.abc import Sequence
+from functools import lru_cache
+from typing import Any, cast
+
+import numpy as np
+
+from samestep.core.order_shuffle import Blocks, Ids
+from samestep.data import formats, table
+from samestep.data.formats.base import Unsound
+from samestep.data.formats.columnar import Columnar, Row
+from samestep.data.manifest import Files, holding, starts
+
+FOOTERS = 16
+SPARE_BYTES = 32 << 20
+"""Blocks are kept up to this size even if no lane needs them."""
+
+
+class BlockStore:
+    """For one thread at a time. No file stays open."""
+
+    def __init__(self, files: Files, blocks: Blocks) -> None:
+        self._files, self._columnar = files, cast(Columnar, formats.load(files.layout))
+        self._first_blocks = starts(files.entries)
+        self._entries = table.read_entries(files, 0, int(self._first_blocks[-1]))
+        self._first_ids = np.zeros(len(self._entries) + 1, np.int64)
+        np.cumsum(self._entries["length"], out=self._first_ids[1:])
+        self._open = lru_cache(FOOTERS)(self._columnar.open)
+        self._kept: OrderedDict[int, tuple[list[tuple[str, Any]], int]] = OrderedDict()
+        self._kept_bytes = 0
+        # A window lies in this many stored blocks, and the next one starts before it is dropped.
+        window = blocks.rows * blocks.window * len(self._entries) / self._first_ids[-1]
+        self._per_lane, self._capacity = math.ceil(window) + 2, 1
+        self.decoded_bytes = 0
+
+    def fetch(self, ids: Ids, lanes: int) -> Sequence[Row]:
+        self._capacity = max(lanes, 1) * self._per_lane
+        blocks = holding(self._first_ids, ids)
+        rows = ids - self._first_ids[blocks]
+        return list(zip(map(self._columns, blocks.tolist()), rows.tolist(), strict=True))
+
+    def close(self) -> None:
+        self._kept.clear()
+        self._open.cache_clear()
+
+    def _columns(self, number: int) -> list[tuple[str, Any]]:
+        if number in self._kept:
+            self._kept.move_to_end(number)
+            return self._kept[number][0]
+        while len(self._kept) >= self._capacity and self._kept_bytes > SPARE_BYTES:
+            self._kept_bytes -= self._kept.popitem(last=False)[1][1]
+        block = self._decode(number)
+        columns = list(zip(block.column_names, block.columns, strict=True))
+        size = block.nbytes + 1024 * len(columns)  # With Python's objects around the data.
+        self._kept[number] = (columns, size)
+        self._kept_bytes += size
+        self.decoded_bytes += block.nbytes
+        return columns
+
+    def _decode(self, number: int) -> Any:
+        files, file = self._files, int(holding(self._first_blocks, np.array(number)))
+        offset, rows, checksum = self._entries[number].item()
+        try:
+            if os.path.getsize(path := files.stored(file)) != files.sizes[file]:
+                raise table.resized(files, file)
+            with self._columnar.blaming_the_file():
+                block, found = self._open(path).read(offset, files.layout.columns or ())
+        except OSError as error:
+            raise table.unreadable(files, file, error.errno or 0) from None
+        except (Unsound, LookupError, ValueError) as error:
+            raise table.changed(files, file, str(error)) from None
+        if (block.num_rows, found) != (rows, checksum):
+            place = number - self._first_blocks[file]
+            raise table.changed(files, file, f"block {place} differs from its checksum")
+        return block

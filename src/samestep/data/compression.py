@@ -1,0 +1,71 @@
+"""Compressed files cannot be read at random, so indexing makes a plain copy of each."""
+
+import bz2
+import gzip
+import lzma
+import os
+import shutil
+import sys
+import zlib
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from typing import Any, BinaryIO
+
+from samestep.data.formats.base import Unsound
+
+if sys.version_info >= (3, 14):
+    from compression import zstd
+else:
+    from backports import zstd
+
+SAMPLE_BYTES = 2 << 20
+
+
+def _open_zstd(stream: BinaryIO) -> Any:
+    # Big corpora are packed with --long=31, which the default limit on the window refuses.
+    return zstd.open(stream, options={zstd.DecompressionParameter.window_log_max: 31})
+
+
+OPENERS: dict[str, Callable[[BinaryIO], Any]] = {
+    ".gz": gzip.open,
+    ".tgz": gzip.open,
+    ".zst": _open_zstd,
+    ".zstd": _open_zstd,
+    ".bz2": bz2.open,
+    ".xz": lzma.open,
+}
+
+
+def suffix(path: str) -> str:
+    """The ending that marks the file as compressed, or an empty string."""
+    ending = os.path.splitext(path)[1].lower()
+    return ending if ending in OPENERS else ""
+
+
+def estimate(path: str, size: int) -> int:
+    """The size of the plain copy, if the whole file is packed as tightly as its start."""
+    with _unpacking(path) as (packed, plain):
+        got = 0
+        while got < SAMPLE_BYTES or (packed.tell() < SAMPLE_BYTES and got < 16 * SAMPLE_BYTES):
+            if not (chunk := plain.read(1 << 18)):
+                return got
+            got += len(chunk)
+        return got * size // packed.tell()
+
+
+def unpack(path: str, target: str) -> None:
+    with _unpacking(path) as (_, plain), open(target, "wb") as out:
+        shutil.copyfileobj(plain, out, 1 << 20)
+
+
+@contextmanager
+def _unpacking(path: str) -> Iterator[tuple[BinaryIO, BinaryIO]]:
+    try:
+        with open(path, "rb") as packed, OPENERS[suffix(path)](packed) as plain:
+            if not os.path.getsize(path):
+                raise EOFError("it has no bytes at all")
+            yield packed, plain
+    except (EOFError, OSError, zlib.error, lzma.LZMAError, zstd.ZstdError) as error:
+        if getattr(error, "errno", None):  # The system's complaint, not the decoder's.
+            raise
+        raise Unsound(f"it is truncated, damaged or not {suffix(path)} data ({error})") from None

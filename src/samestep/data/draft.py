@@ -1,0 +1,95 @@
+"""A table while it is being written, with a log of its pieces, so that indexing can resume.
+
+Pieces are appended in order. A later run keeps those at the start that were made from the same
+inputs and whose entries still match their hash, so nothing needs syncing before the end.
+"""
+
+import fcntl
+import os
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import xxhash
+
+from samestep.core.errors import UsageError
+from samestep.data.formats.base import Scan
+from samestep.data.table import ENTRY, HEADER
+
+
+class Piece(msgspec.Struct, array_like=True):
+    key: str
+    """Stands for the file, its time stamps, the layout and the piece's number."""
+    hash: int
+    entries: int
+    decoded_bytes: int
+
+
+class Draft:
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        folder.mkdir(exist_ok=True)
+        self._log = (folder / "draft.log").open("a+b")
+        try:
+            # A lock of this kind is not passed on to the scanning processes.
+            fcntl.lockf(self._log, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except (BlockingIOError, PermissionError):
+            self._log.close()
+            raise UsageError(f"another `samestep index` is writing {folder}; wait for it") from None
+        self._table = (folder / "draft.table").open("a+b")
+        self._content, self._all = xxhash.xxh3_128(), xxhash.xxh3_64()
+        self.pieces: list[Piece] = []
+
+    def resume(self, keys: Iterable[str]) -> None:
+        """Keep the longest sound start of an earlier run that agrees with `keys`."""
+        self._log.seek(0)
+        self._table.seek(0)
+        log_end = table_end = 0
+        if self._table.read(len(HEADER)) == HEADER:
+            for key, line in zip(keys, self._log, strict=False):
+                try:
+                    piece = msgspec.json.decode(line, type=Piece)
+                except (msgspec.DecodeError, UnicodeError):
+                    break
+                if piece.key != key or not line.endswith(b"\n"):
+                    break
+                entries = self._table.read(piece.entries * ENTRY.itemsize)
+                if xxhash.xxh3_64_intdigest(entries) != piece.hash:
+                    break
+                self._count(piece, entries)
+                log_end, table_end = log_end + len(line), self._table.tell()
+        for stream, end in ((self._log, log_end), (self._table, table_end)):
+            stream.seek(end)
+            stream.truncate()
+        if not table_end:
+            self._table.write(HEADER)
+
+    def add(self, key: str, scan: Scan) -> None:
+        entries = len(scan.entries) // ENTRY.itemsize
+        piece = Piece(key, xxhash.xxh3_64_intdigest(scan.entries), entries, scan.decoded_bytes)
+        self._table.write(scan.entries)
+        self._log.write(msgspec.json.encode(piece) + b"\n")
+        self._count(piece, scan.entries)
+
+    def flush(self) -> None:
+        self._table.flush()
+        self._log.flush()
+
+    def finish(self) -> tuple[str, str]:
+        """Make the table durable. Returns its path and the digest of the records' content."""
+        self.flush()
+        os.fsync(self._table.fileno())
+        # Named by content, so that a manifest can never be paired with another's table.
+        path = self._folder / f"{self._all.hexdigest()}.table"
+        os.replace(self._table.name, path)
+        return str(path), self._content.hexdigest()
+
+    def close(self) -> None:
+        self._table.close()
+        self._log.close()
+
+    def _count(self, piece: Piece, entries: bytes) -> None:
+        self.pieces.append(piece)
+        self._all.update(entries)
+        self._content.update(np.frombuffer(entries, "<u8")[1::2].tobytes())  # All but offsets.

@@ -1,0 +1,95 @@
+"""What a format provides. Its methods raise `Unsound` with the cause; callers add the file."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterable, Sequence
+from typing import Any, ClassVar
+
+import msgspec
+import numpy as np
+
+from samestep.data._records import checksum
+from samestep.data.manifest import Layout
+from samestep.data.table import ENTRY, MAX_RECORD_BYTES, Entries
+
+PIECE_BYTES = 64 << 20
+"""A file that can be is scanned in pieces of this size, so that one big file uses all cores."""
+
+SIGNATURES = {
+    b"\x1f\x8b\x08": "gzip data",
+    b"\x28\xb5\x2f\xfd": "zstd data",
+    b"PK\x03\x04": "a zip archive",
+    b"PAR1\x15": "Parquet",
+    b"ARROW1\0\0": "Arrow",
+    b"\x93NUMPY": "a NumPy array",
+    b"MMIDIDX\0\0": "a Megatron index",
+    b"version https://git-lfs.": "a Git LFS pointer",
+}
+
+
+class Unsound(Exception):
+    """A file is truncated, corrupt or of another type."""
+
+
+class Survey(msgspec.Struct, kw_only=True):
+    """What a file's header says."""
+
+    layout: Layout
+    """With all that the header settles filled in. A source's files must agree on it."""
+    pieces: int = 1
+    copy_bytes: int | None = None
+    """About how big a copy is, if the file cannot be read at random where it is."""
+
+
+class Scan(msgspec.Struct, kw_only=True):
+    entries: bytes
+    decoded_bytes: int = 0
+    """How much memory the blocks take, for a format that has blocks."""
+
+
+class Format(ABC):
+    options: ClassVar[tuple[str, ...]] = ()
+    """The options of `samestep index` that apply."""
+    compressible: ClassVar[bool] = False
+    """Whether a file may come compressed. Its copy is then scanned as one piece."""
+
+    def __init__(self, layout: Layout) -> None:
+        self.layout = layout
+
+    def survey(self, path: str, size: int) -> Survey:
+        return Survey(layout=self.layout)
+
+    @abstractmethod
+    def scan(self, path: str, piece: int, pieces: int) -> Scan:
+        """Check one piece of a file, and list its records or blocks."""
+
+    def decode(self, stored: Sequence[Any]) -> Sequence[Any]:
+        """Make the program's records, which share nothing changeable with `stored`."""
+        return list(stored)
+
+
+def refuse_other_types(path: str, but: str = "") -> None:
+    with open(path, "rb") as stream:
+        head = stream.read(32)
+    for signature, kind in SIGNATURES.items():
+        if head.startswith(signature) and kind != but:
+            raise Unsound(f"it holds {kind}, whatever its name says. Rename or replace it")
+
+
+def check_length(length: int, offset: int) -> None:
+    if length > MAX_RECORD_BYTES:
+        raise Unsound(f"the record at byte {offset:,} is longer than the limit of 1 GiB")
+
+
+def scan_ranges(path: str, ranges: Iterable[tuple[int, int]]) -> Scan:
+    """Checksum the records at these (offset, length) pairs."""
+    with open(path, "rb", buffering=1 << 18) as stream:
+
+        def entry(offset: int, length: int) -> tuple[int, int, int]:
+            check_length(length, offset)
+            stream.seek(offset)
+            if len(record := stream.read(length)) != length:
+                raise Unsound(f"it is truncated: the record at byte {offset:,} is cut short")
+            return offset, length, checksum(record)
+
+        entries: Entries = np.fromiter((entry(*pair) for pair in ranges), ENTRY)
+    return Scan(entries=entries.tobytes())

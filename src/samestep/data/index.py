@@ -1,0 +1,274 @@
+"""Turns files into a manifest: survey their headers, say what will be copied, scan, save.
+
+Everything is written beside the manifest, never into the corpus. An earlier manifest of the
+same name stays usable until the new one replaces it.
+"""
+
+import os
+import re
+import shutil
+import stat
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, NamedTuple, cast
+
+import msgspec
+import xxhash
+
+from samestep.core.errors import DataError, UsageError
+from samestep.data import compression, formats, pool
+from samestep.data.block_plan import choose_blocks
+from samestep.data.discovery import INDEX_SUFFIX, Found, discover
+from samestep.data.draft import Draft
+from samestep.data.formats.base import Format, Scan, Survey, Unsound
+from samestep.data.manifest import Files, Layout, Manifest, Source, StrPath, check_replaceable
+from samestep.data.table import read_entries
+
+if TYPE_CHECKING:
+    from samestep.data.formats.columnar import Columnar
+
+BATCH_BYTES, BATCH_FILES = 8 << 20, 64  # Small files go to a process this many at a time.
+OWN_FILES = re.compile(r"[0-9a-f]+\.(table|copy|copy\.\d+)|draft\.log")
+
+
+class Watcher:
+    """Hears how indexing goes. Sizes are in bytes."""
+
+    def found(self, found: Found) -> None: ...
+    def will_copy(self, files: int, size: int, folder: Path) -> None: ...
+    def started(self, total: int, resumed: int) -> None: ...
+    def advanced(self, size: int) -> None: ...
+
+
+class _Input(msgspec.Struct):
+    path: str
+    size: int
+    key: str
+    survey: Survey
+
+    @property
+    def copy(self) -> str | None:
+        return None if self.survey.copy_bytes is None else f"{self.key}.copy"
+
+
+class _Task(NamedTuple):
+    file: _Input
+    piece: int
+
+    @property
+    def key(self) -> str:
+        return f"{self.file.key} {self.piece}/{self.file.survey.pieces}"
+
+    @property
+    def size(self) -> int:
+        return self.file.size // self.file.survey.pieces
+
+
+def build(
+    paths: Sequence[StrPath],
+    output: StrPath,
+    *,
+    format: str | None = None,
+    include: Sequence[str] = (),
+    dtype: str | None = None,
+    window: int | None = None,
+    stride: int | None = None,
+    columns: Sequence[str] = (),
+    lanes: int | None = None,
+    jobs: int | None = None,
+    watcher: Watcher | None = None,
+) -> Manifest:
+    """Index files and folders and save their manifest. The options are `samestep index`'s."""
+    check_replaceable(output)
+    watcher, jobs = watcher or Watcher(), jobs or len(os.sched_getaffinity(0))
+    found = discover(paths, format, include)
+    watcher.found(found)
+    chosen = tuple(dict.fromkeys(columns)) or None
+    asked = Layout(format=found.format, dtype=dtype, window=window, stride=stride, columns=chosen)
+    inputs = _survey_all(found.paths, _checked(asked, lanes), jobs)
+    target = Path(os.path.realpath(output))
+    folder = target.with_name(target.name + INDEX_SUFFIX)
+    try:
+        with closing(Draft(folder)) as draft:
+            _announce_copies(inputs, folder, watcher)
+            _scan_all(inputs, folder, draft, jobs, watcher)
+            manifest = Manifest([_source(target.stem, found.root, inputs, draft, lanes)])
+            manifest.save(target)
+            _tidy(folder, manifest)
+    except OSError as error:
+        raise DataError(
+            f"cannot write the index {folder}: {error.strerror}. Choose another place with -o"
+        ) from None
+    return manifest
+
+
+def _checked(asked: Layout, lanes: int | None) -> Format:
+    format = formats.load(asked)
+    given = {**msgspec.structs.asdict(asked), "lanes": lanes, "format": None}
+    for option, value in given.items():
+        if value is not None and option not in format.options:
+            raise UsageError(f"--{option} does not apply to {asked.format} files")
+    return format
+
+
+@contextmanager
+def _naming(path: str) -> Iterator[None]:
+    try:
+        yield
+    except Unsound as error:
+        raise DataError(f"cannot index {path}: {error}") from None
+    except OSError as error:
+        raise DataError(f"cannot index {path}: {error.strerror or error}") from None
+
+
+def _survey_all(paths: Sequence[str], format: Format, jobs: int) -> list[_Input]:
+    batches = [paths[at : at + BATCH_FILES] for at in range(0, len(paths), BATCH_FILES)]
+    surveyed = pool.in_order(
+        lambda number: [_survey(path, format) for path in batches[number]],
+        len(batches),
+        list[_Input],
+        jobs,
+        lambda number: f"{batches[number][0]} or a file after it",
+    )
+    first, *others = inputs = [file for batch in surveyed for file in batch]
+    for other in others:
+        for option in ("dtype", "window", "columns"):
+            ours, theirs = (getattr(file.survey.layout, option) for file in (first, other))
+            if ours != theirs:
+                raise DataError(
+                    f"{first.path} has {option} {ours} but {other.path} has {theirs}. Index them "
+                    "apart" + ("" if option == "dtype" else f", or pass --{option}")
+                )
+    return inputs
+
+
+def _survey(path: str, format: Format) -> _Input:
+    with _naming(path):
+        status = os.stat(path)
+        if not stat.S_ISREG(status.st_mode):
+            raise Unsound("it is not a regular file, so it cannot be read at random")
+        if not compression.suffix(path):
+            survey = format.survey(path, status.st_size)
+        elif format.compressible:
+            size = compression.estimate(path, status.st_size)
+            survey = Survey(layout=format.layout, copy_bytes=size)
+        else:
+            raise Unsound(f"{format.layout.format} files are read in place. Decompress it first")
+    facts = (path, status.st_size, status.st_mtime_ns, status.st_ctime_ns, survey.layout)
+    key = xxhash.xxh3_128_hexdigest(msgspec.json.encode(facts))
+    return _Input(path, status.st_size, key, survey)
+
+
+def _announce_copies(inputs: Sequence[_Input], folder: Path, watcher: Watcher) -> None:
+    for abandoned in folder.glob("*.copy.*"):
+        abandoned.unlink()
+    missing = [file for file in inputs if file.copy and not (folder / file.copy).exists()]
+    if not missing:
+        return
+    size, free = sum(f.survey.copy_bytes or 0 for f in missing), shutil.disk_usage(folder).free
+    if size > free:
+        raise DataError(
+            f"seekable copies of {len(missing):,} files need about {size / 1e9:,.1f} GB, and "
+            f"{folder} has {free / 1e9:,.1f} GB free. Choose a bigger disk with -o"
+        )
+    watcher.will_copy(len(missing), size, folder)
+
+
+def _scan_all(
+    inputs: Sequence[_Input], folder: Path, draft: Draft, jobs: int, watcher: Watcher
+) -> None:
+    format = formats.load(inputs[0].survey.layout)
+    tasks = [_Task(file, piece) for file in inputs for piece in range(file.survey.pieces)]
+    # A piece is kept only if its copy is still there, which a key that matches nothing ensures.
+    draft.resume(t.key if not t.file.copy or (folder / t.file.copy).exists() else "" for t in tasks)
+    kept = len(draft.pieces)
+    watcher.started(sum(task.size for task in tasks), sum(task.size for task in tasks[:kept]))
+    batches = list(_batches(tasks[kept:]))
+    scanned = pool.in_order(
+        lambda number: [_scan(task, format, folder) for task in batches[number]],
+        len(batches),
+        list[Scan],
+        jobs,
+        lambda number: batches[number][0].file.path,
+    )
+    with closing(scanned):
+        for batch, scans in zip(batches, scanned, strict=True):
+            for task, scan in zip(batch, scans, strict=True):
+                draft.add(task.key, scan)
+            draft.flush()
+            watcher.advanced(sum(task.size for task in batch))
+
+
+def _batches(tasks: Sequence[_Task]) -> Iterator[Sequence[_Task]]:
+    first = size = 0
+    for stop, task in enumerate(tasks, start=1):
+        size += task.size
+        if size >= BATCH_BYTES or stop - first == BATCH_FILES or stop == len(tasks):
+            yield tasks[first:stop]
+            first, size = stop, 0
+
+
+def _scan(task: _Task, format: Format, folder: Path) -> Scan:
+    path = task.file.path
+    with _naming(path):
+        if task.file.copy:
+            path = _copied(path, folder / task.file.copy, format)
+        scan = format.scan(path, task.piece, task.file.survey.pieces)
+        if os.path.getsize(task.file.path) != task.file.size:
+            raise Unsound("it is still being written. Wait for that to end")
+    return scan
+
+
+def _copied(path: str, copy: Path, format: Format) -> str:
+    if not copy.exists():
+        partial = Path(f"{copy}.{os.getpid()}")
+        make = compression.unpack if format.compressible else cast("Columnar", format).copy
+        try:
+            make(path, str(partial))
+            with partial.open("rb") as written:
+                os.fsync(written.fileno())
+            partial.replace(copy)
+        finally:
+            partial.unlink(missing_ok=True)
+    return str(copy)
+
+
+def _source(
+    name: str, root: str, inputs: Sequence[_Input], draft: Draft, lanes: int | None
+) -> Source:
+    pieces = iter(draft.pieces)
+    entries = [sum(next(pieces).entries for _ in range(file.survey.pieces)) for file in inputs]
+    layout = inputs[0].survey.layout
+    if not any(entries):
+        why = f"no file has {layout.window:,} tokens" if layout.window else "it is empty or blank"
+        raise DataError(f"found no records in {inputs[0].path if not inputs[1:] else root}: {why}")
+    table, digest = draft.finish()
+    files = Files(
+        root=root,
+        table=table,
+        layout=layout,
+        digest=digest,
+        paths=[file.path.removeprefix(os.path.join(root, "")) for file in inputs],
+        sizes=[Path(table).with_name(f.copy).stat().st_size if f.copy else f.size for f in inputs],
+        entries=entries,
+        copies={number: file.copy for number, file in enumerate(inputs) if file.copy},
+    )
+    if layout.columns is None:
+        return Source(name=name, counts=entries, files=files)
+    decoded_bytes = sum(piece.decoded_bytes for piece in draft.pieces)
+    rows = read_entries(files, 0, sum(entries))["length"]
+    counts, blocks = choose_blocks(rows, entries, decoded_bytes, lanes)
+    return Source(name=name, counts=counts, files=files, blocks=blocks)
+
+
+def _tidy(folder: Path, manifest: Manifest) -> None:
+    used = {
+        name
+        for source in manifest.sources
+        if source.files
+        for name in (os.path.basename(source.files.table), *source.files.copies.values())
+    }
+    for path in folder.iterdir():
+        if path.name not in used and OWN_FILES.fullmatch(path.name):
+            path.unlink()
