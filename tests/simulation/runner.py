@@ -1,9 +1,9 @@
 """Runs one seed of a scenario, and says how to see a failure again."""
 
-from . import consensus
+from . import consensus, job
 from .world import Violation, World
 
-SCENARIOS = {"ledger": consensus.simulate}
+SCENARIOS = {"ledger": consensus.simulate, "job": job.simulate}
 
 
 def run_seed(scenario, seed, trace=False):

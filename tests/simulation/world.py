@@ -77,21 +77,27 @@ class World:
         if self.trace:
             print(f"{self.now:9.4f} ** {event}", *details)
 
-    def send(self, sender, recipient, message):
-        """In order, unless the message is lost, straggles or is repeated."""
-        random, link = self.random.random, (sender, recipient)
+    def announce(self, sender, recipient, message):
+        if self.trace:
+            print(f"{self.now:9.4f} {sender} > {recipient} {message}")
         if self.on_send:
             self.on_send(sender, recipient, message)
+
+    def send(self, sender, recipient, message, *extras, lost=lambda: None):
+        """In order, unless the message is lost, straggles or is repeated."""
+        random, link = self.random.random, (sender, recipient)
+        self.announce(sender, recipient, message)
         if link in self.cuts or (self.loss and random() < self.loss):
+            lost()
             return
         arrival = max(self._link_free_at[link], self.now + 0.0001 + 0.001 * random())
         self._link_free_at[link] = arrival = arrival + 1e-9
-        delay_s = arrival - self.now
+        delay_s, parcel = arrival - self.now, (sender, recipient, message, extras, lost)
         if self.stragglers and random() < self.stragglers:
             delay_s += self.duration()
-        self.after(delay_s, self._arrive, sender, recipient, message)
+        self.after(delay_s, self._arrive, *parcel)
         if self.repeats and random() < self.repeats:
-            self.after(delay_s + self.duration(), self._arrive, sender, recipient, message)
+            self.after(delay_s + self.duration(), self._arrive, *parcel)
 
     def cut(self, links, duration_s):
         self.cuts += Counter(links)
@@ -101,8 +107,6 @@ class World:
         self.loss = self.repeats = self.stragglers = 0.0
         self.on_send = None
         self.cuts.clear()
-        for process in self.processes.values():
-            process.resume()
 
     def duration(self, longest_s=2.0):
         """Milliseconds are as likely as seconds: both hide bugs, of different kinds."""
@@ -111,14 +115,15 @@ class World:
     def _mend(self, links):
         self.cuts -= Counter(links)
 
-    def _arrive(self, sender, recipient, message):
+    def _arrive(self, sender, recipient, message, extras, lost):
         # Whoever has the address now gets the message, even if it was meant for an earlier life.
         process = self.processes.get(recipient)
         if process is None or not process.alive:
+            lost()
             return
         if self.trace:
-            print(f"{self.now:9.4f} {sender} > {recipient} {message}")
+            print(f"{self.now:9.4f} {recipient} < {sender} {type(message).__name__}")
         if process.backlog is None:
-            process.receive(sender, message)
+            process.receive(sender, message, *extras)
         else:
-            process.backlog.append((process.receive, (sender, message)))
+            process.backlog.append((process.receive, (sender, message, *extras)))

@@ -1,0 +1,194 @@
+"""The whole system: coordinators, agents and workers, and an operator who restarts what dies."""
+
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import count
+from unittest.mock import patch
+
+from samestep.core import schedule
+from samestep.core.errors import Exit
+from samestep.core.messages import Policy
+from samestep.protocol import healer, layout
+
+from . import program
+from .consensus import small_blocks
+from .faults import Faults
+from .ledger import Ledger
+from .referee import Referee
+from .roles import Agent, JobCoordinator
+from .world import require
+
+
+@dataclass
+class Home:
+    """What outlives an agent's process."""
+
+    address: str
+    workers: int
+    files: dict = field(default_factory=dict)
+
+
+class Job:
+    def __init__(self, world, *, coordinators, workers, policy, steps, slots, compute_s):
+        """`workers` has a count for each machine, spares included."""
+        self.world, self.policy, self.slots, self.compute_s = world, policy, slots, compute_s
+        self.start = program.start(steps, slots)
+        self.homes = {f"a{n}": Home(f"a{n}", each) for n, each in enumerate(workers)}
+        self.ids, self.addresses_by_id = count(1), {}
+        self.referee = Referee(self)
+        self.ledger = Ledger(world, coordinators, partial(JobCoordinator, self))
+        self.ledger.start()
+        self.start_agents()
+
+    def agents(self):
+        processes = (self.world.processes.get(address) for address in self.homes)
+        return [process for process in processes if process and process.alive]
+
+    def start_agents(self, *addresses):
+        for address in addresses or self.homes:
+            process = self.world.processes.get(address)
+            if not (process and process.alive) and not self.ended():
+                Agent(self, self.homes[address])
+
+    def salt(self):
+        return 0
+
+    def left(self, agent, farewell):
+        require(farewell.code in self.referee.excused, f"{agent.address} left: {farewell.reason}")
+        self.world.after(self.world.duration(), self.start_agents, agent.address)
+
+    def ended(self):
+        halt = self.referee.history.halt
+        return halt is not None and halt.code is not Exit.STOPPED
+
+    def stuck(self):
+        leaders = [each.leader for each in self.ledger.running() if each.leader]
+        return [(leader.standing, leader.waiting_for) for leader in leaders]
+
+
+class JobFaults(Faults):
+    KINDS = (*Faults.KINDS, "kill_worker", "stall_worker", "rot", "resize", "stop", "misbehave")
+    TRIGGERS = (
+        *("Append", "Stored", "Chunk", "Vote", "Standing", "Briefing", "Fetch", "Piece"),
+        *("Joined", "Admit", "Go", "Result", "Done", "Committed", "Donate", "Donation"),
+    )
+
+    def __init__(self, job, budget):
+        super().__init__(job.world, job.ledger, budget)
+        self.job = job
+
+    def end(self):
+        super().end()
+        self.job.start_agents()
+
+    def addresses(self):
+        return self.ledger.addresses + list(self.job.homes)
+
+    def strike(self, victim):
+        super().strike(victim.partition("/")[0])
+
+    def crash(self, victim, *, reboot=False, damage=False):
+        if victim not in self.job.homes:
+            super().crash(victim, reboot=reboot, damage=damage)
+            return
+        self.world.note("agent crash", victim)
+        self.world.processes[victim].die()
+        if damage:
+            self.world.note("checkpoints lost", victim)
+            self.job.homes[victim].files.clear()
+        self.world.after(self.long(), self.job.start_agents, victim)
+
+    def kill_worker(self, victim):
+        if worker := self._worker(victim):
+            self.world.note("worker crash", worker.address)
+            worker.die()
+            worker.agent.after(0.001, worker.agent.exited, worker, "was killed")
+
+    def stall_worker(self, victim):
+        if worker := self._worker(victim):
+            self.world.note("worker stall", worker.address)
+            worker.pause(self.random.choice([self.long(), 1e9]))
+
+    def misbehave(self, victim):
+        """One worker's compute gives other bits from now on, or its state drifts."""
+        if (worker := self._worker(victim)) and self.random.random() < 0.2:
+            self.world.note("nondeterminism", worker.address)
+            self.job.referee.excused.add(Exit.NOT_REPRODUCIBLE)
+            if self.random.random() < 0.5:
+                worker.noise = self.random.uniform(1, 2)
+            else:
+                worker.state = worker.state + 1
+
+    def rot(self, victim):
+        if (home := self.job.homes.get(victim)) and home.files:
+            self.world.note("checkpoint rot", victim)
+            home.files[self.random.choice(list(home.files))] = None
+
+    def resize(self, _victim):
+        machines = self.random.randint(1, len(self.job.homes))
+        self._ask_leader(lambda leader: leader.request_resize(machines))
+
+    def stop(self, victim):
+        self.world.note("stop request", victim)
+        self.job.referee.excused.add(Exit.STOPPED)
+        if victim in self.job.homes:
+            agent = self.world.processes[victim]
+            agent.after(0, agent.member.request_stop)
+        else:
+            self._ask_leader(lambda leader: leader.request_stop())
+
+    def _ask_leader(self, request):
+        for each in self.ledger.running():
+            each.after(0, lambda each=each: each.leader and request(each.leader))
+
+    def _worker(self, victim):
+        agents = [agent for agent in self.job.agents() if agent.crew]
+        named = [agent for agent in agents if agent.address == victim]
+        return agents and self.random.choice([*self.random.choice(named or agents).crew.values()])
+
+
+def shrunk(random):
+    """Limits so low that a few machines and a short vector take every path of a large job."""
+    stack = ExitStack()
+    stack.enter_context(small_blocks())
+    for module, name, choices in [
+        (schedule, "MIN_SLICE_BYTES", [256, 512, 65536]),
+        (schedule, "CHUNK_BYTES", [512, 65536]),
+        (schedule, "DIRECT_MACHINES", [2, 64]),
+        (layout, "VOTE_FAN_IN", [2, 32]),
+        (layout, "CHECKPOINT_COPIES", [1, 3]),
+        (healer, "PIECE_BYTES", [512, 65536]),
+    ]:
+        stack.enter_context(patch.object(module, name, random.choice(choices)))
+    return stack
+
+
+def simulate(world):
+    random = world.random
+    machines = random.choice([1, 2, 2, 3, 3, 4, 6])
+    policy = Policy(
+        machines,
+        min_machines=random.choice([None, None, 1]),
+        deadline_s=0.6,
+        machine_timeout_s=1.0,
+        checkpoint_every_s=random.choice([0.2, 300.0]),
+    )
+    with shrunk(random):
+        job = Job(
+            world,
+            coordinators=random.choice([1, 3, 3, 3, 5]),
+            workers=[random.choice([1, 1, 2, 3]) for _ in range(machines + random.randint(0, 2))],
+            policy=policy,
+            steps=random.choice([5, 7, 10]),
+            slots=random.choice([None, None, 2, 7]),
+            compute_s=random.choice([0.002, 0.05, 0.2]),
+        )
+        world.run(random.choice([0, 0.3, 0.6]), lambda: job.referee.history.cursor > 1)
+        faults = JobFaults(job, budget=random.choice([2, 6, 15]))
+        world.run(4, job.ended)
+        faults.end()
+        require(world.run(60, job.ended), f"no end after the faults ended: {job.stuck()}")
+        halted = job.referee.history.halt.agents
+        gone = world.run(5, lambda: all(each.machine.id not in halted for each in job.agents()))
+        require(gone, "an agent outlived the job")

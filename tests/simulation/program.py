@@ -1,0 +1,80 @@
+"""The user's program, and what it must compute: a plain serial sum, with no product code in it.
+
+A step has four reductions. `seen` counts record ids, `grad` is a vector whose bits depend on the
+order of addition, `odd/mix` belongs to the odd slots and needs `grad`, and `back` needs `odd/mix`.
+"""
+
+from functools import cache
+
+import numpy as np
+
+from samestep.core.entries import Settings, Start
+from samestep.core.order import Order
+from samestep.core.spec import Spec, runs
+from samestep.data.manifest import Manifest
+
+RECORDS, BATCH, WIDTH = 53, 12, 256
+STEPS_PER_EPOCH = -(-RECORDS // BATCH)
+_ORDER = Order(Manifest.from_counts([7, 46]), seed=3, global_batch=BATCH)
+_random = np.random.default_rng(0)
+_FEATURES = np.float32(
+    _random.normal(size=(RECORDS, WIDTH)) * 10 ** _random.uniform(-3, 0, (RECORDS, 1))
+)
+
+
+def start(steps, slots):
+    return Start(Settings("corpus", 3, ((0, BATCH),), slots, 1, False), steps, "", (), "", {})
+
+
+def initial_state(salt):
+    """Weights, then how often each record has been seen. Each process draws its own weights."""
+    return np.concatenate([_FEATURES[salt % RECORDS], np.zeros(RECORDS, np.float32)])
+
+
+def updated(state, results):
+    change = np.float32(0.01) * results["grad"] + np.float32(1e-4) * results["back"]
+    return np.concatenate([state[:WIDTH] - change, state[WIDTH:] + np.float32(results["seen"])])
+
+
+@cache
+def specs(slots):
+    odd = runs(range(1, slots, 2))
+    found = [
+        Spec("", "seen", "sum", "int64", (RECORDS,), (), 0, slots),
+        Spec("", "grad", "sum", "float32", (WIDTH,), (), 0, slots),
+        Spec("odd", "mix", "sum", "float32", (2,), odd, 0, len(odd)),
+        Spec("", "back", "sum", "float32", (), (), 0, slots),
+    ]
+    return {spec.key: spec for spec in found if spec.leaves}
+
+
+def leaf(key, state, results, step, slot, slots):
+    """What one slot contributes, given the results that it depends on."""
+    seen, features = _batch(step, slot, slots)
+    match key:
+        case "seen":
+            return seen
+        case "grad":
+            return features * state[:WIDTH] + features
+        case "mix":
+            return results["grad"][:2] * np.float32(slot)
+        case "back":
+            return results["mix"][:1] if slot % 2 else features[:1]
+
+
+def expected_results(state, step, slots):
+    results = {}
+    for key in specs(slots):
+        members = range(1, slots, 2) if key == "mix" else range(slots)
+        values = [leaf(key, state, results, step, slot, slots) for slot in members]
+        while len(values) > 1:
+            pairs = [values[at : at + 2] for at in range(0, len(values), 2)]
+            values = [pair[0] + pair[1] if pair[1:] else pair[0] for pair in pairs]
+        results[key] = values[0]
+    return results
+
+
+@cache
+def _batch(step, slot, slots):
+    ids = _ORDER.slot_ids(step, slot, slots)
+    return np.bincount(ids, minlength=RECORDS), _FEATURES[ids].sum(axis=0)

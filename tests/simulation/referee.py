@@ -1,0 +1,119 @@
+"""Checks the job's promises against what the ledger reports and what the workers see.
+
+1, 2, 5  Each committed step's `seen` is its own records, and an epoch's add up to one each.
+3, 4     A step commits after all its ranks are done. Whoever applies it, does so after that,
+         and with the bits of the serial sum.
+5        A step keeps the slots that the entry before it fixed, in every attempt and replay.
+6        Each worker enters each step with the state of a run without faults.
+7        The job halts for no reason but the true one. A program that is not deterministic may
+         stop it, but no two workers ever apply different results for one step.
+"""
+
+from itertools import accumulate
+
+from samestep.core.arithmetic import checksum
+from samestep.core.entries import Checkpoint, Commit, Finish, Halt, View
+from samestep.core.errors import Exit
+from samestep.core.messages import Task
+from samestep.protocol.history import History
+
+from . import program
+from .world import require
+
+
+def _same(first, second):
+    return first.tobytes() == second.tobytes()
+
+
+class Referee:
+    def __init__(self, job):
+        self.history = History()
+        self.saved = set()
+        self.excused = {Exit.FINISHED}  # Faults add the other ways in which the job may halt.
+        self._job, self._world = job, job.world
+        self._commits = []
+        self._states = []  # As of entering each step, up to the cursor.
+        self._results = []
+        self._done = {}  # The state that each (agent, step, rank, world size) finished with.
+        self._applied = {}
+
+    @property
+    def _sound(self):
+        return Exit.NOT_REPRODUCIBLE not in self.excused
+
+    def reported(self, index, entry):
+        history = self.history
+        self._world.note(type(entry).__name__, entry)
+        match entry:
+            case Commit():
+                self._committed(entry)
+            case View():
+                self._world.events[f"View from {entry.source.name}"] += 1
+                last = history.view.number if history.view else 0
+                require(entry.number == last + 1, f"view {entry.number} follows view {last}")
+                require(entry.start <= history.cursor, "a view starts past the cursor")
+                if history.view and history.view.world_size != entry.world_size:
+                    self._world.events["new world size"] += 1
+            case Checkpoint():
+                require((entry.step, entry.digest) in self.saved, "no disk had that checkpoint")
+                if self._sound and self._states:
+                    expected = checksum(self._states[entry.step])
+                    require(entry.digest == expected, f"checkpoint {entry.step} is wrong")
+            case Finish():
+                require(entry.step == history.cursor == history.start.limit, "finished too soon")
+                require(entry.step in history.checkpoints, "finished without a checkpoint")
+            case Halt():
+                require(entry.code in self.excused, f"the job halted: {entry.reason}")
+                require(entry.code or history.finished, f"the job ended early: {entry.reason}")
+        history.apply(index, entry)
+
+    def entered(self, worker):
+        step, task = worker.step, worker.go.assignment
+        require(step <= self.history.cursor, f"{worker.address} is past the cursor")
+        if task.task is Task.FINISH:
+            require(self.history.finished or step < self.history.start.limit, "left the loop early")
+        if self._sound and self._states and (step or self._current(worker)):
+            require(_same(worker.state, self._states[step]), f"wrong state at step {step}")
+        if step and task.task is Task.RUN:
+            require(task.slots == self._commits[step - 1].next_slots, f"step {step} changed slots")
+
+    def done(self, worker):
+        task = worker.go.assignment
+        self._done[worker.agent.machine.id, task.step, task.rank, task.world_size] = worker.state
+
+    def applied(self, worker, results):
+        step = worker.step
+        require(step < len(self._commits), f"{worker.address} applied step {step} uncommitted")
+        self._world.events["replayed by a worker"] += worker.go.assignment.replayed
+        require({"seen", "grad", "back"} <= results.keys(), f"step {step} came without a result")
+        first = self._applied.setdefault(step, self._results[step] if self._sound else {})
+        for key, value in results.items():
+            require(_same(value, first.setdefault(key, value)), f"step {step}: wrong {key!r}")
+
+    def _current(self, worker):
+        """A machine that was cut off may still begin step 0 from a state that was given up."""
+        return worker.agent.member.view.number == self.history.view.number
+
+    def _committed(self, commit):
+        step, view = commit.step, self.history.view
+        require(step == len(self._commits), f"step {step} was committed out of turn")
+        require(commit.slots == self.history.slots, f"step {step} was committed with other slots")
+        require(self._job.slots in (None, commit.slots), "the job's fixed slots were ignored")
+        ends = accumulate(machine.workers for machine in view.machines)
+        states = [
+            self._done.get((machine.id, step, rank, view.world_size))
+            for machine, end in zip(view.machines, ends, strict=True)
+            for rank in range(end - machine.workers, end)
+        ]
+        require(all(each is not None for each in states), f"step {step} committed without a rank")
+        require(all(_same(each, states[0]) for each in states), "states differed at a commit")
+        if not step:
+            require(checksum(states[0]) == self.history.checkpoints[0].digest, "unsaved start")
+            self._states.append(states[0])
+        self._commits.append(commit)
+        self._results.append(program.expected_results(self._states[step], step, commit.slots))
+        self._states.append(program.updated(self._states[step], self._results[step]))
+        epochs, rest = divmod(step + 1, program.STEPS_PER_EPOCH)
+        if not rest:
+            counts = self._states[-1][program.WIDTH :]
+            require((counts == epochs).all(), "an epoch did not hold each record once")

@@ -1,0 +1,202 @@
+"""The production `Member` and `Leader`, with every port filled by the simulated world."""
+
+import numpy as np
+
+from samestep.core import entries
+from samestep.core.arithmetic import checksum
+from samestep.core.entries import Machine
+from samestep.core.messages import Beat, FromLeader, Vote
+from samestep.protocol.history import History
+from samestep.protocol.leader import Leader
+from samestep.protocol.member import Member
+
+from .ledger import Coordinator
+from .worker import Worker
+from .world import Process
+
+_TICK_S = 0.05
+
+
+class Agent(Process):
+    """Its own `MemberPort`, and that port's network, workers and disk."""
+
+    def __init__(self, job, home):
+        super().__init__(job.world, home.address)
+        self.job, self.home = job, home
+        self.network = self.workers = self.disk = self
+        self.machine = Machine(next(job.ids), home.address, home.workers, home.address)
+        self.crew = {}
+        self.member = Member(self, self.machine, job.policy)
+        job.addresses_by_id[self.machine.id] = self.address
+        self.after(0, self.member.beat)
+        self.after(_TICK_S * self.world.random.random(), self._tick)
+
+    def die(self):
+        super().die()
+        for worker in self.crew.values():
+            worker.die()
+
+    def receive(self, _sender, message, recipient, payload=None, lost=lambda: None):
+        if recipient != self.machine.id:
+            lost()
+        elif isinstance(message, FromLeader):
+            self.member.from_leader(message)
+        elif payload is None:
+            self.member.from_peer(message)
+        else:
+            place = self.member.place_for(message)
+            if place is not None:
+                place[:] = payload
+            self.member.from_peer(message, payload if place is None else place)
+
+    def from_worker(self, worker, message, *data):
+        if self.crew.get(worker.seat) is worker:
+            self.world.announce(worker.address, self.address, message)
+            self.member.from_worker(worker.seat, message, *data)
+
+    def exited(self, worker, how):
+        if self.crew.get(worker.seat) is worker:
+            self.crew.pop(worker.seat).die()
+            self.member.worker_exited(worker.seat, how, killed=True)
+
+    def _tick(self):
+        self.after(self.job.policy.beat_s / 2, self._tick)
+        self.member.tick()
+
+    # MemberPort.
+
+    def now(self):
+        return self.world.now + self.machine.id  # No two clocks agree.
+
+    def allocate(self, size, *, reused):
+        return np.full(size, 0xA5, np.uint8)
+
+    def compute(self, work, size, then):
+        if self.world.random.random() < 0.7:
+            then(work())
+        else:
+            self.after(self.world.duration(0.01), lambda: then(work()))
+
+    def leave(self, farewell):
+        self.world.note("agent leaves", self.address, farewell)
+        self.die()
+        self.job.left(self, farewell)
+
+    # Network.
+
+    def to_leader(self, message):
+        for coordinator in self.job.ledger.running():
+            if coordinator.leader:  # Deposed ones too, until they know it.
+                self.world.send(self.address, coordinator.address, message)
+
+    def to_peer(self, machine, message, payload=None):
+        def lost():
+            self.after(self.world.duration(1), self.member.unreachable, machine, "lost")
+
+        payload = None if payload is None else payload.copy()
+        self.world.send(
+            self.address, machine.address, message, machine.id, payload, lost, lost=lost
+        )
+
+    def enter(self, view):
+        """Frames of older views stay in flight, which is the harder case."""
+
+    # Workers.
+
+    def start(self, seat, rank, world_size):
+        self.crew[seat] = Worker(self, seat)
+
+    def kill(self, seat, *, show_stack=False):
+        if seat in self.crew:
+            self.crew.pop(seat).die()
+        if show_stack:
+            self.world.note("eviction", self.address, seat)
+
+    def send(self, seat, message, data=None):
+        if worker := self.crew.get(seat):
+            self.world.announce(self.address, worker.address, message)
+            worker.after(0, worker.hear, message, data)
+
+    # Disk. A file's content is None once it has rotted.
+
+    def files(self):
+        return list(self.home.files)
+
+    def load(self, step, digest, then):
+        def finish():
+            state = self.home.files.get((step, digest))
+            if state is None:
+                self.home.files.pop((step, digest), None)
+            then(state)
+
+        self.after(self.world.duration(0.3), finish)
+
+    def save(self, step, state, then):
+        def finish():
+            self.home.files[step, checksum(state)] = state.copy()
+            self.job.referee.saved.add((step, checksum(state)))
+            then(checksum(state), "")
+
+        self.after(self.world.duration(0.3), finish)
+
+    def prune(self, oldest_kept):
+        for step, digest in self.files():
+            if 0 < step < oldest_kept:
+                del self.home.files[step, digest]
+
+
+class JobCoordinator(Coordinator):
+    def __init__(self, job, ledger, seat):
+        super().__init__(ledger, seat)
+        self.job, self.history, self.leader = job, History(), None
+        self.after(_TICK_S, self._tick_leader)
+
+    def receive(self, sender, message):
+        if not isinstance(message, Beat | Vote):
+            super().receive(sender, message)
+        elif self.leader:
+            (self.leader.beat if isinstance(message, Beat) else self.leader.vote)(message)
+
+    def learned(self, index, payload):
+        entry = entries.decode(payload)
+        if index == len(self.ledger.reported):
+            self.job.referee.reported(index, entry)
+        super().learned(index, payload)
+        self.history.apply(index, entry)
+        if self.leader:
+            self.leader.learned(entry)
+
+    def lead(self, term):
+        super().lead(term)
+        self.leader = Leader(_LeaderPort(self), self.history, term)
+
+    def follow(self):
+        super().follow()
+        self.leader = None
+
+    def _tick_leader(self):
+        self.after(_TICK_S, self._tick_leader)
+        if self.leader:
+            self.leader.tick()
+
+
+class _LeaderPort:
+    def __init__(self, coordinator):
+        self._coordinator, self._world = coordinator, coordinator.world
+        self._skew_s = self._world.random.uniform(0, 100)
+
+    def now(self):
+        return self._world.now
+
+    def date(self):
+        return 1e9 + self._world.now + self._skew_s
+
+    def send(self, agent, message):
+        address = self._coordinator.job.addresses_by_id[agent]
+        self._world.send(self._coordinator.address, address, message, agent)
+
+    def append(self, entry):
+        self._coordinator.node.append([entries.encode(entry)])
+
+    def read(self, index):
+        return entries.decode(self._coordinator.node.read_range(index, index + 1)[0][1])

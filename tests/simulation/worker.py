@@ -1,0 +1,129 @@
+"""A model of the worker library: it speaks `core.orders`, and hears nothing while it computes."""
+
+from collections import deque
+
+import numpy as np
+
+from samestep.core import tree
+from samestep.core.arithmetic import checksum
+from samestep.core.messages import Task
+from samestep.core.orders import (
+    Admit,
+    Committed,
+    Contribution,
+    Donate,
+    Donation,
+    Done,
+    Go,
+    Joined,
+    Result,
+    Waiting,
+)
+
+from . import program
+from .world import Process, require
+
+
+class Worker(Process):
+    def __init__(self, agent, seat):
+        super().__init__(agent.world, f"{agent.address}/{seat}")
+        self.agent, self.seat, self.job = agent, seat, agent.job
+        self.state = program.initial_state(self.job.salt())
+        self.step = self.go = self._body = None
+        self.noise = 0  # Set by a fault, to make it compute other bits.
+        self._results = {}
+        self._inbox = deque()
+        self._busy = False
+        self._work(self.world.duration(0.3), self._say, Joined(self.job.start))
+
+    def hear(self, message, data):
+        self._inbox.append((message, data))
+        self._listen()
+
+    def _work(self, duration_s, then, *arguments):
+        def finish():
+            self._busy = False
+            then(*arguments)
+            self._listen()
+
+        self._busy = True
+        self.after(duration_s, finish)
+
+    def _say(self, message, array=None):
+        data = () if array is None else (array.view(np.uint8),)
+        self.agent.after(0, self.agent.from_worker, self, message, *data)
+
+    def _listen(self):
+        while self._inbox and not self._busy:
+            message, data = self._inbox.popleft()
+            match message:
+                case Admit():
+                    require(self.step is None, f"{self.address} was admitted twice")
+                    self.step = message.step
+                    if data is not None:
+                        self.state = data.view(np.float32).copy()
+                case Donate():
+                    require(message.step == self.step, f"{self.address} lacks the state asked for")
+                    self._say(Donation(self.step), self.state)
+                case Go():
+                    self._begin(message)
+                case Result():
+                    self._results[message.spec.key] = data.view(message.spec.result_dtype)
+                    self._resume()
+                case Committed():
+                    require(self.go and not self._body, f"{self.address} was committed mid-step")
+                    self.job.referee.applied(self, self._results)
+                    self.state = program.updated(self.state, self._results)
+                    self.step, self.go = self.step + 1, None
+
+    def _begin(self, go):
+        require(go.assignment.step == self.step, f"{self.address} was told to run another step")
+        self.go, self._results, self._body = go, {}, None
+        self.job.referee.entered(self)
+        if go.assignment.task is Task.FINISH:
+            self._work(self.world.duration(0.3), self.agent.after, 0, self.agent.exited, self, None)
+        else:
+            self._body = self._run(go)
+            self._resume()
+
+    def _resume(self):
+        """The body yields a time to compute for, or None while it waits for a result."""
+        if self._body and (duration_s := next(self._body, None)) is not None:
+            self._work(duration_s, self._resume)
+
+    def _run(self, go):
+        task, random = go.assignment, self.world.random
+        if task.task is Task.RUN:
+            held = tree.cut(task.slots, task.world_size, task.rank)
+            odd = [slot for slot in held if slot % 2]
+            for key in random.sample(["seen", "grad"], 2):
+                yield self.job.compute_s * random.random()
+                self._contribute(key, held)
+            yield from self._wait("grad")
+            if odd:
+                self._contribute("mix", odd)
+                yield from self._wait("mix")
+            self._contribute("back", held)
+            if not held or random.random() < 0.5:  # Otherwise the results come with the commit.
+                yield from self._wait("back")
+                yield from self._wait("seen")
+        self._body = None
+        self.job.referee.done(self)
+        digest = checksum(self.state)
+        self._say(Done(go.run, {"weights": digest}, digest, 0, 0))
+
+    def _contribute(self, key, held):
+        slots = self.go.assignment.slots
+        spec = program.specs(slots)[key]
+        for slot in held:
+            value = program.leaf(key, self.state, self._results, self.step, slot, slots)
+            if self.noise and key == "grad":
+                value = value + np.float32(self.noise)
+            leaf = spec.members_below(slot)
+            self._say(Contribution(self.go.run, spec, (leaf, leaf + 1)), value)
+
+    def _wait(self, key):
+        if key not in self._results:
+            self._say(Waiting(self.go.run, program.specs(self.go.assignment.slots)[key].name))
+        while key not in self._results:
+            yield None
