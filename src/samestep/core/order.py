@@ -26,6 +26,7 @@ from samestep.core.order_steps import GlobalBatch, Run, Steps, cut_holding, norm
 from samestep.core.tree import cut
 
 ORDER_VERSION = 1
+MAX_PLACES = 2**62
 
 
 class Shape(Protocol):
@@ -135,7 +136,10 @@ class Order:
         return FullShuffle(self._sizes[number], key)
 
     def _run_from(self, step: int) -> Run:
-        return self._steps.run_from(whole_number("step", step, 0))
+        run = self._steps.run_from(whole_number("step", step, 0))
+        if (run.epoch + 1) * self.records > MAX_PLACES:
+            raise UsageError(f"step {step} is past the limit of 2**62 records in a run")
+        return run
 
     def _lanes_of(self, epoch: int) -> Lanes:
         return Lanes(self._steps.runs_of(epoch), self.lanes)

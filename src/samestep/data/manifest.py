@@ -235,10 +235,9 @@ def _read(path: Path) -> _Stored:
     for source in stored.sources:
         if (files := source.files) and not (
             0 < len(source.counts) == len(files.paths) == len(files.sizes) == len(files.entries)
+            and (source.blocks or source.counts == files.entries)
         ):
-            raise DataError(
-                f"{path} is not a sound manifest (its lists differ in length); {remedy}"
-            )
+            raise DataError(f"{path} is not a sound manifest (its lists disagree); {remedy}")
     return stored
 
 

@@ -4,6 +4,7 @@ The file form lists its batches, so one is found by its number. The stream form,
 Face's cache uses, has no such list, so one is found by its byte offset.
 """
 
+import sys
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -54,10 +55,8 @@ class _Stream(BlockFile):
             offset = 0
             for message in pa.ipc.MessageReader.open_stream(stream):
                 if message.type == "dictionary":
-                    raise Unsound(
-                        "it is a stream with dictionary columns, which can only be read from its "
-                        "start. Save it in Arrow's file form or as Parquet"
-                    )
+                    yield offset, sys.maxsize  # Every later batch depends on it, so make a copy.
+                    return
                 if message.type == "record batch":
                     yield offset, pa.ipc.read_record_batch(message, self.schema).nbytes
                 offset = stream.tell()
@@ -69,6 +68,11 @@ class _Stream(BlockFile):
             stream.seek(offset)
             batch = pa.ipc.read_record_batch(pa.ipc.read_message(stream), self.schema)
         return _checked(batch, columns)
+
+    def batches(self, columns: Sequence[str]) -> Iterator[pa.RecordBatch]:
+        with pa.OSFile(self._path) as stream:
+            for batch in pa.ipc.open_stream(stream, options=_OPTIONS):
+                yield batch.select(columns)
 
 
 def _checked(batch: pa.RecordBatch, columns: Sequence[str]) -> tuple[pa.Table, int]:

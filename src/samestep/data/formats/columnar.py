@@ -80,12 +80,12 @@ class Columnar(Format):
         columns = self.layout.columns or ()
         with self.blaming_the_file():
             file = self.open(path)
-            schema = pa.schema([file.schema.field(name) for name in columns])
+            schema = pa.schema([(name, _plain(file.schema.field(name).type)) for name in columns])
             with self.writer(target, schema) as out:
                 rows, rest = 0, schema.empty_table()
                 for batch in file.batches(columns):
                     batch.validate(full=True)
-                    rest = pa.concat_tables([rest, pa.Table.from_batches([batch], schema)])
+                    rest = pa.concat_tables([rest, pa.Table.from_batches([batch]).cast(schema)])
                     if batch.num_rows and not rows:  # A power of two, so that most files agree.
                         fit = COPY_BLOCK_BYTES * batch.num_rows // max(batch.nbytes, 1)
                         rows = 1 << max(fit.bit_length() - 1, 0)
@@ -109,3 +109,8 @@ class Columnar(Format):
             raise Unsound(
                 f"it is truncated, damaged or not {kind} ({str(error).strip()})"
             ) from None
+
+
+def _plain(kind: pa.DataType) -> pa.DataType:
+    """The type without a dictionary, which would tie each block of a copy to the others."""
+    return kind.value_type if pa.types.is_dictionary(kind) else kind

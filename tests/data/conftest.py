@@ -1,0 +1,37 @@
+import numpy as np
+import pytest
+
+from samestep.data.index import build
+from samestep.data.manifest import Manifest
+from samestep.data.reader import Reader
+
+
+@pytest.fixture
+def corpus(tmp_path):
+    (tmp_path / "corpus").mkdir()
+    return tmp_path / "corpus"
+
+
+@pytest.fixture
+def indexed(corpus):
+    """Index the corpus folder (or the given paths), and load the manifest back."""
+
+    def index(*paths, jobs=1, **options):
+        build(paths or [corpus], corpus.parent / "corpus.json", jobs=jobs, **options)
+        return Manifest.load(corpus.parent / "corpus.json")
+
+    return index
+
+
+@pytest.fixture
+def everything():
+    """All of a manifest's records, in id order."""
+
+    def read(manifest):
+        reader = Reader(manifest)
+        try:
+            return reader.read(np.arange(manifest.records))
+        finally:
+            reader.close()
+
+    return read
