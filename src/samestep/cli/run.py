@@ -47,7 +47,7 @@ def run(
         raise UsageError(f"{folder} has {before} coordinators, and their number cannot change")
     fresh = not home.ledgers() and options.checkpoint_dir is None
     with ExitStack() as stack:
-        addresses = [_reserve_port(stack) for _ in range(coordinators or before or 3)]
+        addresses = [reserve_port(stack) for _ in range(coordinators or before or 3)]
         home.make_secret()
         home.publish(Note(addresses, str(home.secret_file)))
         plan = Plan(
@@ -83,7 +83,7 @@ class _WholeJob(Supervisor):
         return Progress.open()
 
 
-def _reserve_port(stack: ExitStack) -> str:
+def reserve_port(stack: ExitStack) -> str:
     """A socket that is bound but not listening keeps its port from every automatic choice.
 
     The coordinator can still listen there, as often as it is restarted.

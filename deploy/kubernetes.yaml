@@ -1,0 +1,98 @@
+# Eight machines of eight workers. Set the image and the claim, then:
+#
+#   kubectl create secret generic train --from-literal=secret="$(openssl rand -hex 32)"
+#   kubectl apply -f deploy/kubernetes.yaml
+#
+# To change the size, change completions, parallelism and --hosts together.
+
+# Gives pod N the name train-N.train.
+apiVersion: v1
+kind: Service
+metadata:
+  name: train
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector:
+    app: train
+---
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: train
+spec:
+  completionMode: Indexed
+  completions: 8
+  parallelism: 8
+  backoffLimit: 20
+  podReplacementPolicy: Failed # A pod's name is reused only after the old pod has gone.
+  podFailurePolicy:
+    rules:
+      - action: Ignore # An eviction.
+        onPodConditions:
+          - type: DisruptionTarget
+            status: "True"
+      - action: Ignore # Stopped with a checkpoint, so new pods resume.
+        onExitCodes:
+          operator: In
+          values: [75]
+      - action: FailJob # Another try would fail the same way.
+        onExitCodes:
+          operator: In
+          values: [1, 2, 3, 4]
+  template:
+    metadata:
+      labels:
+        app: train
+    spec:
+      subdomain: train
+      restartPolicy: Never
+      terminationGracePeriodSeconds: 180 # Enough for one step and one checkpoint.
+      automountServiceAccountToken: false
+      containers:
+        - name: train
+          image: your-image-with-samestep-and-train.py
+          command: [samestep, launch]
+          args:
+            - --hosts=train-[0-7].train
+            - --workers=8
+            - --dir=/local
+            - --checkpoint-dir=/shared/checkpoints
+            - train.py
+          env:
+            - name: SAMESTEP_SECRET
+              valueFrom:
+                secretKeyRef:
+                  name: train
+                  key: secret
+          resources:
+            requests:
+              cpu: "8"
+              memory: 16Gi
+          volumeMounts:
+            - name: local
+              mountPath: /local
+            - name: shared
+              mountPath: /shared
+      volumes:
+        - name: local
+          emptyDir: {}
+        - name: shared
+          persistentVolumeClaim:
+            claimName: your-read-write-many-claim
+---
+# The traffic is not encrypted, so only the job's own pods may reach it.
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: train
+spec:
+  podSelector:
+    matchLabels:
+      app: train
+  policyTypes: [Ingress]
+  ingress:
+    - from:
+        - podSelector:
+            matchLabels:
+              app: train

@@ -1,0 +1,120 @@
+"""Real `samestep` processes. Every test ends with a check that it left none behind."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pytest
+
+from samestep.cli.client import Target
+from samestep.cli.run import reserve_port
+from samestep.core.errors import SamestepError
+
+PATIENCE_S = 120  # Only a hang takes this long.
+
+
+class Command:
+    def __init__(self, arguments, folder, name, **popen):
+        self._out, self._err = folder / f"{name}.out", folder / f"{name}.err"
+        with self._out.open("wb") as out, self._err.open("wb") as err:
+            streams = {"stdin": subprocess.DEVNULL, "stdout": out, "stderr": err}
+            self.process = subprocess.Popen(arguments, cwd=folder, **streams | popen)
+        self.signal = self.process.send_signal
+
+    @property
+    def out(self):
+        return self._out.read_text()
+
+    @property
+    def err(self):
+        return self._err.read_text()
+
+    @property
+    def json(self):
+        return json.loads(self.out)
+
+    def ends_with(self, code):
+        assert self.process.wait(PATIENCE_S) == code, self.err
+        return self
+
+
+class Shell:
+    program = sys.executable, "-m", "samestep"
+    script = str(Path(__file__).with_name("counting_job.py"))
+    endless = script, "--steps", "1000000"
+    secret = "a secret that is long enough"
+    total = sum(range(160))  # After the script's 20 steps, which are one epoch.
+
+    def __init__(self, folder, stack):
+        self.folder, self._stack = folder, stack
+        self.commands = []
+        self.environment = {
+            name: value
+            for name, value in os.environ.items()
+            if not name.startswith(("SAMESTEP_", "SLURM"))
+        } | {"TEST_FOLDER": str(folder)}
+
+    def start(self, *arguments, program=program, env=None, **popen):
+        line, env = [*program, *map(str, arguments)], self.environment | (env or {})
+        self.commands.append(Command(line, self.folder, len(self.commands), env=env, **popen))
+        return self.commands[-1]
+
+    def run(self, *arguments, code=0, **options):
+        return self.start(*arguments, **options).ends_with(code)
+
+    def address(self):
+        return reserve_port(self._stack)
+
+    def connect(self, address):
+        host, port = address.split(":")
+        return self._stack.enter_context(socket.create_connection((host, port), PATIENCE_S))
+
+    def until(self, condition):
+        give_up = time.monotonic() + PATIENCE_S
+        while not (value := condition()):
+            assert time.monotonic() < give_up, [command.err for command in self.commands]
+            time.sleep(0.05)
+        return value
+
+    def status_when(self, condition, job="run"):
+        """The first status of a live job that meets the condition."""
+        target = job if isinstance(job, Target) else Target.of_run(self.folder / job)
+
+        def met():
+            with suppress(SamestepError):
+                status = target.status()
+                return status if not status.over and condition(status) else None
+
+        return self.until(met)
+
+    def committed_steps(self):
+        return Target.of_run(self.folder / "run").status().committed_steps
+
+    def processes(self):
+        """All that descend from this test's commands, even orphans."""
+        mark, found = f"TEST_FOLDER={self.folder}".encode(), []
+        for pid in filter(str.isdecimal, os.listdir("/proc")):
+            with suppress(OSError):
+                if mark in Path(f"/proc/{pid}/environ").read_bytes().split(b"\0"):
+                    found.append(int(pid))
+        return found
+
+
+@pytest.fixture
+def shell(tmp_path):
+    with ExitStack() as stack:
+        shell = Shell(tmp_path, stack)
+        yield shell
+    left = shell.processes()
+    for pid in left:
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    for command in shell.commands:
+        command.process.wait()
+    assert left == []

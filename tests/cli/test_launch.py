@@ -1,0 +1,73 @@
+"""`samestep launch`, with a loopback address for each machine."""
+
+import os
+import signal
+
+import pytest
+
+from samestep.cli.client import Target
+
+
+class Launch:
+    def __init__(self, shell, machines, *arguments):
+        shell.environment["SAMESTEP_SECRET"] = shell.secret
+        network = f"127.{1 + os.getpid() // 250 % 250}.{os.getpid() % 250}"  # Apart from others.
+        hosts = [f"{network}.{number}" for number in range(1, machines + 1)]
+        slurm = {"SLURM_JOB_NODELIST": f"{network}.[1-{machines}]"}
+        self.machines = [
+            shell.start(
+                "launch", "--dir", f"disk{at}", *arguments, env=slurm | {"SLURMD_NODENAME": host}
+            )
+            for at, host in enumerate(hosts)
+        ]
+        self.target = Target.of_run(shell.folder / "disk0")
+
+    def ends_with(self, code):
+        return "".join(machine.ends_with(code).out for machine in self.machines)
+
+
+def test_slurms_variables_place_every_role(shell):
+    out = Launch(shell, 2, "--coordinators", 1, shell.script).ends_with(0)
+    assert out.count(f"total {shell.total},") == 2
+    made = {str(path.relative_to(shell.folder)) for path in shell.folder.glob("disk*/*-*")}
+    assert made == {"disk0/agent-0", "disk0/coordinator-0", "disk1/agent-1"}
+    assert shell.run("status", "--dir", "disk0", "--json").json["state"] == "finished"
+
+
+@pytest.mark.slow
+def test_each_machine_restarts_its_own_processes(shell):
+    job = Launch(shell, 5, "--spares", 1, shell.script, "--gate", "open")
+    before = shell.status_when(lambda s: s.committed_steps == 10 and len(s.agents) == 5, job.target)
+    assert before.world_size == 4
+    victims = {each.pid for each in before.coordinators + before.agents} - {None}
+    for pid in victims:
+        os.kill(pid, signal.SIGKILL)
+    shell.status_when(lambda now: now.view > before.view, job.target)
+    (shell.folder / "open").touch()
+    assert job.ends_with(0).count(f"total {shell.total},") == 4
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("signalled", [slice(3, 4), slice(None)])
+def test_sigterm_stops_every_machine_and_the_same_command_resumes(shell, signalled):
+    job = Launch(shell, 4, *shell.endless)
+    shell.status_when(lambda now: now.committed_steps, job.target)
+    for machine in job.machines[signalled]:
+        machine.signal(signal.SIGTERM)
+    job.ends_with(75)
+    until = job.target.status().committed_steps + 5
+    out = Launch(shell, 4, "--until", until, *shell.endless).ends_with(75)
+    assert f"stopped after {until} steps" in out
+
+
+@pytest.mark.slow
+def test_a_dismissed_machine_leaves_but_its_coordinator_stays(shell):
+    job = Launch(shell, 4, *shell.endless)
+    shell.status_when(lambda now: now.committed_steps, job.target)
+    shell.run("resize", "--dir", "disk0", "--machines", 1)
+    (kept,) = shell.status_when(lambda now: len(now.agents) == 1, job.target).agents
+    if not kept.home.endswith("agent-3"):
+        job.machines.pop().ends_with(0)
+    shell.status_when(lambda now: all(each.pid for each in now.coordinators), job.target)
+    shell.run("stop", "--dir", "disk0")
+    job.ends_with(75)
