@@ -22,6 +22,11 @@ MPIS = {
     "MPICH": ("mpich", []),
     "Intel MPI": ("intelmpi", ["-genv", "I_MPI_FABRICS", "shm"]),
 }
+# MPI allocates a scratch vector in every call. By default malloc maps it afresh each time, which
+# makes Open MPI half as slow again, so the MPIs get a malloc that keeps memory, in huge pages.
+MPI_MALLOC = "GLIBC_TUNABLES=" + ":".join(
+    f"glibc.malloc.{setting}" for setting in ("mmap_max=0", f"trim_threshold={2**40}", "hugetlb=1")
+)
 
 
 @contextmanager
@@ -49,7 +54,7 @@ def mpi_folder(name: str) -> Path:
 
 def mpi(name: str, workers: int, in_place: bool, options: Options) -> list[str]:
     programs = mpi_folder(name) / "bin"
-    launcher = [str(programs / "mpiexec"), *MPIS[name][1], "-n", str(workers)]
+    launcher = ["env", MPI_MALLOC, str(programs / "mpiexec"), *MPIS[name][1], "-n", str(workers)]
     program = [str(programs / "python"), str(HERE / "mpi.py"), *["--in-place"] * in_place]
     return [*launcher, *program, *options.arguments()]
 

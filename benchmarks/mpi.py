@@ -2,13 +2,10 @@
 
 from collections.abc import Callable
 
-import mpi4py
 import peer
+from mpi4py import MPI
 from options import parse, parser
 from workload import Vector
-
-mpi4py.rc.threads = False  # Spares MPI its locks. It must be set before MPI is imported.
-from mpi4py import MPI  # noqa: E402
 
 own = parser(__doc__)
 own.add_argument("--in-place", action="store_true", help="sum with MPI_IN_PLACE")
