@@ -1,0 +1,45 @@
+"""Data-parallel training whose result is a pure function of the data, the seed and the program.
+
+Names are imported on first use, so that the command line can start without the worker's library.
+"""
+
+from importlib import import_module
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from samestep.core.errors import DataError, JobFailed, SamestepError, UsageError
+    from samestep.core.order import Order
+    from samestep.data.manifest import Manifest
+    from samestep.worker.group import Group
+    from samestep.worker.job import Job, join
+    from samestep.worker.step import Part, Step
+
+__all__ = [
+    "DataError",
+    "Group",
+    "Job",
+    "JobFailed",
+    "Manifest",
+    "Order",
+    "Part",
+    "SamestepError",
+    "Step",
+    "UsageError",
+    "join",
+]
+_MODULES = (
+    "core.errors",
+    "core.order",
+    "data.manifest",
+    "worker.group",
+    "worker.step",
+    "worker.job",
+)
+
+
+def __getattr__(name: str) -> object:
+    for module in _MODULES if name in __all__ else ():
+        if found := getattr(import_module(f"samestep.{module}"), name, None):
+            globals()[name] = found
+            return found
+    raise AttributeError(f"module 'samestep' has no attribute {name!r}")

@@ -1,1 +1,7 @@
 """The `samestep` command."""
+
+import os
+
+# No role multiplies matrices, and NumPy's import would start a spinning thread for every core.
+# Workers get their own value, from --threads.
+os.environ["OPENBLAS_NUM_THREADS"] = "1"

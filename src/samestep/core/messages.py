@@ -24,7 +24,7 @@ class Policy(Record, frozen=True):
 
     @property
     def beat_s(self) -> float:
-        return min(self.machine_timeout_s / 10, 1.0)
+        return min(self.machine_timeout_s / 10, self.deadline_s / 4, 1.0)
 
 
 class Task(IntEnum):
@@ -93,7 +93,7 @@ class Vote(Record, frozen=True, tag=True):
 class Stall(Record, frozen=True):
     """All that an idle machine's ranks have contributed in this step, and all they wait for."""
 
-    contributed: tuple[tuple[Spec, tuple[int, ...]], ...]  # With the ranks that did.
+    contributed: tuple[tuple[Spec, dict[int, bool]], ...]  # By rank: whether all its slots did.
     awaited: tuple[tuple[Name, tuple[int, ...]], ...]  # With the ranks that do.
     exited: tuple[int, ...]
     healing: bool

@@ -23,6 +23,7 @@ class History:
     def __init__(self) -> None:
         self.start: Start | None = None
         self.first_start: Start | None = None
+        self.start_digest = 0
         self.view: View | None = None
         self.step_in_view = 0  # How far the ledger shows the current view to have come.
         self.slots = 0  # Of the step at the cursor.
@@ -44,6 +45,19 @@ class History:
     def cursor(self) -> int:
         """The number of committed steps, which is also the next step's number."""
         return len(self.commit_indexes)
+
+    @property
+    def begun(self) -> bool:
+        """Whether the initial state is settled."""
+        return bool(self.commit_indexes or self.checkpoints)
+
+    def may_become(self, start: Start) -> bool:
+        """Only the limit may change, and only upward, unless the run has just been forked."""
+        if self.start is None:
+            return True
+        forked = bool(self.forks) and self.forks[-1].step == self.cursor
+        lowest = self.cursor if forked else self.start.limit
+        return start.settings == self.start.settings and start.limit >= lowest
 
     def skips(self, step: int) -> bool:
         return any(start <= step < stop for fork in self.forks for start, stop in fork.skips)
@@ -70,6 +84,7 @@ class History:
                     self.checkpoints.clear()  # Nothing yet depends on the old initial state.
             case Start():
                 self.start, self.first_start = entry, self.first_start or entry
+                self.start_digest = entry.digest
                 self.finished &= entry.limit == self.cursor
                 if not self.slots and self.view is not None:
                     self.slots = entry.settings.slots or self.view.world_size

@@ -101,6 +101,13 @@ class Link:
         else:
             self._wait_for_room(False)
 
+    def drain(self) -> None:
+        """Handles whatever has arrived already."""
+        seen = -1
+        while not self.closed and seen != self.received_bytes:
+            seen = self.received_bytes
+            self._read()
+
     def close(self) -> None:
         """Closes the link without calling `on_close`."""
         if not self.closed:

@@ -9,7 +9,7 @@ import mmap
 import os
 import resource
 import weakref
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Callable
 from itertools import count
 
@@ -18,11 +18,14 @@ from numpy.typing import NDArray
 
 Bytes = NDArray[np.uint8]
 
+MIN_SHARED_BYTES = 32 << 10
+"""Anything smaller is cheaper to copy through a socket."""
+
 _MAP_FIXED = 0x10
 _MREMAP_MAYMOVE_FIXED_DONTUNMAP = 1 | 2 | 4
 _TABLE_BYTES = 2 << 20  # One page table maps this much, and an aligned one moves whole.
 _FAILED = ctypes.c_void_p(-1).value
-_IDLE_STEPS = 16
+_IDLE_STEPS = 4
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _pointer, _size, _int = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
@@ -57,12 +60,22 @@ class _Addresses:
         weakref.finalize(self, _libc.munmap, first, size + slack).atexit = False
 
 
-class _Window:
-    """The base of one lent array, and of every view of that array."""
+class Lease:
+    """Calls `on_end`, on any thread, once nothing refers to it."""
 
-    def __init__(self, addresses: _Addresses, size: int, writable: bool) -> None:
-        self.addresses = addresses
-        data = (addresses.start, not writable)
+    def __init__(self, on_end: Callable[[], object]) -> None:
+        self._on_end = on_end
+
+    def __del__(self) -> None:
+        self._on_end()
+
+
+class _Window:
+    """The base of one lent array, and so of every view of that array."""
+
+    def __init__(self, region: "Region", size: int, lease: Lease | None, writable: bool) -> None:
+        self.region, self.addresses, self.lease = region, region.addresses, lease
+        data = (self.addresses.start, not writable)
         self.__array_interface__ = {"version": 3, "shape": (size,), "typestr": "|u1", "data": data}
 
 
@@ -77,14 +90,14 @@ class Region:
         self.size = os.fstat(descriptor).st_size
         self._descriptor = descriptor
         weakref.finalize(self, os.close, descriptor).atexit = False
-        self._addresses = _Addresses(self.size)
-        self._map(self._addresses, mmap.MAP_PRIVATE if private else mmap.MAP_SHARED)
+        self.addresses = _Addresses(self.size)
+        self._map(self.addresses, mmap.MAP_PRIVATE if private else mmap.MAP_SHARED)
 
     @classmethod
     def create(cls, size: int) -> "Region":
         descriptor = os.memfd_create("samestep")
         try:
-            os.posix_fallocate(descriptor, 0, size)  # Fail here, not with SIGBUS on first use.
+            os.posix_fallocate(descriptor, 0, _whole_pages(size))  # Or the first write may crash.
         except OSError as error:
             os.close(descriptor)
             raise MemoryError(f"cannot get {size} bytes of shared memory: {error}") from None
@@ -93,14 +106,9 @@ class Region:
     def fileno(self) -> int:
         return self._descriptor
 
-    def lend(
-        self, size: int, on_return: Callable[[], object] | None = None, *, writable: bool = True
-    ) -> Bytes:
-        """The first `size` bytes. `on_return` runs, on any thread, when no view of them is left."""
-        window = _Window(self._addresses, size, writable)
-        if on_return is not None:
-            weakref.finalize(window, on_return).atexit = False
-        return np.asarray(window)
+    def lend(self, size: int, lease: Lease | None = None, *, writable: bool = True) -> Bytes:
+        """The first `size` bytes. The lease lasts as long as any view of them."""
+        return np.asarray(_Window(self, size, lease, writable))
 
     def seal(self) -> None:
         """Cuts off every array lent so far: they stay usable, but their writes go nowhere.
@@ -108,53 +116,72 @@ class Region:
         The shared mapping moves to new addresses with its page tables, which takes microseconds,
         and a private one takes its place.
         """
-        old, new = self._addresses, _Addresses(self.size)
+        old, new = self.addresses, _Addresses(self.size)
         flags = _MREMAP_MAYMOVE_FIXED_DONTUNMAP
         if _libc.mremap(old.start, self.size, self.size, flags, new.start) == _FAILED:
             self._map(new, mmap.MAP_SHARED)  # Linux before 5.13.
         self._map(old, mmap.MAP_PRIVATE)
-        self._addresses = new
+        self.addresses = new
 
     def forget_writes(self) -> None:
         """Makes a private mapping show the shared contents again, if it was written to."""
         pages = self.size // mmap.PAGESIZE
         with open("/proc/self/pagemap", "rb", buffering=0) as file:
-            first = self._addresses.start // mmap.PAGESIZE
+            first = self.addresses.start // mmap.PAGESIZE
             entries = np.frombuffer(os.pread(file.fileno(), pages * 8, first * 8), np.uint64)
         top_bits = entries >> 61  # present, swapped, backed by the file
         if ((top_bits == 0b100) | (top_bits == 0b010)).any():
-            self._map(self._addresses, mmap.MAP_PRIVATE)
+            self._map(self.addresses, mmap.MAP_PRIVATE)
 
     def _map(self, addresses: _Addresses, flags: int) -> None:
         _mmap(addresses.start, self.size, flags | _MAP_FIXED, self._descriptor)
+
+
+def region_of(array: Bytes) -> Region | None:
+    """The region that lent this very array."""
+    return array.base.region if isinstance(array.base, _Window) else None
+
+
+def sealed(array: Bytes) -> Bytes:
+    """The contents of a lent array, which no write to that array or its views can reach."""
+    window = array.base
+    assert isinstance(window, _Window)
+    window.region.seal()
+    return window.region.lend(len(array), window.lease)
+
+
+def allocate(size: int) -> Bytes:
+    """Memory that can be sent to another process, for one use."""
+    return np.empty(size, np.uint8) if size < MIN_SHARED_BYTES else Region.create(size).lend(size)
 
 
 class Pool:
     """Keeps used regions for the next request of their size, until they have idled a while."""
 
     def __init__(self) -> None:
-        self._free: defaultdict[int, deque[tuple[int, Region]]] = defaultdict(deque)
+        self._free: dict[int, deque[tuple[int, Region]]] = {}
         self._step = 0
 
-    def take(self, size: int) -> Region:
-        size = max(1, -(-size // mmap.PAGESIZE)) * mmap.PAGESIZE
-        free = self._free[size]
-        return free.pop()[1] if free else Region.create(size)
+    def allocate(self, size: int) -> Bytes:
+        """Memory that can be sent to another process. It comes back when no view of it is left."""
+        if size < MIN_SHARED_BYTES:
+            return np.empty(size, np.uint8)
+        free = self._free.setdefault(_whole_pages(size), deque())
+        region = free.pop()[1] if free else Region.create(size)
+        return region.lend(size, Lease(lambda: free.append((self._step, region))))
 
-    def give(self, region: Region) -> None:
-        """May be called from any thread."""
-        self._free[region.size].append((self._step, region))
-
-    def lend(self, size: int) -> tuple[Region, Bytes]:
-        """Memory that comes back by itself when no view of it is left."""
-        region = self.take(size)
-        return region, region.lend(size, lambda: self.give(region))
-
-    def age(self) -> list[int]:
-        """Call once a step. Frees the regions that have idled too long, and returns their ids."""
+    def age(self) -> None:
+        """Call once a step."""
         self._step += 1
-        freed = []
-        for free in list(self._free.values()):
-            while free and free[0][0] < self._step - _IDLE_STEPS:
-                freed.append(free.popleft()[1].id)
-        return freed
+        if self._step % _IDLE_STEPS == 0:
+            for size, free in list(self._free.items()):
+                if not free:
+                    continue
+                while free and free[0][0] < self._step - _IDLE_STEPS:
+                    free.popleft()
+                if not free:
+                    del self._free[size]
+
+
+def _whole_pages(size: int) -> int:
+    return -(-size // mmap.PAGESIZE) * mmap.PAGESIZE

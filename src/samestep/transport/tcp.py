@@ -8,7 +8,7 @@ import errno
 import logging
 import socket
 from asyncio import AbstractEventLoop
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import lru_cache
 from typing import Any
 
@@ -34,6 +34,27 @@ def _resolve(address: str) -> tuple[str, int]:
     """Cached, because a look-up blocks the loop. A failed dial clears the cache."""
     host, port = split_address(address)
     return socket.gethostbyname(host), port
+
+
+def _interface(address: str) -> tuple[str, int]:
+    """Many systems resolve their own name to loopback, where no other machine could call."""
+    host, (found, port) = split_address(address)[0], _resolve(address)
+    return ("" if found.startswith("127.") and host not in (found, "localhost") else found), port
+
+
+def own_host(peers: Sequence[str]) -> str:
+    """This machine's address on the route to those peers. No packet is sent."""
+    hosts, problem = [], ""
+    for peer in peers:
+        try:
+            with socket.socket(type=socket.SOCK_DGRAM) as probe:
+                probe.connect(_resolve(peer))
+                hosts.append(probe.getsockname()[0])
+        except OSError as error:
+            problem = f"there is no route to {peer}: {error.strerror}"
+    if not hosts:
+        raise UsageError(problem)
+    return str(min(hosts, key=lambda host: host.startswith("127.")))
 
 
 class Endpoint:
@@ -72,7 +93,7 @@ class Endpoint:
 
     def listen(self, address: str) -> socket.socket:
         try:
-            server = socket.create_server(split_address(address), backlog=4096)
+            server = socket.create_server(_interface(address), backlog=4096)
         except OSError as error:
             raise UsageError(f"cannot listen on {address}: {error.strerror}") from None
         server.setblocking(False)

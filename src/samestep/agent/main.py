@@ -1,0 +1,131 @@
+"""The agent's process: it joins the pure `Member` to real workers, sockets, disks and threads."""
+
+import asyncio
+import ctypes
+import logging
+import os
+import secrets
+import signal
+from collections.abc import Callable
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from samestep.agent.disk import BackgroundDisk
+from samestep.agent.network import TcpNetwork
+from samestep.agent.threads import Threads
+from samestep.agent.workers import WorkerProcesses
+from samestep.core.entries import Machine
+from samestep.core.errors import Exit, UsageError
+from samestep.core.messages import Beat, Farewell, Policy
+from samestep.protocol.member import Member
+from samestep.storage.checkpoints import FOLDER, Checkpoints
+from samestep.storage.lock import lock_folder
+from samestep.transport import memory
+from samestep.transport.loop import SteadyClock, run
+from samestep.transport.memory import Bytes
+
+log = logging.getLogger(__name__)
+_INLINE_BYTES = 256 << 10  # Smaller sums take less time than waking a thread does.
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+
+
+def serve(
+    *,
+    coordinators: list[str],
+    secret: bytes,
+    folder: Path,
+    workers: int,
+    policy: Policy,
+    command: list[str],
+    threads: int,
+    checkpoint_dir: Path | None,
+    listen: str | None,
+) -> Exit:
+    """Runs until the leader says farewell, and returns the code that it gave."""
+    if not Path(command[0]).is_file():
+        raise UsageError(f"there is no program at {command[0]}")
+    lock_folder(folder, "agent")
+    memory.raise_descriptor_limit()
+    # Chunks come and go all the time. Keep their memory, rather than fault it in at every step.
+    mallopt = ctypes.CDLL(None).mallopt
+    mallopt(_M_TRIM_THRESHOLD, 1 << 30)
+    mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+
+    async def main() -> Exit:
+        loop = asyncio.get_running_loop()
+        shared = [checkpoint_dir] if checkpoint_dir else []
+        agent = Agent(
+            loop,
+            TcpNetwork(loop, coordinators, secret, listen, policy),
+            WorkerProcesses(loop, command, folder, seats=workers, threads=threads),
+            BackgroundDisk(loop, Checkpoints([*shared, folder / FOLDER])),
+        )
+        host = agent.network.address.rpartition(":")[0]
+        me = Machine(secrets.randbits(63), agent.network.address, workers, f"{host}:{folder}")
+        return await agent.serve(me, policy)
+
+    try:
+        return run(main())
+    except MemoryError as error:
+        log.error("too little memory: %s", error)
+        return Exit.FAILED
+
+
+class Agent:
+    """The member's port."""
+
+    def __init__(
+        self,
+        loop: asyncio.AbstractEventLoop,
+        network: TcpNetwork,
+        workers: WorkerProcesses,
+        disk: BackgroundDisk,
+    ) -> None:
+        self.network, self.workers, self.disk = network, workers, disk
+        self.now = SteadyClock()
+        self._loop = loop
+        self._threads = Threads(loop, len(os.sched_getaffinity(0)))
+        self._pool, self._pool_step = memory.Pool(), 0
+        self._farewell: asyncio.Future[Farewell] = loop.create_future()
+
+    async def serve(self, me: Machine, policy: Policy) -> Exit:
+        self._member = member = Member(self, me, policy)
+        self.workers.connect(member)
+        self.network.connect(member, me, self._with_pids)
+        self._loop.add_signal_handler(signal.SIGTERM, member.request_stop)
+        self._loop.add_signal_handler(signal.SIGINT, self.leave, Farewell(Exit.INTERRUPTED, ""))
+        farewell = Farewell(Exit.INTERRUPTED, "")
+        try:
+            while not self._farewell.done():
+                await asyncio.wait([self._farewell], timeout=min(policy.beat_s / 2, 0.1))
+                self.now()
+                member.tick()
+                self.workers.keep_standbys(spare=member.place is None and member.view is not None)
+            farewell = self._farewell.result()
+            failed = farewell.code not in (Exit.FINISHED, Exit.STOPPED, Exit.INTERRUPTED)
+            log.log(logging.ERROR if failed else logging.INFO, "%s", farewell.reason)
+        finally:
+            self.network.close()
+            await self.workers.close(farewell)
+            self.disk.close()
+        return farewell.code
+
+    def allocate(self, size: int, *, reused: bool) -> Bytes:
+        if self._pool_step != self._member.step:
+            self._pool_step = self._member.step
+            self._pool.age()
+        return self._pool.allocate(size) if reused else memory.allocate(size)
+
+    def compute(self, work: Callable[[], int], size: int, then: Callable[[int], None]) -> None:
+        if size < _INLINE_BYTES:
+            then(work())
+        else:
+            self._threads.submit(work, then)
+
+    def leave(self, farewell: Farewell) -> None:
+        if not self._farewell.done():
+            self._farewell.set_result(farewell)
+
+    def _with_pids(self, beat: Beat) -> Beat:
+        return replace(beat, pid=os.getpid(), worker_pids=self.workers.pids)

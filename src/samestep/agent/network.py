@@ -1,0 +1,143 @@
+"""An agent's connections: one line to each coordinator, and links to the peers that it sends to.
+
+Large payloads have links of their own, so a vote or a small key never waits behind them, and a
+heartbeat shares a connection with neither.
+"""
+
+from asyncio import AbstractEventLoop
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import numpy as np
+
+from samestep.core.entries import Machine, View
+from samestep.core.messages import (
+    Beat,
+    BetweenAgents,
+    Briefing,
+    FromLeader,
+    Greeting,
+    OfAttempt,
+    Policy,
+    Standing,
+    ToLeader,
+)
+from samestep.protocol.member import NOTHING, Member
+from samestep.transport.frames import BadFrame
+from samestep.transport.link import Link
+from samestep.transport.memory import Bytes
+from samestep.transport.tcp import Endpoint, Line, own_host, split_address
+
+_BULK_BYTES = 32 << 10
+_MISSED_REPLIES = 3
+
+
+class TcpNetwork:
+    def __init__(
+        self,
+        loop: AbstractEventLoop,
+        coordinators: list[str],
+        secret: bytes,
+        listen: str | None,
+        policy: Policy,
+    ) -> None:
+        self._loop, self._coordinators, self._secret = loop, coordinators, secret
+        self._timeout_s = policy.machine_timeout_s
+        self._lines: list[Line] = []
+        self._leader = 0
+        self._unanswered = 0
+        self._links: dict[tuple[int, bool], Link] = {}  # By agent id, and whether it is for bulk.
+        self._peers: dict[Link, Machine] = {}
+        self._greeted: set[Link] = set()
+        self._endpoint = Endpoint(
+            loop,
+            secret,
+            BetweenAgents,
+            self._from_peer,
+            self._closed,
+            timeout_s=self._timeout_s,
+            place=self._place,
+        )
+        host, port = split_address(listen) if listen else (own_host(coordinators), 0)
+        self._server = self._endpoint.listen(f"{host}:{port}")
+        host = own_host(coordinators) if host == "0.0.0.0" else host
+        self.address = f"{host}:{self._server.getsockname()[1]}"
+
+    def connect(self, member: Member, me: Machine, complete: Callable[[Beat], Beat]) -> None:
+        """`complete` adds to each beat what only the real process knows."""
+        self._member, self._me, self._complete = member, me, complete
+        self._lines = [
+            Line(
+                self._loop,
+                address,
+                self._secret,
+                FromLeader,
+                partial(self._from_leader, index),
+                hello=lambda: complete(member.report()),
+                timeout_s=self._timeout_s,
+            )
+            for index, address in enumerate(self._coordinators)
+        ]
+
+    def close(self) -> None:
+        self._loop.remove_reader(self._server.fileno())
+        for line in self._lines:
+            line.close()
+        for link in (*self._peers, *self._greeted):
+            link.close()
+
+    def to_leader(self, message: ToLeader) -> None:
+        if not isinstance(message, Beat):
+            self._lines[self._leader].send(message)
+            return
+        self._unanswered += 1
+        lost = self._unanswered > _MISSED_REPLIES
+        for line in self._lines if lost else [self._lines[self._leader]]:
+            if line.connected:
+                line.send(self._complete(message))
+
+    def to_peer(
+        self, machine: Machine, message: OfAttempt | Standing, payload: Bytes | None = None
+    ) -> None:
+        bulk = payload is not None and len(payload) >= _BULK_BYTES
+        link = self._links.get((machine.id, bulk))
+        if link is None:
+            link = self._links[machine.id, bulk] = self._endpoint.dial(machine.address)
+            self._peers[link] = machine
+            link.send(Greeting(machine.id))
+        link.send(message, None if payload is None else payload.data)
+
+    def enter(self, view: View) -> None:
+        wanted = {machine.id for machine in view.machines + view.donors}
+        for key, link in list(self._links.items()):
+            if link.closed or link.queued_bytes or key[0] not in wanted:
+                link.close()
+                del self._links[key], self._peers[link]
+
+    def _from_leader(self, index: int, message: FromLeader) -> None:
+        standing = message.standing if isinstance(message, Briefing) else message
+        if isinstance(standing, Standing) and standing.term >= self._member.standing.term:
+            self._leader, self._unanswered = index, 0
+        self._member.from_leader(message)
+
+    def _place(self, message: Any, size: int) -> memoryview:
+        target = self._member.place_for(message)
+        if target is not None and len(target) != size:
+            raise BadFrame("a chunk has the wrong size")
+        return (np.empty(size, np.uint8) if target is None else target).data
+
+    def _from_peer(self, link: Link, message: BetweenAgents, payload: memoryview | None) -> None:
+        if isinstance(message, Greeting) and message.recipient == self._me.id:
+            self._greeted.add(link)
+        elif isinstance(message, Greeting) or link not in self._greeted:
+            link.close()  # It meant an agent that had this port before, perhaps in another job.
+        elif isinstance(message, Standing):
+            self._member.from_leader(message)
+        else:
+            self._member.from_peer(message, NOTHING if payload is None else np.asarray(payload))
+
+    def _closed(self, link: Link, reason: str) -> None:
+        self._greeted.discard(link)
+        if machine := self._peers.get(link):
+            self._member.unreachable(machine, reason)

@@ -1,0 +1,52 @@
+"""Threads for the big sums, so that the loop never waits for one. The kernels release the GIL."""
+
+import threading
+from asyncio import AbstractEventLoop
+from collections import deque
+from collections.abc import Callable
+from queue import SimpleQueue
+
+Work = Callable[[], int]
+Then = Callable[[int], None]
+
+
+class Threads:
+    """Lighter than an executor's futures, which cost as much as a chunk's sum."""
+
+    def __init__(self, loop: AbstractEventLoop, most: int) -> None:
+        self._loop, self._most = loop, most
+        self._queue: SimpleQueue[tuple[Work, Then]] = SimpleQueue()
+        self._finished: deque[tuple[Then, int | BaseException]] = deque()
+        self._started = self._outstanding = 0
+        self._called = False
+
+    def submit(self, work: Work, then: Then) -> None:
+        """`then` runs on the loop. By that time no thread refers to `work`, or to its memory."""
+        self._outstanding += 1
+        if self._started < min(self._outstanding, self._most):
+            self._started += 1
+            threading.Thread(target=self._serve, name="sum", daemon=True).start()
+        self._queue.put((work, then))
+
+    def _serve(self) -> None:
+        while True:
+            self._finished.append(_attempt(*self._queue.get()))
+            if not self._called:
+                self._called = True
+                self._loop.call_soon_threadsafe(self._collect)
+
+    def _collect(self) -> None:
+        self._called = False
+        while self._finished:
+            then, outcome = self._finished.popleft()
+            self._outstanding -= 1
+            if isinstance(outcome, BaseException):
+                raise outcome
+            then(outcome)
+
+
+def _attempt(work: Work, then: Then) -> tuple[Then, int | BaseException]:
+    try:
+        return then, work()
+    except BaseException as error:
+        return then, error

@@ -1,0 +1,131 @@
+"""A machine's worker processes, and the standbys that wait to replace them."""
+
+import asyncio
+import signal
+import time
+from functools import partial
+from pathlib import Path
+
+from samestep.agent.process import Process
+from samestep.core.errors import Exit
+from samestep.core.messages import Farewell
+from samestep.core.orders import FromWorker, ToWorker
+from samestep.protocol.member import NOTHING, Member
+from samestep.transport.link import Link
+from samestep.transport.memory import Bytes
+from samestep.transport.post import Envelope, Post
+
+_SETTLE_S = 1.0  # A new standby's imports should not compete with a recovery.
+_GRACE_S = 5.0  # For workers to run their `finally` blocks when the job ends early.
+
+
+class _Worker:
+    def __init__(self, process: Process, link: Link) -> None:
+        self.process, self.link, self.post = process, link, Post(private=False)
+
+
+class WorkerProcesses:
+    def __init__(
+        self,
+        loop: asyncio.AbstractEventLoop,
+        command: list[str],
+        folder: Path,
+        *,
+        seats: int,
+        threads: int,
+    ) -> None:
+        self._loop, self._seats = loop, seats
+        self._imports = folder / "imports.json"
+        self._imports.unlink(missing_ok=True)  # It may be another program's.
+        self._spawn = partial(Process, loop, command, imports=self._imports, threads=threads)
+        self._workers: dict[int, _Worker] = {}
+        self._standbys: list[Process] = []
+        self._spawned_at = time.monotonic()
+        self._closing = False
+
+    def connect(self, member: Member) -> None:
+        self._member = member
+
+    @property
+    def pids(self) -> tuple[int, ...]:
+        processes = (self._workers[seat].process for seat in sorted(self._workers))
+        return tuple(0 if process.exited.done() else process.pid for process in processes)
+
+    def start(self, seat: int, rank: int, world_size: int) -> None:
+        self._drop_dead_standbys()
+        process = self._standbys.pop() if self._standbys else self._spawn(standby=False)
+        self._spawned_at = time.monotonic()
+        link = Link(
+            self._loop,
+            process.socket,
+            Envelope[FromWorker],
+            partial(self._receive, seat),
+            lambda link, reason: None,  # Its exit will tell more.
+        )
+        self._workers[seat] = _Worker(process, link)
+        process.label = lambda: f"rank {self._rank(seat, process, rank)}"
+        process.on_exit = partial(self._exited, seat)
+        places = {"RANK": rank, "LOCAL_RANK": seat, "WORLD_SIZE": world_size}
+        process.begin({name: str(value) for name, value in places.items()})
+
+    def kill(self, seat: int, *, show_stack: bool = False) -> None:
+        worker = self._workers.pop(seat)
+        worker.process.kill(show_stack=show_stack)
+        worker.link.close()
+
+    def send(self, seat: int, message: ToWorker, data: Bytes | None = None) -> None:
+        worker = self._workers[seat]
+        if not worker.link.closed:
+            envelope, region = worker.post.wrap(message, data)
+            worker.link.send(envelope, file=region)
+
+    def keep_standbys(self, *, spare: bool) -> None:
+        """A spare machine has one for each seat. Any other has one, once it knows the imports."""
+        if time.monotonic() - self._spawned_at < _SETTLE_S:
+            return
+        self._drop_dead_standbys()
+        wanted = self._seats if spare else 1
+        if len(self._standbys) < wanted and (spare or self._imports.exists()):
+            self._standbys += [
+                self._spawn(standby=True) for _ in range(wanted - len(self._standbys))
+            ]
+            self._spawned_at = time.monotonic()
+
+    async def close(self, farewell: Farewell) -> None:
+        self._closing = True
+        running = [worker.process for worker in self._workers.values()]
+        for seat in self._workers:
+            self.send(seat, farewell)
+        if running and farewell.code is not Exit.INTERRUPTED:
+            await asyncio.wait([process.exited for process in running], timeout=_GRACE_S)
+        for process in running + self._standbys:
+            process.kill()
+        for process in running + self._standbys:
+            await process.exited
+            for relay in process.relays:
+                relay.join(1.0)
+
+    def _receive(self, seat: int, link: Link, envelope: Envelope[FromWorker], _: object) -> None:
+        if not self._closing:
+            data = self._workers[seat].post.unwrap(envelope, link.descriptors)
+            self._member.from_worker(seat, envelope.message, NOTHING if data is None else data)
+
+    def _exited(self, seat: int, code: int) -> None:
+        worker = self._workers[seat]
+        worker.link.drain()  # For its last words.
+        if self._closing or self._workers.get(seat) is not worker:
+            return
+        how = f"was killed ({signal.strsignal(-code)})" if code < 0 else f"exited with code {code}"
+        self._member.worker_exited(seat, how if code else None, killed=code == -signal.SIGKILL)
+
+    def _rank(self, seat: int, process: Process, first_rank: int) -> int:
+        """A worker's rank changes when the job shrinks."""
+        worker, seats = self._workers.get(seat), self._member.crew.seats
+        current = worker is not None and worker.process is process and seat < len(seats)
+        return seats[seat].rank if current else first_rank
+
+    def _drop_dead_standbys(self) -> None:
+        for process in [each for each in self._standbys if each.exited.done()]:
+            self._standbys.remove(process)
+            process.socket.close()
+            process.begin({})

@@ -1,0 +1,175 @@
+"""The coordinator's process: a copy of the ledger, and the job's leader whenever it is elected."""
+
+import asyncio
+import logging
+import signal
+import time
+from pathlib import Path
+from typing import Any
+
+from samestep.coordinator import status
+from samestep.coordinator.replica import Replica
+from samestep.core import entries
+from samestep.core.entries import Entry, Resize, View
+from samestep.core.messages import (
+    Accepted,
+    Beat,
+    Briefing,
+    FromLeader,
+    ResizeRequest,
+    StopRequest,
+    ToLeader,
+    Vote,
+)
+from samestep.core.status import StatusRequest
+from samestep.protocol.consensus import Message
+from samestep.protocol.history import History
+from samestep.protocol.leader import Leader
+from samestep.transport.link import Link
+from samestep.transport.loop import SteadyClock, run
+from samestep.transport.memory import raise_descriptor_limit
+from samestep.transport.tcp import Endpoint
+
+log = logging.getLogger(__name__)
+_TICK_S = 0.05
+_LINGER_S = 30.0
+_Inbound = Message | ToLeader | StatusRequest | StopRequest | ResizeRequest
+
+
+def serve(
+    *,
+    listen: str,
+    coordinators: list[str],
+    folder: Path,
+    secret: bytes,
+    checkpoint_dir: Path | None,
+) -> None:
+    """Runs until SIGINT, or until SIGTERM and then the last agent's leaving."""
+
+    async def main() -> None:
+        loop = asyncio.get_running_loop()
+        coordinator = Coordinator(loop, listen, coordinators, folder, secret)
+        leave_at = float("inf")
+
+        def leave(within_s: float) -> None:
+            nonlocal leave_at
+            leave_at = min(leave_at, loop.time() + within_s)
+
+        loop.add_signal_handler(signal.SIGINT, leave, 0.0)
+        loop.add_signal_handler(signal.SIGTERM, leave, _LINGER_S)
+        try:
+            while loop.time() < leave_at and (leave_at == float("inf") or coordinator.agents):
+                await asyncio.sleep(_TICK_S)
+                coordinator.tick()
+        finally:
+            coordinator.replica.close()
+
+    raise_descriptor_limit()
+    run(main())
+
+
+class Coordinator:
+    """Joins the replica to the leader: it is the one's listener, and the other's port."""
+
+    def __init__(
+        self,
+        loop: asyncio.AbstractEventLoop,
+        address: str,
+        coordinators: list[str],
+        folder: Path,
+        secret: bytes,
+    ) -> None:
+        self.agents: dict[int, Link] = {}
+        self.now = SteadyClock()
+        self.date = time.time
+        self._address, self._folder = address, folder
+        self._history = History()
+        self._leader: Leader | None = None
+        self._callers: dict[Link, int | str] = {}  # An agent's id, or a coordinator's address.
+        self._resizers: list[Link] = []
+        self.replica = Replica(
+            loop, me=address, coordinators=coordinators, folder=folder, secret=secret, listener=self
+        )
+        self._server = Endpoint(loop, secret, _Inbound, self._receive, self._closed).listen(address)
+
+    def tick(self) -> None:
+        self.now()
+        if self._leader is not None:
+            self._leader.tick()
+
+    # The replica's listener.
+
+    def learned(self, index: int, payload: bytes) -> None:
+        entry = entries.decode(payload)
+        self._history.apply(index, entry)
+        if self._leader is None:
+            return
+        self._leader.learned(entry)
+        if isinstance(entry, View):
+            log.info("view %d from step %d: %s", entry.number, entry.start, entry.reason)
+        while isinstance(entry, Resize) and self._resizers:
+            self._resizers.pop().send(Accepted())
+
+    def lead(self, term: int) -> None:
+        log.info("leading term %d", term)
+        self._leader = Leader(self, self._history, term)
+        for agent in self.agents:
+            self.send(agent, Briefing(self._leader.standing))
+
+    def follow(self) -> None:
+        self._leader = None
+        self._resizers.clear()
+
+    # The leader's port.
+
+    def send(self, agent: int, message: FromLeader) -> None:
+        if link := self.agents.get(agent):
+            link.send(message)
+            link.flush()
+
+    def append(self, entry: Entry) -> None:
+        self.replica.append([entries.encode(entry)])
+
+    def read(self, index: int) -> Entry:
+        return entries.decode(self.replica.read(index))
+
+    # The network.
+
+    def _receive(self, link: Link, message: Any, _payload: object) -> None:
+        leader = self._leader
+        match message:
+            case Vote():
+                if leader is not None:
+                    leader.vote(message)
+            case Beat():
+                self.agents[message.machine.id], self._callers[link] = link, message.machine.id
+                if leader is not None:
+                    leader.beat(message)
+            case StatusRequest():
+                status.answer(
+                    message,
+                    address=self._address,
+                    folder=self._folder,
+                    replica=self.replica,
+                    history=self._history,
+                    leader=leader,
+                    reply=link.send,
+                )
+            case StopRequest():
+                if leader is not None:
+                    leader.request_stop()
+                    link.send(Accepted())
+            case ResizeRequest():
+                if leader is not None and leader.roster.beats:
+                    self._resizers.append(link)
+                    leader.request_resize(message.machines)
+            case _:
+                self._callers[link] = message.sender
+                self.replica.receive(message)
+
+    def _closed(self, link: Link, _reason: str) -> None:
+        caller = self._callers.pop(link, None)
+        if isinstance(caller, str):
+            self.replica.peer_closed(caller)
+        elif caller is not None and self.agents.get(caller) is link:
+            del self.agents[caller]

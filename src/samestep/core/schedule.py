@@ -1,0 +1,87 @@
+"""Who sends which part of a vector to whom. It moves work around, and never changes a bit.
+
+The vector is cut into slices, each with an owner, and slices into chunks. A chunk's partial sums
+flow to its owner, and its result flows back the same way. With M machines and a vector of V
+bytes, an aligned machine sends and receives about 2V whatever M is. Past `DIRECT_MACHINES`,
+neighbours first add up in teams, so that a machine talks to about 2 sqrt(M) others.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from samestep.core.tree import Span, cut
+
+DIRECT_MACHINES = 64
+MIN_SLICE_BYTES = 64 << 10  # So a small vector has few owners.
+CHUNK_BYTES = 256 << 10
+LOCAL_CHUNK_BYTES = 2 << 20  # With one machine, chunks only spread the sum over threads.
+_GRAIN = 64  # Elements. Chunks start on multiples of it, as checksums need.
+
+
+@dataclass(frozen=True, slots=True)
+class Route:
+    """One machine's part in one chunk, which holds elements `[start, stop)`."""
+
+    start: int
+    stop: int
+    parent: int | None  # None for the owner.
+    children: tuple[int, ...]
+    sources: int  # How many of the children have leaves below them.
+    span: Span  # The leaves at and below this machine.
+
+
+def routes(spans: Sequence[Span], me: int, elements: int, itemsize: int, salt: int) -> list[Route]:
+    """Machine `me`'s route for each chunk. `spans` has each machine's leaves, possibly none.
+
+    Neighbouring chunks in the list have different owners. `salt` spreads small vectors' owners.
+    """
+    machines, size = len(spans), elements * itemsize
+    slices = min(max(size // MIN_SLICE_BYTES, 1), machines)
+    chunk_bytes = CHUNK_BYTES
+    if machines == 1:
+        chunk_bytes = min(max(size // 32, CHUNK_BYTES), LOCAL_CHUNK_BYTES)
+    waves = max(1, -(-size // (slices * chunk_bytes)))
+    roles = [_role(spans, me, (salt + i * machines // slices) % machines) for i in range(slices)]
+    found = []
+    for index in range(waves * slices):
+        grains = cut(-(-elements // _GRAIN), waves * slices, index)
+        start, stop = (min(grain * _GRAIN, elements) for grain in (grains.start, grains.stop))
+        found.append(Route(start, stop, *roles[index % slices]))
+    return found
+
+
+def team_size(machines: int) -> int:
+    """A power of two, so that a team's leaves make up one subtree if its machines' do."""
+    if machines <= DIRECT_MACHINES:
+        return machines
+    return 1 << ((machines - 1).bit_length() + 1) // 2
+
+
+def _role(
+    spans: Sequence[Span], me: int, owner: int
+) -> tuple[int | None, tuple[int, ...], int, Span]:
+    size = team_size(len(spans))
+
+    def team_of(machine: int) -> range:
+        first = machine - machine % size
+        return range(first, min(first + size, len(spans)))
+
+    def head_of(team: range) -> int:
+        return owner if owner in team else team[owner % len(team)]
+
+    def span_of(team: range) -> Span:
+        return spans[team[0]][0], spans[team[-1]][1]
+
+    mine = team_of(me)
+    if me != head_of(mine):
+        return head_of(mine), (), 0, spans[me]
+    children = {machine: spans[machine] for machine in mine if machine != me}
+    if me == owner:
+        others = (team_of(first) for first in range(0, len(spans), size) if first != mine.start)
+        children |= {head_of(team): span_of(team) for team in others}
+    sources = sum(start < stop for start, stop in children.values())
+    # Each machine serves the one after it first, so that no receiver is everyone's first.
+    order = tuple(sorted(children, key=lambda machine: (machine - me) % len(spans)))
+    if me == owner:
+        return None, order, sources, span_of(range(len(spans)))
+    return owner, order, sources, span_of(mine)

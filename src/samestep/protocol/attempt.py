@@ -1,0 +1,168 @@
+"""One attempt at a step on one machine, from the workers' contributions to the machine's vote.
+
+The machine votes when every body has returned and it holds every result that it contributed to,
+or that it delivered in an earlier attempt at this step. Those must come out the same again.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+
+from samestep.core.combine import Bytes
+from samestep.core.entries import Timing
+from samestep.core.errors import Exit
+from samestep.core.messages import Outcome, Stall, Vote
+from samestep.core.orders import Contribution, Result
+from samestep.core.spec import KEY_LIST, Name, Spec, label, spell
+from samestep.protocol.crew import Crew, Seat
+from samestep.protocol.exchange import Exchange
+from samestep.protocol.layout import Layout, vote_team
+from samestep.protocol.ports import MemberPort
+from samestep.protocol.tally import Tally, Verdict
+
+
+class Attempt:
+    """`earlier` is shared by all attempts at this step. `fail` is told if the job must stop."""
+
+    def __init__(
+        self,
+        port: MemberPort,
+        crew: Crew,
+        layout: Layout,
+        step: int,
+        earlier: dict[Name, Outcome],
+        fail: Callable[[Verdict], None],
+    ) -> None:
+        self.layout, self.step = layout, step
+        self.vote: Vote | None = None
+        self.exchange = Exchange(port, layout, step, self._completed)
+        self._port, self._crew, self._earlier, self._fail = port, crew, earlier, fail
+        self._results: dict[Name, tuple[Outcome, Bytes]] = {}
+        self._undelivered: list[list[Name]] = [[] for _ in layout.ranks]
+        self._pending = {old.spec for old in earlier.values() if old.spec.reaches(layout.own_slots)}
+        self._recomputed: list[int] = []
+        self._contributed_at = self._completed_at = 0.0
+        self._team = vote_team(layout.place, len(layout.view.machines))
+        self._tally = Tally(layout.view.number, step)
+        self._sent_up = False
+
+    def resume(self) -> None:
+        """Takes over whatever the workers contributed in earlier attempts."""
+        runs = [seat.run for seat in self._crew.seats if seat.run is not None]
+        kept = [each for run in runs for each in run.contributions]
+        self._pending.update(contribution.spec for contribution, _ in kept)
+        for contribution, data in kept:
+            self.contribute(contribution, data)
+        self.try_vote()
+
+    def began(self, seat: Seat) -> None:
+        self._recomputed += self.layout.slots_by_seat[seat.index]
+
+    def contribute(self, contribution: Contribution, data: Bytes) -> None:
+        self._contributed_at = self._port.now()
+        self._pending.add(contribution.spec)
+        self.exchange.contribute(contribution.spec, contribution.span, data)
+
+    def deliver_if_awaited(self, seat: Seat) -> None:
+        run = seat.run
+        if run is not None and run.waiting is not None:
+            if run.waiting in self._results:
+                self.deliver(seat)
+            if run.waiting in run.delivered:
+                run.waiting = None
+
+    def deliver(self, seat: Seat) -> None:
+        """Results wait until a worker needs one, so that it is woken no more than it must be."""
+        assert seat.run is not None
+        names, self._undelivered[seat.index] = self._undelivered[seat.index], []
+        for name in names:
+            if name not in seat.run.delivered:
+                seat.run.delivered.add(name)
+                outcome, data = self._results[name]
+                self._port.workers.send(seat.index, Result(outcome.spec), data)
+
+    def try_vote(self) -> None:
+        if self.vote is not None or self._pending:
+            return
+        dones = [seat.run.done for seat in self._crew.seats if seat.run and seat.run.done]
+        if len(dones) < len(self.layout.ranks):
+            return
+        own = Tally(self._tally.view, self.step)
+        own.machines.add(self.layout.place)
+        own.outcomes = {outcome.spec: outcome for outcome, _ in self._results.values()}
+        reduce_us = max(0, round((self._completed_at - self._contributed_at) * 1e6))
+        try:
+            for rank, done in zip(self.layout.ranks, dones, strict=True):
+                state = {key: (digest, rank) for key, digest in done.state.items()}
+                timing = Timing(rank, done.read_us, done.compute_us, 0, reduce_us)
+                own.add(Vote(own.view, own.step, (), (), state, done.state_sample, timing))
+        except Verdict as verdict:
+            self._fail(verdict)
+            return
+        self.vote = own.vote()
+        if self.layout.place == self._team[0]:
+            self.collect(self.vote)
+        else:
+            self._port.network.to_peer(self.layout.view.machines[self._team[0]], self.vote)
+
+    def collect(self, vote: Vote) -> None:
+        """Merges a vote of this machine's team, and tells the leader when it has them all."""
+        try:
+            self._tally.add(vote)
+        except Verdict as verdict:
+            self._fail(verdict)
+        if len(self._tally.machines) == len(self._team) and not self._sent_up:
+            self._sent_up = True
+            self._port.network.to_leader(self._tally.vote())
+
+    def stall(self) -> Stall:
+        contributed: dict[Spec, dict[int, bool]] = {}
+        awaited: dict[Name, set[int]] = {spec.name: set() for spec in self._pending}
+        seats = self._crew.seats
+        for rank, run in ((seat.rank, seat.run) for seat in seats if seat.run is not None):
+            slots = self.layout.slots_by_seat[rank - self.layout.ranks.start]
+            sent: Counter[Spec] = Counter()
+            for contribution, _ in run.contributions:
+                sent[contribution.spec] += len(range(*contribution.span))
+            for spec, leaves in sent.items():
+                contributed.setdefault(spec, {})[rank] = leaves == len(
+                    range(*spec.leaves_of(slots))
+                )
+            if run.waiting is not None:
+                awaited.setdefault(run.waiting, set()).add(rank)
+        return Stall(
+            tuple(contributed.items()),
+            tuple((name, tuple(ranks)) for name, ranks in awaited.items()),
+            exited=tuple(seat.rank for seat in seats if seat.exited),
+            healing=any(seat.run is None and not seat.exited for seat in seats),
+        )
+
+    def _completed(self, spec: Spec, data: Bytes, checksum: int) -> None:
+        name = spec.name
+        if name in self._results:
+            self._pending.add(spec)  # Two specs under one name: never vote, and let the leader ask.
+            return
+        scalar = None
+        if len(data) <= 8 and not spec.result_shape:
+            value = data.view(spec.result_dtype)[0]
+            scalar = int(value) if spec.result_dtype.kind in "iub" else float(value)
+        outcome = Outcome(spec, checksum, scalar)
+        if name != KEY_LIST and self._earlier.setdefault(name, outcome).checksum != checksum:
+            self._fail(self._not_reproducible(name))
+            return
+        self._completed_at = self._port.now()
+        self._results[name] = outcome, data
+        self._pending.discard(spec)
+        for seat, slots in zip(self._crew.seats, self.layout.slots_by_seat, strict=True):
+            if spec.reaches(slots):
+                self._undelivered[seat.index].append(name)
+                self.deliver_if_awaited(seat)
+        self.try_vote()
+
+    def _not_reproducible(self, name: Name) -> Verdict:
+        slots = self._recomputed
+        where = f" Slots computed again on this machine: {spell(slots)}." if slots else ""
+        return Verdict(
+            Exit.NOT_REPRODUCIBLE,
+            f"step {self.step}: a retry gave other bits for key {label(name)!r}, so the "
+            f"program's compute is not deterministic.{where}",
+        )

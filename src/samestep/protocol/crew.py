@@ -1,0 +1,151 @@
+"""One machine's workers, as their agent knows them.
+
+A worker gets a state once, when it is admitted at the end of `join`, and from then on only moves
+forward by commits. One that falls out of step is replaced, never rewound.
+"""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+from samestep.core.combine import Bytes
+from samestep.core.entries import Source, Start, View, difference
+from samestep.core.errors import Exit
+from samestep.core.messages import Task
+from samestep.core.orders import Assignment, Contribution, Crashing, Done
+from samestep.core.spec import Name
+from samestep.protocol.ports import Workers
+from samestep.protocol.tally import Verdict
+
+MAX_CRASHES = 3  # Of one rank at one step,
+MAX_KILLS = 20  # or this many if it was killed from outside, which says little about the step.
+
+
+@dataclass
+class Run:
+    """One run of the body. What it contributed outlives any attempt, so a retry reuses it."""
+
+    number: int
+    assignment: Assignment
+    contributions: list[tuple[Contribution, Bytes]] = field(default_factory=list)
+    delivered: set[Name] = field(default_factory=set)
+    waiting: Name | None = None
+    done: Done | None = None
+
+
+@dataclass
+class Seat:
+    """One worker process."""
+
+    index: int
+    rank: int
+    start: Start | None = None  # Set when it calls `join`.
+    step: int | None = None  # Whose state it has. Set when it is admitted.
+    run: Run | None = None
+    donating: bool = False
+    unhurried: bool = False
+    exited: bool = False
+    last_words: Crashing | None = None
+
+    @property
+    def finished(self) -> bool:
+        return self.run is not None and self.run.assignment.task is Task.FINISH
+
+    @property
+    def can_donate(self) -> bool:
+        return self.step is not None and not self.finished and not self.exited
+
+    @property
+    def blocked(self) -> bool:
+        """Whether it sits in the library, waiting for others."""
+        if self.start is None or self.donating or self.exited:
+            return False
+        if self.run is None:
+            return self.step is None
+        return self.run.waiting is not None or self.run.done is not None
+
+    @property
+    def busy(self) -> bool:
+        """Whether others may blame it for a wait."""
+        return not (self.blocked or self.unhurried or self.exited or self.finished)
+
+
+class Crew:
+    def __init__(self, workers: Workers) -> None:
+        self.seats: list[Seat] = []
+        self._workers = workers
+        self._world_size = 0
+        self._deaths: Counter[tuple[int | None, int, bool]] = Counter()
+
+    @property
+    def start(self) -> Start | None:
+        """What the workers passed to `join`, once any has."""
+        return next((seat.start for seat in self.seats if seat.start is not None), None)
+
+    @property
+    def holds(self) -> int | None:
+        return next((seat.step for seat in self.seats if seat.can_donate), None)
+
+    def arrange(self, view: View, ranks: range, *, continuous: bool) -> None:
+        """Gives each rank a process that has the view's first state, or can be admitted with it.
+
+        `continuous` if this machine was in the view before, so that its state can be trusted.
+        """
+        self._world_size = view.world_size
+        if not self.seats or not ranks:
+            self.dismiss()
+            self.seats = [self._spawn(index, rank) for index, rank in enumerate(ranks)]
+            return
+        trusted = continuous and view.source is not Source.FRESH
+        for seat, rank in zip(self.seats, ranks, strict=True):
+            if seat.step is None:
+                fits = seat.rank == rank and not seat.exited  # It has read RANK already.
+            else:
+                # One that has left the loop runs the rest of the program under its old rank.
+                usable = seat.rank == rank if seat.finished else not seat.exited
+                fits = trusted and seat.step == view.start and usable
+            seat.rank = rank
+            if not fits:
+                self.replace(seat)
+
+    def dismiss(self) -> None:
+        for seat in self.seats:
+            self._workers.kill(seat.index)
+        self.seats = []
+
+    def replace(self, seat: Seat, *, show_stack: bool = False) -> None:
+        self._workers.kill(seat.index, show_stack=show_stack)
+        self.seats[seat.index] = self._spawn(seat.index, seat.rank)
+
+    def joined(self, seat: Seat, start: Start) -> None:
+        other = next((each for each in self.seats if each.start is not None), None)
+        if other and other.start and (found := difference(other.start, start)):
+            raise Verdict(
+                Exit.USAGE,
+                f"the ranks disagree on {found.name}: rank {other.rank} has {found.first!r}, "
+                f"and rank {seat.rank} has {found.second!r}",
+            )
+        seat.start = start
+
+    def died(self, seat: Seat, how: str, *, killed: bool) -> str:
+        """Replaces a worker and says what happened, or raises `Verdict` if that cannot help."""
+        where = "before its first step" if seat.step is None else f"at step {seat.step}"
+        story = f"rank {seat.rank} {how} {where}"
+        words = seat.last_words or Crashing("")
+        seat.exited = True
+        if words.code is not None:
+            raise Verdict(words.code, f"rank {seat.rank}, {where}: {words.detail}")
+        self._deaths[seat.step, seat.index, killed] += 1
+        count = self._deaths[seat.step, seat.index, killed]
+        if count >= (MAX_KILLS if killed else MAX_CRASHES):
+            hint = "The machine may have too little memory." if killed else words.detail
+            raise Verdict(Exit.FAILED, f"{story}, {count} times.\n{hint}".strip())
+        self.replace(seat)
+        return story
+
+    def progressed(self) -> None:
+        """A new step is committed, so whatever killed a worker did not stop the job."""
+        self._deaths.clear()
+
+    def _spawn(self, index: int, rank: int) -> Seat:
+        self._workers.start(index, rank, self._world_size)
+        return Seat(index, rank)

@@ -1,0 +1,88 @@
+"""Why nothing moves: from every idle machine's account, tell a program's mistake from a delay.
+
+The accounts were given at different times, but contributions only grow. So if none of the awaited
+reductions has all its contributions, no rank can ever wake, and stopping is safe.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Sequence
+
+from samestep.core.errors import Exit
+from samestep.core.messages import Stall
+from samestep.core.spec import KEY_LIST, Name, Spec, label, spell
+from samestep.core.tree import cut
+from samestep.protocol.tally import Verdict
+
+_MAX_NAMED = 5
+
+
+def diagnose(stalls: Sequence[Stall], *, step: int, slots: int, world_size: int) -> None:
+    """Raises `Verdict` if the ranks' reductions can never match."""
+    if any(stall.healing for stall in stalls):
+        return
+    if exited := [rank for stall in stalls for rank in stall.exited]:
+        raise Verdict(
+            Exit.MISMATCH,
+            f"step {step}: {_ranks(exited)} left the loop, while the others went on. "
+            "To end a job early, all ranks must leave at the same step.",
+        )
+    specs: defaultdict[Name, dict[Spec, dict[int, bool]]] = defaultdict(dict)
+    awaited: defaultdict[Name, set[int]] = defaultdict(set)
+    for stall in stalls:
+        for spec, ranks in stall.contributed:
+            specs[spec.name].setdefault(spec, {}).update(ranks)
+        for name, waiters in stall.awaited:
+            awaited[name].update(waiters)
+    for name, variants in sorted(specs.items()):
+        if len(variants) > 1:
+            raise Verdict(Exit.MISMATCH, f"step {step}: {_disagreement(name, variants)}")
+    complaints = []
+    for name, waiting in sorted(awaited.items()):
+        key = repr(label(name)) if name != KEY_LIST else "the keys of `map_reduce`"
+        if name not in specs:
+            complaints.append(f"{_ranks(waiting)} wait for key {key}, which no rank contributed")
+            continue
+        ((spec, ranks),) = specs[name].items()
+        held = {rank: cut(slots, world_size, rank) for rank in range(world_size)}
+        owing = [r for r in held if not ranks.get(r) and range(*spec.leaves_of(held[r]))]
+        if owing:
+            complaints.append(
+                f"key {key} came from {_ranks(ranks)}, but not from every slot of {_ranks(owing)}"
+            )
+        elif outside := [rank for rank in waiting if not spec.reaches(held[rank])]:
+            complaints.append(f"{_ranks(outside)} wait for key {key}, but are not in its group")
+        else:
+            return  # It is on its way.
+    if complaints:
+        more = len(complaints) - _MAX_NAMED
+        listed = "; ".join(complaints[:_MAX_NAMED]) + (f"; and {more} more" if more > 0 else "")
+        raise Verdict(Exit.MISMATCH, f"step {step}: every rank waits, and none can go on: {listed}")
+
+
+def _disagreement(name: Name, variants: dict[Spec, dict[int, bool]]) -> str:
+    (first, first_ranks), (second, second_ranks), *_ = sorted(
+        variants.items(), key=lambda variant: min(variant[1])
+    )
+    aspects = _aspects(first), _aspects(second)
+    aspect = next(each for each in aspects[0] if aspects[0][each] != aspects[1][each])
+    return (
+        f"the ranks disagree on the {aspect} of key {label(name)!r}: "
+        f"{aspects[0][aspect]} on {_ranks(first_ranks)}, "
+        f"but {aspects[1][aspect]} on {_ranks(second_ranks)}"
+    )
+
+
+def _aspects(spec: Spec) -> dict[str, str]:
+    members = spell(slot for run in spec.members for slot in range(*run))
+    return {
+        "op": spec.op,
+        "dtype": spec.dtype,
+        "shape": str(spec.shape),
+        "type": "a tensor" if spec.tensor else "an array",
+        "membership": f"slots [{members}]",
+        "contributors": f"the group's slots [{spell(range(spec.first, spec.first + spec.leaves))}]",
+    }
+
+
+def _ranks(ranks: Collection[int]) -> str:
+    return f"rank{'s' if len(ranks) > 1 else ''} {spell(ranks)}"

@@ -1,0 +1,147 @@
+"""One attempt's reductions on one machine: which chunk to compute, and where to send it.
+
+A chunk is computed once, when this machine's leaves and each child's payload are there. Inputs
+are keyed by the leaves that they stand for, so a repeated one cannot count twice, and they are
+never written to, so that a later attempt can use them again.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable
+
+import numpy as np
+
+from samestep.core.arithmetic import checksum
+from samestep.core.combine import Bytes
+from samestep.core.messages import Chunk
+from samestep.core.schedule import Route
+from samestep.core.spec import Spec, label
+from samestep.core.tree import Span
+from samestep.protocol.layout import Layout, Plan
+from samestep.protocol.ports import MemberPort
+
+
+class Garbled(Exception):
+    """A payload does not match its checksum."""
+
+
+class _Reduction:
+    def __init__(self, spec: Spec, plan: Plan, result: Bytes) -> None:
+        self.spec, self.plan, self.result = spec, plan, result
+        self.own: dict[Span, Bytes] = {}
+        self.missing_leaves = plan.own_leaves
+        self.received: defaultdict[int, dict[Span, Bytes]] = defaultdict(dict)
+        self.started: set[int] = set()
+        self.finished: set[int] = set()
+        self.checksum = 0
+
+    def result_of(self, route: Route) -> Bytes:
+        itemsize = self.plan.combiner.itemsize
+        return self.result[route.start * itemsize : route.stop * itemsize]
+
+
+class Exchange:
+    """`on_result(spec, data, checksum)` is called once for each reduction that completes."""
+
+    def __init__(
+        self,
+        port: MemberPort,
+        layout: Layout,
+        step: int,
+        on_result: Callable[[Spec, Bytes, int], None],
+    ) -> None:
+        self.computing = 0
+        self._port, self._layout, self._step = port, layout, step
+        self._on_result: Callable[[Spec, Bytes, int], None] | None = on_result
+        self._reductions: dict[Spec, _Reduction] = {}
+
+    def close(self) -> None:
+        """Lets go of all memory. Sums that are under way will be ignored."""
+        self._on_result = None
+        self._reductions.clear()
+
+    def contribute(self, spec: Spec, span: Span, data: Bytes) -> None:
+        reduction = self._reduction(spec)
+        reduction.own[span] = data
+        reduction.missing_leaves -= span[1] - span[0]
+        if not reduction.missing_leaves:
+            count, machines = len(reduction.plan.routes), len(reduction.plan.machines)
+            # Begin with another owner on each machine, so that no receiver is everyone's first.
+            for wave in range(0, count, machines):
+                width = min(machines, count - wave)
+                for turn in range(width):
+                    self._try(reduction, wave + (reduction.plan.me + 1 + turn) % width)
+
+    def place(self, chunk: Chunk) -> Bytes | None:
+        """Where a chunk of a result belongs, so that it can be received with no copy."""
+        if chunk.span is not None:
+            return None
+        reduction = self._reduction(chunk.spec)
+        if chunk.index in reduction.finished:
+            return None
+        return reduction.result_of(reduction.plan.routes[chunk.index])
+
+    def receive(self, chunk: Chunk, payload: Bytes) -> None:
+        reduction = self._reduction(chunk.spec)
+        route = reduction.plan.routes[chunk.index]
+        offset = 0 if chunk.span else route.start * reduction.plan.combiner.itemsize
+        if checksum(payload, offset) != chunk.checksum:
+            raise Garbled(f"a chunk of {label(chunk.spec.name)!r} was damaged on its way")
+        if chunk.span is None:
+            if chunk.index not in reduction.finished:
+                reduction.result_of(route)[:] = payload  # Free if it is there already.
+                self._finish(reduction, chunk.index, chunk.checksum)
+        elif chunk.index not in reduction.started:
+            reduction.received[chunk.index][chunk.span] = payload
+            self._try(reduction, chunk.index)
+
+    def _reduction(self, spec: Spec) -> _Reduction:
+        reduction = self._reductions.get(spec)
+        if reduction is None:
+            plan = self._layout.plan(spec)
+            result = self._port.allocate(plan.result_bytes, reused=True)
+            reduction = self._reductions[spec] = _Reduction(spec, plan, result)
+        return reduction
+
+    def _try(self, reduction: _Reduction, index: int) -> None:
+        plan = reduction.plan
+        route = plan.routes[index]
+        if reduction.missing_leaves or len(reduction.received[index]) < route.sources:
+            return
+        reduction.started.add(index)
+        received = reduction.received.pop(index)
+        if route.parent is None:
+            out = reduction.result_of(route)
+        else:
+            out = np.empty(plan.combiner.payload_bytes(route), np.uint8)
+
+        def computed(total: int) -> None:
+            self.computing -= 1
+            if self._on_result is None:
+                return
+            if route.parent is None:
+                self._finish(reduction, index, total)
+            else:
+                chunk = self._chunk(reduction, index, route.span, total)
+                self._port.network.to_peer(plan.machines[route.parent], chunk, out)
+
+        self.computing += 1
+        self._port.compute(
+            lambda: plan.combiner.combine(out, route, reduction.own, received),
+            len(out) * (len(reduction.own) + len(received)),
+            computed,
+        )
+
+    def _finish(self, reduction: _Reduction, index: int, total: int) -> None:
+        plan = reduction.plan
+        route = plan.routes[index]
+        if route.children:
+            chunk, data = self._chunk(reduction, index, None, total), reduction.result_of(route)
+            for child in route.children:
+                self._port.network.to_peer(plan.machines[child], chunk, data)
+        reduction.finished.add(index)
+        reduction.checksum = (reduction.checksum + total) % 2**64
+        if len(reduction.finished) == len(plan.routes) and self._on_result is not None:
+            self._on_result(reduction.spec, reduction.result, reduction.checksum)
+
+    def _chunk(self, reduction: _Reduction, index: int, span: Span | None, total: int) -> Chunk:
+        return Chunk(self._layout.view.number, self._step, reduction.spec, index, span, total)

@@ -1,0 +1,402 @@
+"""The job's leader for one term. It decides the ledger's next entry, one at a time.
+
+A commit and a new view compete for that entry, so a step is either saved or retried, never both.
+Agents hear of an entry only once a majority has it. Every recovery is the same: call the roll, so
+that each member says which state it holds, then append a view.
+"""
+
+from msgspec.structs import replace
+
+from samestep.core.entries import (
+    Commit,
+    Entry,
+    Finish,
+    Halt,
+    Machine,
+    Resize,
+    View,
+    difference,
+)
+from samestep.core.errors import Exit
+from samestep.core.messages import Beat, Briefing, Evict, Farewell, Standing, Task, Vote
+from samestep.protocol.commits import make_commit, replay_mismatch
+from samestep.protocol.diagnosis import diagnose
+from samestep.protocol.history import History
+from samestep.protocol.layout import vote_heads
+from samestep.protocol.ports import LeaderPort
+from samestep.protocol.recovery import plan_recovery
+from samestep.protocol.roster import Roster
+from samestep.protocol.saving import Saving
+from samestep.protocol.tally import Tally, Verdict
+from samestep.protocol.watch import Watch
+
+
+class Leader:
+    def __init__(self, port: LeaderPort, history: History, term: int) -> None:
+        self.roster = Roster(port.now())
+        view = history.view.number if history.view else 0
+        self.standing = Standing(term, 1, view, history.step_in_view, Task.WAIT)
+        self._port, self._history = port, history
+        self._watch, self._saving = Watch(), Saving(history)
+        self._tally = Tally(0, 0)
+        self._members: dict[int, Machine] = {}
+        self._exited: set[int] = set()
+        self._seat()
+        self._unanswered = set(self._members)
+        self._since = 1  # The first serial of the current roll call, or attempt.
+        self._since_at = self._appended_at = port.now()
+        self._commit_us = 0
+        self._appending = self._stopping = self._closing = self._resizing = self._struck = False
+        self._reason = "a new leader took over" if self._members else ""
+        self._abort = self._missing = ""
+        self._ending: Farewell | None = None
+        self._resize: Resize | None = None
+
+    @property
+    def wanted_machines(self) -> int:
+        resize, base = self._history.resize, self.roster.policy.machines
+        return resize.machines if resize and resize.base == base else base
+
+    @property
+    def waiting_for(self) -> str:
+        if self.standing.task is Task.WAIT:
+            return self._missing
+        if links := self.roster.bad_links():
+            return f"the link between {links}"
+        if self._saving.step is not None and self._complete:
+            return f"the checkpoint of step {self._saving.step}"
+        return self._watch.waiting_for
+
+    # Events.
+
+    def beat(self, beat: Beat) -> None:
+        agent, standing = beat.machine.id, self.standing
+        if farewell := self._history.farewells.get(agent):
+            self._port.send(agent, farewell)
+            return
+        if not self.roster.hear(beat, self._port.now()):
+            return
+        view = self._history.view if beat.view != standing.view else None
+        self._port.send(agent, Briefing(standing, view))
+        if agent in self._members:
+            self._ending = self._ending or beat.failure
+            self._stopping |= beat.stop
+            if beat.exited and beat.view == standing.view:
+                self._exited.add(agent)
+        if beat.trouble and beat.view == standing.view and standing.task is not Task.WAIT:
+            self._abort = self._abort or beat.trouble
+        roll_done = False
+        if agent in self._unanswered and self._current(beat):
+            self._unanswered.remove(agent)
+            roll_done = not self._unanswered
+        if beat.vote is not None:
+            self.vote(beat.vote)
+        if self._abort or self._ending or roll_done:
+            self._decide()
+
+    def vote(self, vote: Vote) -> None:
+        try:
+            self._tally.add(vote)
+        except Verdict as verdict:
+            self._ending = self._ending or verdict.farewell
+        if self._complete or self._ending:
+            self._decide()
+
+    def tick(self) -> None:
+        """Call every few tens of milliseconds. All work that grows with the job is done here."""
+        self.roster.expire(self._port.now())
+        self._decide(review=True)
+
+    def request_stop(self) -> None:
+        self._stopping = bool(self.roster.beats)
+
+    def request_resize(self, machines: int) -> None:
+        self._resize = Resize(machines, self.roster.policy.machines)
+
+    def learned(self, entry: Entry) -> None:
+        """A majority has the entry, and the history has applied it."""
+        self._appending = False
+        self._commit_us = round((self._port.now() - self._appended_at) * 1e6)
+        match entry:
+            case Commit():
+                self._pass(entry.step)
+            case View():
+                self._seat()
+                self._say_farewell(entry.dismissed)
+                self._open(entry.start)
+                self._tell_all(entry)
+            case Halt():
+                self._seat()
+                self._say_farewell(entry.agents)
+                self._ending, self._stopping = None, False
+                self._call_roll("")
+            case _ if self.standing.task is not Task.WAIT and not isinstance(entry, Resize):
+                self._announce(self._described(self.standing.step))
+                self._tell_all()
+        self._decide()
+
+    # Decisions. Each appends one entry at most, and nothing is decided until that is learned.
+
+    def _decide(self, *, review: bool = False) -> None:
+        if self._appending:
+            return
+        try:
+            entry = self._next_entry(review)
+        except Verdict as verdict:
+            agents = tuple(self._members.keys() | self.roster.beats.keys())
+            entry = Halt(verdict.farewell.code, verdict.farewell.reason, agents, self._port.date())
+        if entry is not None:
+            self._appending, self._appended_at = True, self._port.now()
+            self._port.append(entry)
+
+    def _next_entry(self, review: bool) -> Entry | None:
+        if self._ending is not None:
+            raise Verdict(self._ending.code, self._ending.reason)
+        if self._resize is not None:
+            resize, self._resize = self._resize, None
+            return resize
+        view = self._history.view
+        if self.standing.task is Task.WAIT or view is None:
+            return self._next_view() if review or not self._unanswered else None
+        entry = self._review(view) if review else None
+        if entry is None and self._complete:
+            entry = self._close_step(view)
+        if entry is None and self._abort:
+            self._call_roll(self._abort)
+        return entry
+
+    def _close_step(self, view: View) -> Entry | None:
+        history, standing = self._history, self.standing
+        step = standing.step
+        self._saving.agreed(step)
+        if standing.task is Task.FINISH:
+            return None  # The tally still holds the votes that closed the job.
+        if standing.task is Task.CLOSE:
+            if standing.save:
+                return None
+            if history.start and step == history.start.limit:
+                return Finish(step)
+            raise Verdict(Exit.STOPPED, f"stopped at step {step}, with a checkpoint")
+        names = {spec.name for spec in self._tally.outcomes}
+        if len(names) < len(self._tally.outcomes) or not history.begun:
+            return None  # An inquiry will name the mismatch, or the initial checkpoint will come.
+        commit = make_commit(
+            self._tally,
+            history,
+            slots=standing.slots,
+            next_slots=self._next_slots(view),
+            commit_us=self._commit_us,
+            time=self._port.date(),
+        )
+        if step == history.cursor:
+            return commit
+        if mismatch := replay_mismatch(history, self._recorded(step), commit, self._environments()):
+            raise Verdict(Exit.NOT_REPRODUCIBLE, mismatch)
+        self._pass(step)
+        return None
+
+    def _next_slots(self, view: View) -> int:
+        """A planned resize rides in the commit before it, so every step's slots are fixed."""
+        if self._history.start and self._history.start.settings.slots:
+            return self._history.start.settings.slots
+        if self._resizing:
+            staff = self.roster.staff(view.machines, self.wanted_machines, resize=True)
+            if not isinstance(staff, str):
+                return sum(machine.workers for machine in staff)
+        return self._world
+
+    def _review(self, view: View) -> Entry | None:
+        standing, policy = self.standing, self.roster.policy
+        if self._exited >= self._members.keys():
+            if self._history.start is None:
+                raise Verdict(Exit.USAGE, "the program ended without calling `samestep.join`")
+            early = f"the program left its loop at step {standing.step}"
+            raise Verdict(Exit.FINISHED, "finished" if standing.task is Task.FINISH else early)
+        needed = view.machines + (view.donors if standing.step == view.start else ())
+        for machine in needed:
+            if machine.id not in self._exited and self.roster.lost(machine):
+                self._abort = self._abort or f"the machine at {machine.address} went silent"
+        # A late beat may be a dead agent's, from before the program was changed.
+        beats = [beat for beat in self._member_beats() if beat.view == view.number]
+        self._resizing = self.roster.should_resize(view.machines, self.wanted_machines)
+        if entry := self._new_start(beats) or self._saving.review(
+            view, self.roster.beats, self._port.date()
+        ):
+            return entry
+        if self._abort or (self._complete and self._saving.step is not None and standing.save):
+            return None
+        beats = [beat for beat in beats if self._current(beat)]
+        everyone = len(beats) == len(self._members)
+        if everyone and all(beat.idle for beat in beats):
+            self._inquire(beats)
+        if miss := self._watch.review(beats, policy, everyone=everyone):
+            self._abort = miss.reason
+            for beat in beats:
+                if not set(beat.busy).isdisjoint(miss.evict):
+                    self._port.send(beat.machine.id, Evict(view.number, miss.evict))
+        return None
+
+    def _new_start(self, beats: list[Beat]) -> Entry | None:
+        """Checks what the members passed to `join` against each other and the ledger."""
+        starts = [(beat.start, beat.machine) for beat in beats if beat.start is not None]
+        if not starts:
+            return None
+        (start, machine), recorded = starts[0], self._history.start
+        for other, elsewhere in starts:
+            if (other.settings, other.limit) != (start.settings, start.limit):
+                found = difference(start, other)
+                assert found is not None
+                raise Verdict(
+                    Exit.USAGE,
+                    f"the ranks disagree on {found.name}: {found.first!r} on {machine.home}, "
+                    f"but {found.second!r} on {elsewhere.home}",
+                )
+        found = difference(recorded, start) if recorded else None
+        if recorded and found and not self._history.may_become(start):
+            raise Verdict(
+                Exit.USAGE,
+                f"{found.name} was {found.first!r} when this job last ran, and is now "
+                f"{found.second!r}. Change it back, or start a new job in another folder.",
+            )
+        return start if start != recorded and len(starts) == len(self._members) else None
+
+    def _inquire(self, beats: list[Beat]) -> None:
+        standing = self.standing
+        stalls = [beat.stall for beat in beats if beat.stall is not None]
+        if not standing.inquire:
+            self._announce(replace(standing, inquire=True))
+            self._tell_all()
+        elif len(stalls) == len(beats):
+            diagnose(stalls, step=standing.step, slots=standing.slots, world_size=self._world)
+
+    def _next_view(self) -> View | None:
+        history, roster = self._history, self.roster
+        self._unanswered = {a for a in self._unanswered if not roster.lost(self._members[a])}
+        if self._unanswered or not roster.beats:
+            silent = ", ".join(self._members[agent].address for agent in list(self._unanswered)[:5])
+            self._missing = f"an answer from {silent}" if silent else "agents"
+            return None
+        if not self._struck:
+            self._struck = True
+            roster.strike()
+        if self._port.now() - self._since_at < roster.retry_pause_s:
+            return None
+        old = tuple(self._members.values())
+        # A member that fell silent and came back has not answered this roll call.
+        if any(a in roster.beats and not self._current(roster.beats[a]) for a in self._members):
+            return None
+        machines = roster.staff(old, self.wanted_machines, resize=self._resizing)
+        if isinstance(machines, str):
+            self._missing = machines
+            if self._stopping:
+                raise Verdict(Exit.STOPPED, f"stopped while waiting for {machines}")
+            return None
+        recovery = plan_recovery(history, machines, roster.beats, roster.policy.until)
+        leavers = set(old) - set(machines) if self._resizing and len(machines) < len(old) else ()
+        reason = self._reason or ("the job resumed" if history.view else "the job started")
+        return View(
+            self.standing.view + 1,
+            machines,
+            *recovery,
+            dismissed=tuple(machine.id for machine in leavers),
+            reason=reason,
+            time=self._port.date(),
+        )
+
+    # Telling the agents.
+
+    def _pass(self, step: int) -> None:
+        """The step is saved, or its replay has matched."""
+        self._watch.passed(self._port.now() - self._since_at, self.roster.policy)
+        self.roster.forgive()
+        if self._resizing and step + 1 == self._history.cursor:
+            self._announce(replace(self.standing, step=step + 1))
+            self._call_roll(f"resizing to {self.wanted_machines} machines", resize=True)
+            return
+        self._open(step + 1, at_boundary=True)
+        assert self._history.view is not None
+        for machine in vote_heads(self._history.view):
+            self._port.send(machine.id, self.standing)
+
+    def _open(self, step: int, *, at_boundary: bool = False) -> None:
+        history, policy, date = self._history, self.roster.policy, self._port.date()
+        self._closing = self._stopping or (policy.until is not None and step >= policy.until)
+        if at_boundary and step == history.cursor and self._saving.due(policy, date):
+            self._saving.begin(step, date, essential=False)
+        self._announce(self._described(step))
+        self._tally = Tally(self.standing.view, step)
+        self._since, self._since_at = self.standing.serial, self._port.now()
+
+    def _described(self, step: int) -> Standing:
+        """The standing for this step, given all that the ledger now holds."""
+        history = self._history
+        if history.start is not None and step == history.start.limit:
+            task = Task.FINISH if history.finished else Task.CLOSE
+        elif self._closing:
+            task = Task.CLOSE
+        else:
+            task = Task.SKIP if history.skips(step) else Task.RUN
+        if task in (Task.CLOSE, Task.FINISH) or not history.begun:
+            self._saving.insist(step, self.roster.beats, self._port.date())
+        replayed = step < history.cursor
+        return Standing(
+            self.standing.term,
+            0,
+            history.view.number if history.view else 0,
+            step,
+            task,
+            slots=self._recorded(step).slots if replayed else history.slots,
+            replayed=replayed,
+            start_digest=history.start_digest,
+            save=self._saving.step == step,
+            oldest_kept=min(step, self._saving.oldest_kept(self.roster.policy)),
+        )
+
+    def _call_roll(self, reason: str, *, resize: bool = False) -> None:
+        self._reason, self._resizing, self._abort = reason, resize, ""
+        self._unanswered, self._struck = set(self._members), False
+        self._tally = Tally(0, 0)
+        self._saving.cancel()
+        self._announce(replace(self.standing, task=Task.WAIT, save=False, inquire=False))
+        self._since, self._since_at = self.standing.serial, self._port.now()
+        self._tell_all()
+
+    def _announce(self, standing: Standing) -> None:
+        self.standing = replace(standing, serial=self.standing.serial + 1)
+
+    def _tell_all(self, view: View | None = None) -> None:
+        briefing = Briefing(self.standing, view)
+        for agent in self.roster.beats:
+            self._port.send(agent, briefing)
+
+    def _say_farewell(self, agents: tuple[int, ...]) -> None:
+        for agent in agents:
+            self._port.send(agent, self._history.farewells[agent])
+            self.roster.forget(agent)
+
+    # Small facts.
+
+    def _seat(self) -> None:
+        view = None if self._history.halt else self._history.view
+        self._members = {machine.id: machine for machine in view.machines} if view else {}
+        self._world = view.world_size if view else 0
+        self._exited.clear()
+        self._resizing = False
+
+    @property
+    def _complete(self) -> bool:
+        return 0 < len(self._members) == len(self._tally.machines)
+
+    def _current(self, beat: Beat) -> bool:
+        return beat.heard >= (self.standing.term, self._since)
+
+    def _member_beats(self) -> list[Beat]:
+        return [self.roster.beats[agent] for agent in self._members if agent in self.roster.beats]
+
+    def _environments(self) -> list[dict[str, str]]:
+        return [beat.start.environment for beat in self._member_beats() if beat.start]
+
+    def _recorded(self, step: int) -> Commit:
+        commit = self._port.read(self._history.commit_indexes[step])
+        assert isinstance(commit, Commit)
+        return commit

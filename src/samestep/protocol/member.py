@@ -1,0 +1,403 @@
+"""An agent's part in the job: it follows the leader's standing, and reports in heartbeats.
+
+Everything that belongs to an attempt is fenced by (view, step): older messages are dropped, and
+newer ones wait until the standing gets there. Workers pass a step only when the leader has moved
+on from an attempt in which this machine voted.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from samestep.core.combine import Bytes
+from samestep.core.entries import Machine, Source, View
+from samestep.core.errors import Exit
+from samestep.core.messages import (
+    Beat,
+    Briefing,
+    Chunk,
+    Evict,
+    Farewell,
+    Fetch,
+    FromLeader,
+    OfAttempt,
+    Outcome,
+    Piece,
+    Policy,
+    Saved,
+    Standing,
+    Task,
+    Vote,
+)
+from samestep.core.orders import (
+    Assignment,
+    Committed,
+    Contribution,
+    Crashing,
+    Donation,
+    Done,
+    FromWorker,
+    Go,
+    Joined,
+    Unhurried,
+    Waiting,
+)
+from samestep.core.spec import Name
+from samestep.protocol.attempt import Attempt
+from samestep.protocol.crew import Crew, Run, Seat
+from samestep.protocol.exchange import Garbled
+from samestep.protocol.healer import Healer
+from samestep.protocol.layout import Layout, checkpoint_writers, ranks_by_place, vote_team
+from samestep.protocol.ports import MemberPort
+from samestep.protocol.tally import Verdict
+
+IDLE_S = 0.5
+FULLY_CHECKED_STEPS = 3  # After each view's start, since a restore may have missed something.
+NOTHING: Bytes = np.empty(0, np.uint8)
+
+
+class Member:
+    def __init__(self, port: MemberPort, me: Machine, policy: Policy) -> None:
+        self.crew = Crew(port.workers)
+        self.view: View | None = None
+        self.place: int | None = None  # None for a spare.
+        self.standing = Standing(0, 0, 0, 0, Task.WAIT)
+        self.step = 0
+        self._port, self._me, self._policy = port, me, policy
+        self._layout: Layout | None = None
+        self._attempt: Attempt | None = None
+        self._healer: Healer | None = None
+        self._earlier: dict[Name, Outcome] = {}
+        self._early: list[tuple[OfAttempt, Bytes]] = []
+        self._runs = self._beats = 0
+        self._trouble = ""
+        self._unreachable: set[int] = set()
+        self._failure: Farewell | None = None
+        self._saving: tuple[int, int] | None = None
+        self._saved: Saved | None = None
+        self._stop = self._was_idle = False
+        self._moved_at = self._beat_at = port.now()
+
+    # What the agent itself notices.
+
+    def tick(self) -> None:
+        """Call at least twice per heartbeat."""
+        due = self._port.now() - self._beat_at >= self._policy.beat_s
+        if due or (self._idle() and not self._was_idle):
+            self.beat()
+
+    def beat(self) -> None:
+        self._beat_at, self._was_idle = self._port.now(), self._idle()
+        self._port.network.to_leader(self.report())
+
+    def report(self) -> Beat:
+        self._beats += 1
+        seats, attempt, idle = self.crew.seats, self._attempt, self._idle()
+        waited_s = self._waited_s() if any(seat.blocked for seat in seats) else 0.0
+        return Beat(
+            self._me,
+            self._policy,
+            self._beats,
+            heard=(self.standing.term, self.standing.serial),
+            view=self.view.number if self.view else 0,
+            holds=self.crew.holds,
+            files=tuple(self._port.disk.files()),
+            start=self.crew.start,
+            trouble=self._trouble,
+            unreachable=tuple(self._unreachable),
+            failure=self._failure,
+            busy=tuple(seat.rank for seat in seats if seat.busy),
+            starting=any(seat.start is None for seat in seats),
+            waited_s=waited_s,
+            idle=idle,
+            stall=attempt.stall() if attempt and idle and self.standing.inquire else None,
+            vote=attempt.vote if attempt and idle else None,
+            saved=self._saved,
+            exited=bool(seats) and not self._failure and all(seat.exited for seat in seats),
+            stop=self._stop,
+        )
+
+    def request_stop(self) -> None:
+        self._stop = True
+        if self.place is None:
+            self._port.leave(Farewell(Exit.STOPPED, "stopped on request"))
+        else:
+            self.beat()
+
+    def unreachable(self, machine: Machine, reason: str) -> None:
+        if self.view and (machine in self.view.machines or machine in self.view.donors):
+            self._unreachable.add(machine.id)
+            self._abort(f"{self._me.address} cannot reach {machine.address}: {reason}")
+
+    def fail(self, verdict: Verdict) -> None:
+        if self._failure is None:
+            self._failure = verdict.farewell
+            self.beat()
+
+    # What the leader says.
+
+    def from_leader(self, message: FromLeader) -> None:
+        match message:
+            case Standing():
+                self._hear(message, None, relay=True)
+            case Briefing():
+                self._hear(message.standing, message.view, relay=False)
+            case Evict() if self.view and message.view == self.view.number:
+                for seat in [each for each in self.crew.seats if each.rank in message.ranks]:
+                    self.crew.replace(seat, show_stack=True)
+                    self._abort(f"rank {seat.rank} stayed late and was replaced")
+            case Farewell():
+                self._port.leave(message)
+
+    def _hear(self, standing: Standing, view: View | None, *, relay: bool) -> None:
+        old = self.standing
+        if (standing.term, standing.serial) <= (old.term, old.serial):
+            return
+        if standing.view != old.view:
+            if view is None or view.number != standing.view:
+                self.beat()  # The reply brings the view.
+                return
+            self._enter(view)
+        self.standing = standing
+        if relay:
+            self._relay(standing)
+        attempt = self._attempt
+        if attempt is not None and attempt.vote is not None and standing.step == self.step + 1:
+            self._commit(attempt, replayed=old.replayed)
+        if standing.oldest_kept != old.oldest_kept:
+            self._port.disk.prune(standing.oldest_kept)
+        self._advance()
+        if standing.task is Task.WAIT or standing.inquire:
+            self.beat()
+
+    def _relay(self, standing: Standing) -> None:
+        if self.view is not None and self.place is not None:
+            team = vote_team(self.place, len(self.view.machines))
+            if self.place == team[0]:
+                for place in team[1:]:
+                    self._port.network.to_peer(self.view.machines[place], standing)
+
+    def _enter(self, view: View) -> None:
+        last = self.view.number if self.view and self.place is not None else None
+        continuous = last == view.number - 1
+        if not continuous or view.start != self.step or view.source is Source.FRESH:
+            self._earlier = {}
+        self.view, self._layout = view, None
+        self.place = view.machines.index(self._me) if self._me in view.machines else None
+        self._trouble, self._unreachable = "", set()
+        self._port.network.enter(view)
+        self._begin(view.start)
+        if self.place is None:
+            self.crew.dismiss()
+            self._failure = None
+        elif self._failure is None:
+            self.crew.arrange(view, ranks_by_place(view)[self.place], continuous=continuous)
+
+    def _commit(self, attempt: Attempt, *, replayed: bool) -> None:
+        passed = [seat for seat in self.crew.seats if seat.run and seat.run.done]
+        for seat in passed:
+            attempt.deliver(seat)
+            seat.step, seat.run = self.step + 1, None
+        self._earlier = {}
+        self._begin(self.step + 1)  # First, so that the workers get their buffers back.
+        for seat in passed:
+            self._port.workers.send(seat.index, Committed())
+        if not replayed:
+            self.crew.progressed()
+
+    def _begin(self, step: int) -> None:
+        if self._attempt is not None:
+            self._attempt.exchange.close()
+        self.step, self._attempt, self._healer = step, None, None
+        self._moved_at = self._port.now()
+
+    # Doing whatever the standing allows.
+
+    def _advance(self) -> None:
+        view, standing = self.view, self.standing
+        if view is None or standing.task is Task.WAIT or self._trouble or self._failure:
+            return
+        if self.place is None and self.step != standing.step:
+            self._begin(standing.step)
+        start = self.crew.start
+        agreed = start is not None and start.digest == standing.start_digest
+        if self._healer is None:
+            self._healer = self._make_healer(view)
+        if standing.save and self._saving != (view.number, self.step):
+            self._saving = view.number, self.step
+            if self._me in checkpoint_writers(view):
+                self._save(self._healer, view.number, self.step)
+        try:
+            self._healer.advance(admit=agreed)
+        except Verdict as verdict:
+            self.fail(verdict)
+            return
+        if self.place is not None and standing.slots:
+            self._run(view, self.place)
+        early, self._early = self._early, []
+        for message, payload in early:
+            self.from_peer(message, payload)
+
+    def _make_healer(self, view: View) -> Healer:
+        def changed(trouble: str) -> None:
+            if self._healer is None or (self.standing.view, self.step) != attempt:
+                return
+            self._moved_at = self._port.now()
+            self._abort(trouble) if trouble else self._advance()
+
+        attempt = view.number, self.step
+        return Healer(self._port, self.crew, self._me, view, self.step, changed)
+
+    def _save(self, healer: Healer, view: int, step: int) -> None:
+        def written(digest: int, error: str) -> None:
+            if self._saving == (view, step):  # An older save may be the last to end.
+                self._saved = Saved(view, step, digest, error)
+                self.beat()
+
+        healer.give(lambda state: self._port.disk.save(step, state, written))
+
+    def _run(self, view: View, place: int) -> None:
+        standing = self.standing
+        if self._layout is None or self._layout.slots != standing.slots:
+            self._layout = Layout(view, place, standing.slots)
+        layout, attempt = self._layout, self._attempt
+        if attempt is None:
+            earlier = self._earlier if standing.task is Task.RUN else {}  # No other task reduces.
+            attempt = Attempt(self._port, self.crew, layout, self.step, earlier, self.fail)
+        check_all = standing.save or self.step - view.start < FULLY_CHECKED_STEPS
+        for seat in self.crew.seats:
+            if seat.step != self.step or seat.exited or seat.finished:
+                continue
+            assignment = Assignment(
+                self.step,
+                standing.task,
+                standing.slots,
+                seat.rank,
+                layout.world_size,
+                standing.replayed,
+            )
+            if seat.run is None or seat.run.assignment != assignment:
+                self._runs += 1
+                seat.run = Run(self._runs, assignment)
+                attempt.began(seat)
+                self._port.workers.send(seat.index, Go(self._runs, assignment, check_all))
+        if self._attempt is None:
+            self._attempt = attempt
+            attempt.resume()
+
+    def _abort(self, trouble: str) -> None:
+        if not self._trouble:
+            self._trouble = trouble
+            self.beat()
+
+    def _waited_s(self) -> float:
+        attempt, healer = self._attempt, self._healer
+        if (attempt and attempt.exchange.computing) or (healer and healer.loading):
+            self._moved_at = self._port.now()
+        return self._port.now() - self._moved_at
+
+    def _idle(self) -> bool:
+        seats = self.crew.seats
+        if not seats or self._waited_s() < IDLE_S:
+            return False
+        return all(seat.blocked or seat.exited for seat in seats)
+
+    # What other agents say.
+
+    def place_for(self, message: Any) -> Bytes | None:
+        """Where a payload that is about to arrive belongs, if that is known."""
+        attempt = self._attempt
+        if attempt is None or not isinstance(message, Chunk):
+            return None
+        if (message.view, message.step) != (self.standing.view, self.step):
+            return None
+        return attempt.exchange.place(message)
+
+    def from_peer(self, message: OfAttempt, payload: Bytes = NOTHING) -> None:
+        theirs, ours = (message.view, message.step), (self.standing.view, self.step)
+        if theirs < ours:
+            return
+        attempt, healer = self._attempt, self._healer
+        current = theirs == ours
+        try:
+            match message:
+                case Chunk() if current and attempt:
+                    attempt.exchange.receive(message, payload)
+                case Vote() if current and attempt:
+                    attempt.collect(message)
+                case Piece() if current and healer:
+                    healer.receive(message, payload)
+                case Fetch() if current and healer:
+                    healer.serve(message)
+                    self._advance()
+                case _:
+                    self._early.append((message, payload))
+                    return
+        except Garbled as error:
+            self._abort(str(error))
+        except Verdict as verdict:
+            self.fail(verdict)
+        self._moved_at = self._port.now()
+
+    # What the workers say.
+
+    def from_worker(self, index: int, message: FromWorker, data: Bytes = NOTHING) -> None:
+        seat = self.crew.seats[index]
+        self._moved_at = self._port.now()
+        match message:
+            case Contribution() | Waiting() | Done():
+                if seat.run is not None and seat.run.number == message.run:
+                    self._from_body(seat, seat.run, message, data)
+            case Joined():
+                self._joined(seat, message)
+            case Donation():
+                seat.donating = False
+                if self._healer is not None and message.step == self.step:
+                    self._healer.obtained(data)
+            case Unhurried():
+                seat.unhurried = message.on
+            case Crashing():
+                seat.last_words = message
+
+    def _from_body(
+        self, seat: Seat, run: Run, message: Contribution | Waiting | Done, data: Bytes
+    ) -> None:
+        attempt = self._attempt
+        if isinstance(message, Contribution):
+            run.contributions.append((message, data))
+            if attempt is not None:
+                attempt.contribute(message, data)
+        elif isinstance(message, Done):
+            run.done, run.waiting = message, None
+            if attempt is not None:
+                attempt.try_vote()
+        elif message.name not in run.delivered:
+            run.waiting = message.name
+            if attempt is not None:
+                attempt.deliver_if_awaited(seat)
+
+    def _joined(self, seat: Seat, message: Joined) -> None:
+        first = self.crew.start is None
+        try:
+            self.crew.joined(seat, message.start)
+        except Verdict as verdict:
+            self.fail(verdict)
+        self._advance()
+        if first:
+            self.beat()
+
+    def worker_exited(self, index: int, how: str | None, *, killed: bool = False) -> None:
+        """`how` is None if it exited 0. `killed` if the signal was SIGKILL."""
+        seat = self.crew.seats[index]
+        self._moved_at = self._port.now()
+        if how is not None:
+            try:
+                self._abort(self.crew.died(seat, how, killed=killed))
+            except Verdict as verdict:
+                self.fail(verdict)
+            return
+        seat.exited = True
+        if seat.donating:
+            self._abort(f"rank {seat.rank} left the loop before it gave its state")
+        elif all(each.exited for each in self.crew.seats):
+            self.beat()

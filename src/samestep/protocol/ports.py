@@ -1,0 +1,88 @@
+"""All that the pure state machines can do to the world. Real processes and the simulator fill it.
+
+No method may call back into a state machine before it returns, except `compute`.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import Protocol
+
+from samestep.core.combine import Bytes
+from samestep.core.entries import Entry, Machine, View
+from samestep.core.messages import Farewell, FromLeader, OfAttempt, Standing, ToLeader
+from samestep.core.orders import ToWorker
+
+
+class LeaderPort(Protocol):
+    def now(self) -> float:
+        """Seconds on a steady clock."""
+
+    def date(self) -> float:
+        """Seconds since 1970. It may be wrong or jump."""
+
+    def send(self, agent: int, message: FromLeader) -> None:
+        """The message may be lost."""
+
+    def append(self, entry: Entry) -> None:
+        """Once a majority has it, the history applies it, and then `Leader.learned` is called."""
+
+    def read(self, index: int) -> Entry: ...
+
+
+class Network(Protocol):
+    def to_leader(self, message: ToLeader) -> None:
+        """The message may be lost."""
+
+    def to_peer(
+        self, machine: Machine, message: OfAttempt | Standing, payload: Bytes | None = None
+    ) -> None:
+        """If the message is lost, `Member.unreachable` is called in the end."""
+
+    def enter(self, view: View) -> None:
+        """Whatever is still unsent belongs to an older view, and may be dropped."""
+
+
+class Workers(Protocol):
+    """A seat is a worker's number on its machine."""
+
+    def start(self, seat: int, rank: int, world_size: int) -> None: ...
+
+    def kill(self, seat: int, *, show_stack: bool = False) -> None:
+        """Nothing more is heard from that process, not even its exit."""
+
+    def send(self, seat: int, message: ToWorker, data: Bytes | None = None) -> None: ...
+
+
+class Disk(Protocol):
+    def files(self) -> Sequence[tuple[int, int]]:
+        """The step and digest of each checkpoint."""
+
+    def load(self, step: int, digest: int, then: Callable[[Bytes | None], None]) -> None:
+        """Gives None if the file is unsound, and `files` no longer lists it."""
+
+    def save(self, step: int, state: Bytes, then: Callable[[int, str], None]) -> None:
+        """Gives the digest once the file is synced, or else an error."""
+
+    def prune(self, oldest_kept: int) -> None: ...
+
+
+class MemberPort(Protocol):
+    @property
+    def network(self) -> Network: ...
+
+    @property
+    def workers(self) -> Workers: ...
+
+    @property
+    def disk(self) -> Disk: ...
+
+    def now(self) -> float:
+        """Seconds on a steady clock."""
+
+    def allocate(self, size: int, *, reused: bool) -> Bytes:
+        """Memory that can be sent to workers. `reused` if each step will ask for the like."""
+
+    def compute(self, work: Callable[[], int], size: int, then: Callable[[int], None]) -> None:
+        """Runs `work`, which reads about `size` bytes, at once or on another thread."""
+
+    def leave(self, farewell: Farewell) -> None:
+        """Ends this agent."""

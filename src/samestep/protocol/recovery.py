@@ -1,0 +1,51 @@
+"""Where a new view gets its state: the latest that a live worker or a sound checkpoint has."""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from samestep.core.entries import Machine, Source
+from samestep.core.messages import Beat
+from samestep.protocol.history import History
+
+_MAX_DONORS = 16
+
+
+class Recovery(NamedTuple):
+    start: int
+    source: Source
+    state_digest: int | None
+    donors: tuple[Machine, ...]
+    needy: tuple[int, ...]
+
+
+def plan_recovery(
+    history: History, machines: Sequence[Machine], beats: Mapping[int, Beat], until: int | None
+) -> Recovery:
+    """`beats` must hold the old view's answers to the roll call. No start lies past `until`."""
+
+    def plan(start: int, source: Source, digest: int | None, have: list[Machine]) -> Recovery:
+        ids = {machine.id for machine in have}
+        needy = tuple(machine.id for machine in machines if machine.id not in ids)
+        return Recovery(start, source, digest, tuple(have[:_MAX_DONORS]), needy)
+
+    last = history.cursor if until is None else min(until, history.cursor)
+    # Until the initial state is in the ledger, nobody can tell whose it is.
+    old = {each.id for each in history.view.machines} if history.view and history.begun else set()
+    held = {each: beats[each.id].holds for each in machines if each.id in old}
+    live = max((step for step in held.values() if step is not None and step <= last), default=-1)
+    stateless = history.start is not None and history.start.settings.stateless
+    oldest_useful = max(live + 1, last if stateless else 0)
+    for step in sorted(history.checkpoints, reverse=True):
+        if oldest_useful <= step <= last:
+            digest = history.checkpoints[step].digest
+            keepers = [beat.machine for beat in beats.values() if (step, digest) in beat.files]
+            if keepers:
+                return plan(step, Source.CHECKPOINT, digest, keepers)
+    initial = history.checkpoints.get(0) if history.cursor else None
+    if live >= 0:
+        # A live state of step 0 may be a fresh one that nobody has compared with the ledger yet.
+        expected = initial.digest if initial and live == 0 else None
+        return plan(live, Source.LIVE, expected, [each for each in held if held[each] == live])
+    if stateless:
+        return plan(last, Source.FRESH, None, [machines[0]])
+    return plan(0, Source.FRESH, initial.digest if initial else None, [machines[0]])

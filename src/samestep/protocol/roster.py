@@ -1,0 +1,153 @@
+"""Which agents are alive, and which of them should make up the next view.
+
+Only missed direct heartbeats make an agent silent, or a successor that has locked its folder.
+A wrong guess costs time and nothing else, since an evicted agent is fenced by the next view.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from samestep.core.entries import Machine
+from samestep.core.messages import Beat, Policy
+
+_QUIET_S = 2.0  # With no arrival for this long, stop expecting more.
+
+
+class Roster:
+    def __init__(self, now: float) -> None:
+        self.beats: dict[int, Beat] = {}  # Each live agent's latest.
+        self.policy = Policy(machines=1)  # The newest agent's.
+        self._heard_at: dict[int, float] = {}
+        self._tenants: dict[str, int] = {}
+        self._began_at = self._arrival_at = self._now = now
+        self._bad_links: Counter[frozenset[int]] = Counter()
+        self._failed_attempts = 0
+
+    def hear(self, beat: Beat, now: float) -> bool:
+        """Returns False for a beat that a newer one has overtaken."""
+        machine = beat.machine
+        last = self.beats.get(machine.id)
+        if last is not None and last.number >= beat.number:
+            return False
+        if last is None:
+            self.forget(self._tenants.get(machine.home, machine.id))
+            self._tenants[machine.home] = machine.id
+            self.policy, self._arrival_at = beat.policy, now
+        self.beats[machine.id], self._heard_at[machine.id] = beat, now
+        return True
+
+    def forget(self, agent: int) -> None:
+        self.beats.pop(agent, None)
+        self._heard_at.pop(agent, None)
+
+    def expire(self, now: float) -> None:
+        self._now = now
+        oldest = now - self.policy.machine_timeout_s
+        for agent in [agent for agent, heard in self._heard_at.items() if heard < oldest]:
+            self.forget(agent)
+
+    def lost(self, machine: Machine) -> bool:
+        """A new leader gives each machine one time-out to be heard."""
+        if machine.id in self.beats:
+            return False
+        waited_s = self._now - self._began_at
+        return machine.home in self._tenants or waited_s > self.policy.machine_timeout_s
+
+    def spares(self, members: Sequence[Machine]) -> list[Machine]:
+        """The live agents that are not members, those with no bad link first."""
+        taken = {machine.id for machine in members}
+        blame = self._blame()
+        free = (beat.machine for agent, beat in self.beats.items() if agent not in taken)
+        return sorted(free, key=lambda each: (blame[each.id], len(each.home), each.home))
+
+    def should_resize(self, members: Sequence[Machine], wanted: int) -> bool:
+        if wanted <= len(members):
+            return wanted < len(members)
+        available = len(self.beats)
+        elastic = self.policy.min_machines is not None and self._quiet
+        return available >= wanted or (elastic and available > len(members))
+
+    def staff(
+        self, members: Sequence[Machine], wanted: int, *, resize: bool
+    ) -> tuple[Machine, ...] | str:
+        """The next view's machines, or whom the job waits for.
+
+        Survivors keep their places. The number changes only with `resize`, or for lack of spares.
+        """
+        suspect = self._suspect()
+        if suspect is not None:
+            without = self._fill(members, wanted, resize, suspect)
+            if not isinstance(without, str):
+                return without
+        return self._fill(members, wanted, resize, None)
+
+    def strike(self) -> None:
+        """Counts the links that failed in the last attempt although both ends are alive."""
+        links = {
+            frozenset((agent, peer))
+            for agent, beat in self.beats.items()
+            for peer in beat.unreachable
+            if peer in self.beats
+        }
+        self._bad_links.update(links)
+        self._failed_attempts += bool(links)
+
+    def forgive(self) -> None:
+        self._bad_links.clear()
+        self._failed_attempts = 0
+
+    @property
+    def retry_pause_s(self) -> float:
+        """A link that is refused fails at once, so retries must not spin."""
+        return min(0.1 * max(self._failed_attempts - 1, 0), 2.0)
+
+    def bad_links(self) -> str:
+        live = (link for link in self._bad_links if link <= self.beats.keys())
+        ends = (sorted(self.beats[agent].machine.address for agent in link) for link in live)
+        return ", ".join(" and ".join(pair) for pair in ends)
+
+    @property
+    def _quiet(self) -> bool:
+        return self._now - self._arrival_at >= _QUIET_S
+
+    def _blame(self) -> Counter[int]:
+        return Counter(agent for link in self._bad_links for agent in link)
+
+    def _suspect(self) -> int | None:
+        """After repeated failures, the agent on most bad links."""
+        ranked = [agent for agent, _ in self._blame().most_common() if agent in self.beats]
+        return ranked[0] if ranked and self._failed_attempts >= 2 else None
+
+    def _fill(
+        self, members: Sequence[Machine], wanted: int, resize: bool, suspect: int | None
+    ) -> tuple[Machine, ...] | str:
+        staying = {each.id for each in members if each.id in self.beats and each.id != suspect}
+        spares = [each for each in self.spares(members) if each.id != suspect]
+        available = len(staying) + len(spares)
+        goal = len(members) if staying and not resize else wanted
+        floor = min(wanted, self.policy.min_machines or wanted, len(members) if staying else wanted)
+        if available < floor or (available < goal and not staying and not self._quiet):
+            return f"{goal - available} more of {goal} machines"
+        places: list[Machine] = []
+        heirs = {spare.home: spare for spare in spares}
+        homes = {member.home for member in members}
+        spares = [each for each in spares if each.home not in homes]
+        for member in members:
+            if member.id in staying:
+                places.append(member)
+            elif member.home in heirs:
+                places.append(heirs[member.home])
+            elif spares:
+                places.append(spares.pop(0))
+        return _aligned(_trimmed(places + spares, goal, staying))
+
+
+def _trimmed(machines: list[Machine], size: int, staying: set[int]) -> list[Machine]:
+    """The first `size` of them, but newcomers go before any machine that has the state."""
+    kept = set(sorted(machines, key=lambda machine: machine.id not in staying)[:size])
+    return [machine for machine in machines if machine in kept]
+
+
+def _aligned(machines: Iterable[Machine]) -> tuple[Machine, ...]:
+    """Larger powers of two go first, so that each machine's ranks make up few subtrees."""
+    return tuple(sorted(machines, key=lambda machine: -(machine.workers & -machine.workers)))

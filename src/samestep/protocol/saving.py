@@ -1,0 +1,79 @@
+"""When to checkpoint, and when a checkpoint counts.
+
+One counts once a machine has synced it and the ranks' votes have shown that they all had that
+state. The initial one is rank 0's by definition, so it needs no votes.
+"""
+
+from collections.abc import Mapping
+
+from samestep.core.entries import Checkpoint, View
+from samestep.core.errors import Exit
+from samestep.core.messages import Beat, Policy
+from samestep.protocol.history import History
+from samestep.protocol.layout import checkpoint_writers
+from samestep.protocol.tally import Verdict
+
+
+class Saving:
+    def __init__(self, history: History) -> None:
+        self.step: int | None = None  # The checkpoint that is being written.
+        self._history = history
+        self._essential = self._agreed = False
+        self._tried_at = 0.0
+
+    def due(self, policy: Policy, date: float) -> bool:
+        newest = self._history.checkpoints.get(max(self._history.checkpoints, default=0))
+        last = self._tried_at or (newest.time if newest else 0.0)
+        return self.step is None and abs(date - last) >= policy.checkpoint_every_s
+
+    def begin(self, step: int, date: float, *, essential: bool) -> None:
+        """`essential` if the job cannot go on, or end, without it."""
+        self.step, self._essential, self._tried_at = step, essential, date
+        self._agreed = step == 0
+
+    def insist(self, step: int, beats: Mapping[int, Beat], date: float) -> None:
+        """Begins an essential checkpoint, unless the ledger names one and a machine has it."""
+        known = self._history.checkpoints.get(step)
+        if known is None or not any((step, known.digest) in each.files for each in beats.values()):
+            self.begin(step, date, essential=True)
+
+    def cancel(self) -> None:
+        """The view has ended. An unfinished checkpoint is due again at once."""
+        if self.step is not None:
+            self.step, self._tried_at = None, 0.0
+
+    def agreed(self, step: int) -> None:
+        self._agreed |= step == self.step
+
+    def oldest_kept(self, policy: Policy) -> int:
+        return min(sorted(self._history.checkpoints)[-policy.keep_checkpoints :], default=0)
+
+    def review(self, view: View, beats: Mapping[int, Beat], date: float) -> Checkpoint | None:
+        """The entry to append, once each writer has answered. Raises `Verdict`."""
+        if self.step is None or not self._agreed:
+            return None
+        writers = checkpoint_writers(view)
+        reports = [beats[each.id].saved for each in writers if each.id in beats]
+        answers = [r for r in reports if r and (r.view, r.step) == (view.number, self.step)]
+        if len(answers) < len(writers):
+            return None
+        step, self.step = self.step, None
+        digests = {answer.digest for answer in answers if not answer.error}
+        if len(digests) > 1:
+            raise Verdict(
+                Exit.NOT_REPRODUCIBLE,
+                f"step {step}: the ranks that saved a checkpoint had different states",
+            )
+        known = self._history.checkpoints.get(step)
+        if known and digests - {known.digest}:
+            raise Verdict(
+                Exit.NOT_REPRODUCIBLE,
+                f"step {step}: the state is not what it was when this step was last checkpointed",
+            )
+        if not digests and self._essential:
+            raise Verdict(
+                Exit.FAILED,
+                f"no machine could save the checkpoint of step {step}: {answers[0].error}. "
+                "Every commit is safe. Make room, and run the same command again.",
+            )
+        return Checkpoint(step, digests.pop(), date) if digests else None

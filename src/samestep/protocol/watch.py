@@ -1,0 +1,63 @@
+"""Patience: when a wait has gone on so long that the attempt should be given up.
+
+Only ranks that are not blocked in the library are ever blamed. Each miss doubles the deadline, so
+a rank that is merely slow always gets its time in the end.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from samestep.core.messages import Beat, Policy
+from samestep.core.spec import spell
+
+_STARTING_GRACE_S = 10.0  # For imports, which no deadline for a step allows for.
+
+
+class Miss(NamedTuple):
+    reason: str
+    evict: tuple[int, ...] = ()
+
+
+class Watch:
+    def __init__(self) -> None:
+        self.waiting_for = ""
+        self._misses = self._stalls = 0
+        self._blamed: set[int] = set()
+
+    def review(self, beats: Sequence[Beat], policy: Policy, *, everyone: bool) -> Miss | None:
+        """`beats` are those that reflect the current step; `everyone` if each member's does."""
+        waited_s = max((beat.waited_s for beat in beats), default=0.0)
+        deadline_s = self._deadline_s(policy)
+        busy = [rank for beat in beats for rank in beat.busy]
+        self.waiting_for = (
+            f"ranks {spell(busy)}, for {waited_s:.0f} s" if busy and waited_s > 1 else ""
+        )
+        late = {
+            rank
+            for beat in beats
+            if waited_s > deadline_s + beat.starting * _STARTING_GRACE_S
+            for rank in beat.busy
+        }
+        if late:
+            evict, self._blamed = late & self._blamed, late - self._blamed
+            self._misses += 1
+            return Miss(
+                f"ranks {spell(late)} missed the deadline of {deadline_s:g} s", tuple(evict)
+            )
+        # A link that fails is reported within one time-out. This is for whatever else can stick.
+        patience_s = 2 * policy.machine_timeout_s * 2**self._stalls
+        if everyone and all(beat.idle for beat in beats) and waited_s > patience_s:
+            self._stalls += 1
+            return Miss(f"nothing moved for {patience_s:g} s")
+        return None
+
+    def passed(self, took_s: float, policy: Policy) -> None:
+        """A step is through. The deadline shrinks back, as far as that step would have allowed."""
+        self.waiting_for = ""
+        self._blamed.clear()
+        self._stalls = 0
+        while self._misses and took_s < self._deadline_s(policy) / 2:
+            self._misses -= 1
+
+    def _deadline_s(self, policy: Policy) -> float:
+        return policy.deadline_s * 2.0**self._misses

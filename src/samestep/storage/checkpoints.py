@@ -1,0 +1,98 @@
+"""Checkpoint files. Each is named after its step and digest, and appears whole or not at all.
+
+A file is trusted only if its bytes hash to the digest that the ledger names.
+"""
+
+import os
+import re
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
+from uuid import uuid4
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core.arithmetic import checksum
+from samestep.core.errors import DataError
+
+FOLDER = "checkpoints"
+"""Inside an agent's own folder."""
+
+_NAME = re.compile(r"step-(\d+)-([0-9a-f]{16})\.safetensors")
+
+
+def file_name(step: int, digest: int) -> str:
+    return f"step-{step:09d}-{digest:016x}.safetensors"
+
+
+def write_whole(path: Path, content: bytes | memoryview) -> None:
+    """When this returns, the file survives a power loss. Raises OSError."""
+    draft = path.with_name(f"{path.name}.{uuid4().hex}.draft")
+    path.parent.mkdir(parents=True, exist_ok=True)
+    try:
+        with draft.open("wb") as file:
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+        draft.replace(path)
+    finally:
+        draft.unlink(missing_ok=True)
+    for folder in (path.parent, path.parent.parent):
+        descriptor = os.open(folder, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+class Checkpoints:
+    """Reads from all of `folders`, and writes to the first. Every method may block."""
+
+    def __init__(self, folders: Sequence[Path]) -> None:
+        self._folders = folders
+
+    def paths(self) -> dict[tuple[int, int], list[Path]]:
+        """The copies of each checkpoint, by step and digest."""
+        found: dict[tuple[int, int], list[Path]] = {}
+        for path in self._listing():
+            if match := _NAME.fullmatch(path.name):
+                found.setdefault((int(match[1]), int(match[2], 16)), []).append(path)
+        return found
+
+    def save(self, step: int, state: NDArray[np.uint8]) -> int:
+        digest = checksum(state)
+        path = self._folders[0] / file_name(step, digest)
+        try:
+            write_whole(path, state.data)
+        except OSError as error:
+            raise DataError(f"cannot write {path}: {error.strerror}") from error
+        return digest
+
+    def load(
+        self, step: int, digest: int, allocate: Callable[[int], NDArray[np.uint8]]
+    ) -> NDArray[np.uint8]:
+        """The first sound copy."""
+        problem = f"there is no checkpoint of step {step} in {self._folders[0]}"
+        for path in self.paths().get((step, digest), ()):
+            try:
+                with path.open("rb") as file:
+                    state = allocate(os.fstat(file.fileno()).st_size)
+                    file.readinto(state.data)
+            except OSError as error:
+                problem = f"cannot read {path}: {error.strerror}"
+                continue
+            if checksum(state) == digest:
+                return state
+            problem = f"{path} is damaged"
+        raise DataError(problem)
+
+    def prune(self, oldest_kept: int) -> None:
+        """Removes older checkpoints and their abandoned drafts, except the initial one."""
+        for path in self._listing():
+            if (match := _NAME.match(path.name)) and 0 < int(match[1]) < oldest_kept:
+                with suppress(OSError):
+                    path.unlink()
+
+    def _listing(self) -> list[Path]:
+        return [path for folder in self._folders for path in folder.glob("step-*")]

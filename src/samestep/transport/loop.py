@@ -1,0 +1,51 @@
+"""The event loop of a long-lived role, and its clock."""
+
+import asyncio
+import gc
+import time
+from collections.abc import Coroutine
+from typing import Any, TypeVar
+
+import uvloop
+
+Result = TypeVar("Result")
+_LONGEST_GAP_S = 0.25
+
+
+def run(main: Coroutine[Any, Any, Result]) -> Result:
+    """An exception in any callback ends the process: a restart is safe, and limping on is not."""
+
+    async def guarded() -> Result:
+        task, errors = asyncio.current_task(), []
+
+        def crash(_loop: object, context: dict[str, Any]) -> None:
+            errors.append(context.get("exception") or RuntimeError(context["message"]))
+            assert task is not None
+            task.cancel()
+
+        asyncio.get_running_loop().set_exception_handler(crash)
+        try:
+            return await main
+        except asyncio.CancelledError:
+            if errors:
+                raise errors[0] from None
+            raise
+
+    gc.freeze()  # A full collection of all the imported modules would show in the slowest steps.
+    return uvloop.run(guarded())
+
+
+class SteadyClock:
+    """Seconds that this process was awake for, if it is read several times a second.
+
+    A process that was paused must not blame others for its own absence.
+    """
+
+    def __init__(self) -> None:
+        self._read_at = time.monotonic()
+        self._seconds = 0.0
+
+    def __call__(self) -> float:
+        last, self._read_at = self._read_at, time.monotonic()
+        self._seconds += min(self._read_at - last, _LONGEST_GAP_S)
+        return self._seconds

@@ -1,0 +1,35 @@
+"""A named subset of a step's slots."""
+
+import operator
+from collections.abc import Iterable
+
+from samestep.core.errors import UsageError
+from samestep.core.spec import runs
+
+
+class Group:
+    """Every slot in it contributes to each of its keys, and the ranks that hold one get the result.
+
+    Groups may overlap. Making one needs no communication, but all ranks must mean the same slots
+    by the same name.
+    """
+
+    def __init__(self, name: str, slots: Iterable[int]) -> None:
+        if not isinstance(name, str) or not name:
+            raise UsageError(f"a group's name must be a string that is not empty, not {name!r}")
+        try:
+            self.slots = tuple(sorted({operator.index(slot) for slot in slots}))
+        except TypeError:
+            raise UsageError(
+                f"group {name!r} needs whole numbers as slots, not {slots!r}"
+            ) from None
+        if not self.slots or self.slots[0] < 0:
+            raise UsageError(f"group {name!r} needs at least one slot, and none below 0")
+        self.name = name
+        self.runs = runs(self.slots)
+
+    def __contains__(self, slot: int) -> bool:
+        return any(start <= slot < stop for start, stop in self.runs)
+
+    def __repr__(self) -> str:
+        return f"Group({self.name!r}, {list(self.slots)})"

@@ -1,0 +1,124 @@
+"""A worker's conversation with its agent. It all happens on the program's own thread.
+
+The agent is heard only while the program is blocked in the library. That is also when the state is
+sure to be that of the current step, so that is when it is given to those who ask.
+"""
+
+import json
+import os
+import sys
+import time
+import traceback
+from collections import deque
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+from typing import NoReturn
+
+from samestep.core.errors import Exit, JobFailed, UsageError
+from samestep.core.messages import Farewell
+from samestep.core.orders import Crashing, Donate, Donation, FromWorker, Go, ToWorker
+from samestep.transport import memory
+from samestep.transport.channel import Channel
+from samestep.transport.memory import Bytes
+from samestep.transport.post import Envelope, Post
+from samestep.worker.state import State
+
+_PLACE_VARIABLES = "RANK", "LOCAL_RANK", "WORLD_SIZE"
+
+
+class Abandoned(BaseException):
+    """Unwinds a run of the body whose slots have changed. Programs must let it pass."""
+
+
+class Session:
+    def __init__(self, descriptor: int) -> None:
+        self.pool = memory.Pool()
+        self.state: State | None = None
+        self.waited_s = 0.0
+        self._channel = Channel(descriptor, Envelope[ToWorker])
+        self._post = Post(private=True)
+        self._put_back: deque[tuple[ToWorker, Bytes | None]] = deque()
+
+    def queue(self, message: FromWorker, data: Bytes | None = None) -> None:
+        self._channel.queue(*self._post.wrap(message, data))
+
+    def flush(self) -> None:
+        self._channel.flush()
+
+    def receive(self) -> tuple[ToWorker, Bytes | None]:
+        """The next message. Serves requests for the state, and raises when the job ends."""
+        began = time.perf_counter()
+        while True:
+            message, data = self._put_back.popleft() if self._put_back else self._read()
+            if isinstance(message, Donate):
+                assert self.state is not None
+                self.queue(Donation(message.step), self.state.snapshot(memory.allocate))
+            else:
+                self.waited_s += time.perf_counter() - began
+                return message, data
+
+    def receive_in_run(self) -> tuple[ToWorker, Bytes | None]:
+        """Like `receive`, but a new order to run abandons the current run."""
+        message, data = self.receive()
+        if isinstance(message, Go):
+            self._put_back.appendleft((message, data))
+            raise Abandoned
+        return message, data
+
+    def _read(self) -> tuple[ToWorker, Bytes | None]:
+        envelope = self._channel.receive()
+        if isinstance(envelope.message, Farewell):
+            _leave(envelope.message)
+        return envelope.message, self._post.unwrap(envelope, self._channel.descriptors)
+
+
+@cache
+def session() -> Session:
+    descriptor = os.environ.pop("SAMESTEP_AGENT_FD", None)
+    if descriptor is None:
+        raise UsageError(
+            "this program must be started by samestep: samestep run --workers 4 --dir RUN "
+            + Path(sys.argv[0]).name
+        )
+    return Session(int(descriptor))
+
+
+def record_imports() -> None:
+    """Tells the agent's future standbys what to import, and with which variables set."""
+    lines = Path("/proc/self/environ").read_bytes().split(b"\0")
+    inherited = {os.fsdecode(line) for line in lines}
+    variables = {
+        name: value
+        for name, value in os.environ.items()
+        if f"{name}={value}" not in inherited and name not in _PLACE_VARIABLES
+    }
+    path = Path(os.environ["SAMESTEP_IMPORTS"])
+    draft = path.with_suffix(".draft")
+    with suppress(OSError):  # On a full disk, replacements are only slower.
+        draft.touch(0o600)
+        draft.write_text(json.dumps([variables, list(sys.modules)]))
+        draft.replace(path)
+
+
+def report_crash(error: Exception) -> NoReturn:
+    """Ends the process after an exception that the program did not catch."""
+    if not isinstance(error, JobFailed):  # The agent prints that reason, once.
+        frames = error.__traceback__
+        while frames and frames.tb_next and frames.tb_frame.f_code.co_filename != sys.argv[0]:
+            frames = frames.tb_next
+        story = "".join(traceback.format_exception(type(error), error, frames))
+        sys.stderr.write(story)
+        story = story.encode(errors="replace").decode()[-20_000:]
+        mistake = isinstance(error, UsageError)
+        with suppress(OSError):
+            session().queue(Crashing(str(error), Exit.USAGE) if mistake else Crashing(story))
+            session().flush()
+    sys.stdout.flush()
+    os._exit(Exit.FAILED)  # A thread that the program left running must not delay the recovery.
+
+
+def _leave(farewell: Farewell) -> NoReturn:
+    if farewell.code in (Exit.FINISHED, Exit.STOPPED, Exit.INTERRUPTED):
+        raise SystemExit(int(farewell.code))  # What follows the loop is for a finished model.
+    raise JobFailed(farewell.reason)

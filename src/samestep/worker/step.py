@@ -1,0 +1,176 @@
+"""What a body is given: the step, and a part for each slot that this rank holds."""
+
+import operator
+import time
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+from typing import Any, overload
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core.arithmetic import OPS
+from samestep.core.errors import UsageError
+from samestep.core.order import Order
+from samestep.core.spec import Name, Op
+from samestep.data.feed import Feed
+from samestep.worker.group import Group
+from samestep.worker.run import MAX_KEY_LENGTH, Run
+from samestep.worker.seeding import part_seed, seed_generators
+from samestep.worker.tensors import as_dtype, is_torch_dtype, tensor_view
+
+_NO_VALUES = np.empty(0, np.uint8)
+BEFORE_PARTS, AFTER_PARTS = -1, -2
+"""Stand in for a slot, to seed the code around a body's parts alike on every rank."""
+
+
+class Step:
+    def __init__(self, run: Run, order: Order, feed: Feed) -> None:
+        self.number = run.assignment.step
+        self.rank = run.assignment.rank
+        self.world_size = run.assignment.world_size
+        self.slots = run.assignment.slots
+        self.replayed = run.assignment.replayed
+        """True when a step that was committed earlier is run again, to rebuild the state."""
+        self.parts = Parts(run, order.seed, feed)
+        self._run, self._order = run, order
+
+    @property
+    def epoch(self) -> int:
+        return self._order.epoch(self.number)
+
+    def result(self, key: str, *, group: Group | None = None) -> Any:
+        """Waits for a reduction. An array is read-only, and a tensor is this rank's own copy."""
+        name = name_of(key, group)
+        if group is not None and not any(slot in group for slot in self._run.held):
+            raise UsageError(
+                f"rank {self.rank} holds no slot of group {group.name!r}, so it gets no {key!r}"
+            )
+        self._run.wait_for(name)
+        return self._run.result(name)
+
+
+class Parts(Sequence["Part"]):
+    """Taking a part seeds the random generators for it."""
+
+    def __init__(self, run: Run, seed: int, feed: Feed) -> None:
+        self.seeded_slot = BEFORE_PARTS
+        self._run, self._seed, self._feed = run, seed, feed
+
+    def __len__(self) -> int:
+        return len(self._run.held)
+
+    @overload
+    def __getitem__(self, index: int) -> "Part": ...
+    @overload
+    def __getitem__(self, index: slice) -> list["Part"]: ...
+    def __getitem__(self, index: int | slice) -> "Part | list[Part]":
+        if isinstance(index, slice):
+            return [self[each] for each in range(len(self))[index]]
+        slot = self._run.held[index]
+        self.seed_for(slot)
+        return Part(self, self._run, self._feed, slot)
+
+    def __iter__(self) -> Iterator["Part"]:
+        for index in range(len(self)):
+            yield self[index]
+        self.seed_for(AFTER_PARTS)
+
+    def seed_of(self, slot: int) -> int:
+        return part_seed(self._seed, self._run.assignment.step, slot)
+
+    def seed_for(self, slot: int) -> None:
+        self.seeded_slot = slot
+        seed_generators(self.seed_of(slot))
+
+
+class Part:
+    """One slot's share of a step."""
+
+    def __init__(self, parts: Parts, run: Run, feed: Feed, slot: int) -> None:
+        self.slot = slot
+        self._parts, self._run, self._feed = parts, run, feed
+        self._place = run.assignment.step, slot, run.assignment.slots
+        self._begun = False
+
+    @property
+    def seed(self) -> int:
+        """A function of the job's seed, the step and the slot."""
+        return self._parts.seed_of(self.slot)
+
+    @cached_property
+    def ids(self) -> NDArray[np.int64]:
+        self._begin()
+        return self._feed.ids(*self._place)
+
+    @cached_property
+    def records(self) -> Sequence[Any]:
+        self._begin()
+        began = time.perf_counter()
+        records = self._feed.records(*self._place)
+        self._run.read_s += time.perf_counter() - began
+        return records
+
+    @cached_property
+    def sources(self) -> NDArray[np.str_]:
+        """The name of each record's source, in a mixture."""
+        return self._feed.sources(*self._place)
+
+    def buffer(self, key: str, shape: int | Sequence[int], dtype: Any) -> Any:
+        """An uninitialised array, or tensor, that `contribute` takes with no copy."""
+        name_of(key, None)
+        lengths = shape if isinstance(shape, Sequence) else (shape,)
+        array = self._run.buffer(tuple(map(operator.index, lengths)), as_dtype(dtype))
+        return tensor_view(array) if is_torch_dtype(dtype) else array
+
+    def contribute(
+        self, key: str, array: Any, *, op: Op = "sum", group: Group | None = None
+    ) -> None:
+        """Starts a reduction and returns at once. Every slot of the group must do this."""
+        if op not in OPS:
+            raise UsageError(f"key {key!r}: op must be one of {', '.join(OPS)}, not {op!r}")
+        self._give(key, array, op, group)
+
+    def gather(self, key: str, array: Any, *, group: Group | None = None) -> None:
+        """The result stacks every slot's array, by rising slot."""
+        self._give(key, array, "gather", group)
+
+    def barrier(self, key: str, *, group: Group | None = None) -> None:
+        """`step.result(key)` then waits until every slot of the group has come this far."""
+        self._give(key, _NO_VALUES, "max", group)
+
+    def broadcast(self, key: str, array: Any, *, root: int = 0, group: Group | None = None) -> None:
+        """The result is slot `root`'s array. Other slots' arrays are ignored, and may be None."""
+        slots = range(self._place[2]) if group is None else group.slots
+        if root not in slots:
+            raise UsageError(f"key {key!r}: the root, slot {root}, is not in the group")
+        if self.slot == root:
+            leaf = slots.index(root)
+            self._give(key, array, "broadcast", group, range(leaf, leaf + 1))
+
+    def _give(
+        self, key: str, array: Any, op: Op, group: Group | None, leaves: range | None = None
+    ) -> None:
+        name, slots = name_of(key, group), self._place[2]
+        if group is not None and (self.slot not in group or group.slots[-1] >= slots):
+            raise UsageError(
+                f"key {key!r}: {group!r} must hold this part's slot, {self.slot}, "
+                f"and no slot past the step's last, {slots - 1}"
+            )
+        leaves = leaves or range(slots if group is None else len(group.slots))
+        self._run.contribute(self.slot, name, array, op, group.runs if group else (), leaves)
+        self._run.flush()
+
+    def _begin(self) -> None:
+        """A program may list its parts first and use them later, and must draw the same numbers."""
+        if not self._begun and self._parts.seeded_slot != self.slot:
+            self._parts.seed_for(self.slot)
+        self._begun = True
+
+
+def name_of(key: str, group: Group | None) -> Name:
+    if not isinstance(key, str) or not 0 < len(key) <= MAX_KEY_LENGTH:
+        raise UsageError(f"a key is a string of 1 to {MAX_KEY_LENGTH} characters, not {key!r:.80}")
+    if group is not None and not isinstance(group, Group):
+        raise UsageError(f"group must be a samestep.Group, not {group!r:.80}")
+    return ("" if group is None else group.name), key

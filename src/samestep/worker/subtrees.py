@@ -1,0 +1,78 @@
+"""Adding up one worker's contributions to one reduction, as far as the sum tree allows.
+
+Two subtrees are added as soon as both are there. So slots that come in order need memory for the
+logarithm of their number. The program's own arrays are only ever read.
+"""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core import arithmetic, tree
+from samestep.core.spec import Spec
+from samestep.core.tree import Span
+from samestep.transport.memory import Bytes, Pool
+
+_ADD_TWO = bytes([0, 1])
+
+
+class _Node(NamedTuple):
+    span: Span
+    values: NDArray[Any]
+    memory: Bytes | None  # None while the values are the program's, which it may yet change.
+    scratch: bool  # Whether it may be overwritten.
+
+
+class Subtrees:
+    """`send(span, data)` gets each subtree that this worker cannot add to any further."""
+
+    def __init__(
+        self, spec: Spec, own: Span, pool: Pool, send: Callable[[Span, Bytes], None]
+    ) -> None:
+        self._spec, self._pool, self._send = spec, pool, send
+        self._final = tree.cover(*own, spec.leaves)
+        self._waiting: list[_Node] = []
+
+    def add(self, leaf: int, array: NDArray[Any], frozen: Bytes | None) -> None:
+        """`frozen` is the array's bytes, if they are in shared memory and can no longer change."""
+        node = _Node(
+            (leaf, leaf + 1), array if frozen is None else frozen.view(array.dtype), frozen, False
+        )
+        while not (self._spec.copies or node.span in self._final):
+            sibling = next((each for each in self._waiting if self._pair(each, node)), None)
+            if sibling is None:
+                self._waiting.append(self._kept(node))
+                return
+            self._waiting = [each for each in self._waiting if each is not sibling]
+            node = self._added(*sorted((sibling, node), key=lambda each: each.span))
+        memory = self._kept(node).memory
+        assert memory is not None
+        self._send(node.span, memory)
+
+    def _pair(self, a: _Node, b: _Node) -> bool:
+        return tree.siblings(min(a.span, b.span), max(a.span, b.span), self._spec.leaves)
+
+    def _kept(self, node: _Node) -> _Node:
+        if node.memory is not None:
+            return node
+        memory = self._pool.allocate(node.values.nbytes)
+        values = memory.view(node.values.dtype)
+        if node.values.flags.c_contiguous:
+            arithmetic.copy(values, node.values)
+        else:
+            np.copyto(values.reshape(node.values.shape), node.values)
+        return _Node(node.span, values, memory, True)
+
+    def _added(self, left: _Node, right: _Node) -> _Node:
+        dtype = arithmetic.partial_dtype(arithmetic.DTYPES[self._spec.dtype], self._spec.op)
+        reusable = (each for each in (left, right) if each.scratch and each.values.dtype == dtype)
+        memory = next((each.memory for each in reusable), None)
+        if memory is None:
+            memory = self._pool.allocate(left.values.size * dtype.itemsize)
+        values = memory.view(dtype)
+        arithmetic.fold(
+            values, (left.values.ravel(), right.values.ravel()), _ADD_TWO, self._spec.op
+        )
+        return _Node((left.span[0], right.span[1]), values, memory, True)
