@@ -68,7 +68,7 @@ def loss_and_gradients(weights, lines):
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--manifest", default="corpus.json")
-    parser.add_argument("--steps", type=int, default=1200)
+    parser.add_argument("--steps", type=int, default=800)
     parser.add_argument("--slots", type=int, default=6, help="fixes the result at any world size")
     args = parser.parse_args()
 

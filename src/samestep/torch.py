@@ -188,7 +188,7 @@ def _run_step(model: nn.Module, loss: LossFunction, step: Step) -> _Outcome:
         try:
             mean, weight = _weighted_loss(loss, part)
             if old_buffers.size:
-                part.broadcast(_BUFFERS, buffers.save(), root=0)
+                part.broadcast(_BUFFERS, buffers.save() if part.slot == 0 else None, root=0)
             sender = _Sender(part, buckets, weight)
             sender.run(mean)
         finally:
