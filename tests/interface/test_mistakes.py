@@ -1,0 +1,49 @@
+"""A program's mistake stops the job before the step commits, with no retry, and is named."""
+
+from pathlib import Path
+
+import pytest
+
+PROGRAM = Path(__file__).with_name("programs") / "mistaken.py"
+
+
+def case(mistake, code, words, *, slow=True):
+    return pytest.param(mistake, code, words, id=mistake, marks=[pytest.mark.slow] * slow)
+
+
+@pytest.mark.parametrize(
+    ("mistake", "code", "words"),
+    [
+        case(
+            "shape",
+            3,
+            "shape of key 'g/grad': (4,) on ranks 0-1, 3, but (100000,) on rank 2",
+            slow=False,
+        ),
+        case("dtype", 3, "dtype of key 'g/grad': float32 on ranks 0-1, 3, but float64 on rank 2"),
+        case("op", 3, "op of key 'g/grad': sum on ranks 0-1, 3, but max on rank 2"),
+        case("membership", 3, "slots [0-3] on ranks 0-1, 3, but slots [2-3] on rank 2"),
+        case("extra", 3, "key 'extra' came from rank 2, but not from every slot of ranks 0-1, 3"),
+        case("unknown", 3, "key 'nothing', which no rank contributed"),
+        case("leaves", 3, "rank 2 left the loop"),
+        case("twice", 2, "slot 2 contributed key 'g/grad' twice"),
+        case("impure", 4, "the body changed the state's key 'weights'"),
+        case("drift", 4, "differs between rank 2 and rank 3", slow=False),
+    ],
+)
+def test_every_other_rank_is_told_the_same(shell, mistake, code, words):
+    layout = "--machines", 2, "--workers", 2, "--coordinators", 1
+    done = shell.run("run", *layout, "--dir", "run", PROGRAM, mistake, code=code)
+    assert words in done.err
+    for rank in (0, 1, 3):
+        (told,) = [line for line in done.out.splitlines() if line.startswith(f"[rank {rank}] told")]
+        assert words in told
+        assert done.out.count(f"[rank {rank}] ran step 1") == 1
+    assert shell.committed_steps() == 1
+
+
+@pytest.mark.slow
+def test_ranks_that_disagree_on_a_setting_are_refused(shell):
+    done = shell.run("run", "--workers", 4, "--dir", "run", PROGRAM, "seed", code=2)
+    assert "the ranks disagree on seed" in done.err
+    assert shell.committed_steps() == 0

@@ -1,0 +1,70 @@
+"""Real jobs without faults. The programs check their own results, so exiting 0 is the proof."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+PROGRAMS = Path(__file__).with_name("programs")
+ROOT = Path(__file__).parents[2]
+
+
+def digest_of_run(shell, machines, workers, program, *arguments):
+    folder = f"run-{len(shell.commands)}"
+    layout = "--machines", machines, "--workers", workers, "--coordinators", 1
+    shell.run("run", *layout, "--dir", folder, PROGRAMS / program, *arguments)
+    return shell.run("status", "--dir", folder, "--json").json["digest"]
+
+
+def test_twelve_workers_give_one_digest_however_they_are_placed(shell):
+    address = shell.address()
+    common, secret = ("--coordinators", address), {"SAMESTEP_SECRET": shell.secret}
+    coordinator = shell.start("coordinator", "--listen", address, *common, "--dir", "c", env=secret)
+    program = PROGRAMS / "train.py", 0
+    agents = [
+        shell.start(
+            "agent", *common, "--machines", 3, "--workers", n, "--dir", n, *program, env=secret
+        )
+        for n in (2, 7, 3)
+    ]
+    for agent in agents:
+        agent.ends_with(0)
+    uneven = shell.run("status", *common, "--json", env=secret).json["digest"]
+    coordinator.process.terminate()
+    coordinator.ends_with(0)
+    assert digest_of_run(shell, 1, 12, "train.py", 0) == uneven
+    assert digest_of_run(shell, 3, 4, "train.py", 0) == uneven
+
+
+@pytest.mark.parametrize(
+    ("machines", "workers"),
+    [(1, 1), (1, 5), *(pytest.param(*each, marks=pytest.mark.slow) for each in [(4, 4), (6, 9)])],
+)
+def test_fixed_slots_give_the_golden_digest_at_any_world_size(shell, machines, workers):
+    assert digest_of_run(shell, machines, workers, "train.py", 48) == "ddf137a3f87595cc"
+
+
+@pytest.mark.parametrize(
+    ("machines", "workers"),
+    [(3, 1), *(pytest.param(*each, marks=pytest.mark.slow) for each in [(1, 1), (1, 4), (5, 3)])],
+)
+def test_every_collective_gives_the_reference_bits(shell, machines, workers):
+    assert digest_of_run(shell, machines, workers, "collectives.py") == "e76906fde80f7aac"
+
+
+def test_nothing_that_a_program_does_to_its_arrays_reaches_a_result(shell):
+    assert digest_of_run(shell, 2, 2, "meddling.py") == digest_of_run(shell, 1, 1, "meddling.py")
+
+
+def test_many_slots_on_one_worker_need_few_buffers(shell):
+    out = shell.run("run", "--workers", 1, "--dir", "run", PROGRAMS / "accumulating.py").out
+    assert 1 <= int(re.search(r"buffers: (\d+)", out)[1]) <= 8 + 2  # log2(256), and the result.
+
+
+def test_the_readme_example_prints_what_the_readme_says(shell):
+    blocks = dict(re.findall(r"```(\w+)\n(.*?)```", (ROOT / "README.md").read_text(), re.S)[::-1])
+    (shell.folder / "train.py").write_text(blocks["python"])
+    command, *printed = blocks["console"].splitlines()
+    done = shell.run(*command.split()[2:])
+    assert printed
+    assert set(printed) <= set((done.out + done.err).splitlines())
