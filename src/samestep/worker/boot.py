@@ -55,6 +55,8 @@ def _preload(script: Path) -> None:
             with suppress(Exception, SystemExit):
                 if name not in sys.modules and _is_library(name, script.parent):
                     importlib.import_module(name)
+        if "samestep" in sys.modules:
+            importlib.import_module("samestep.worker.job")  # The package itself loads lazily.
     os.environ.clear()
     os.environ.update(environment)
 

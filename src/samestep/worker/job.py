@@ -83,7 +83,7 @@ class Job:
         if snapshot is not None:
             state.restore(snapshot)
         self.rank, self.world_size = admit.rank, admit.world_size
-        self._resumed_at = time.perf_counter()
+        self._resumed_at, self._session.waited_s = time.perf_counter(), 0.0
         self._cleanup = ExitStack()
         self._cleanup.callback(feed.close)
         self._cleanup.enter_context(watch_optimizers(state.values))
