@@ -10,7 +10,8 @@ from samestep.cli.client import Target
 
 class Launch:
     def __init__(self, shell, machines, *arguments):
-        shell.environment["SAMESTEP_SECRET"] = shell.secret
+        (shell.folder / "secret").write_text(shell.secret)
+        shell.environment["SAMESTEP_SECRET_FILE"] = "secret"
         network = f"127.{1 + os.getpid() // 250 % 250}.{os.getpid() % 250}"  # Apart from others.
         hosts = [f"{network}.{number}" for number in range(1, machines + 1)]
         slurm = {"SLURM_JOB_NODELIST": f"{network}.[1-{machines}]"}

@@ -53,6 +53,8 @@ def _common(
 
 
 def main() -> None:
+    # Or importing NumPy starts a thread on every core. Workers get a number of their own.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     logging.basicConfig(format="samestep: %(message)s")
     try:
         build(COMMANDS.keys() & sys.argv[1:2] or COMMANDS)(prog_name="samestep")
