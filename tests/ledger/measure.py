@@ -59,7 +59,7 @@ class Timed(Served):
     async def fill(self, entries):
         while (goal := min(entries, self.count + 5000)) > self.count:
             self.replica.append([PAYLOAD] * (goal - self.count))
-            await until(lambda: self.count == goal)  # noqa: B023
+            await until(lambda: self.count == goal)
 
 
 def serve(pipe, *arguments):

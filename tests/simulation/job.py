@@ -6,6 +6,8 @@ from functools import partial
 from itertools import count
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from samestep.core import schedule
 from samestep.core.errors import Exit
 from samestep.core.messages import Policy
@@ -30,12 +32,13 @@ class Home:
 
 
 class Job:
-    def __init__(self, world, *, coordinators, workers, policy, steps, slots, compute_s):
+    def __init__(self, world, *, coordinators, workers, policy, steps, slots, compute_s=0.001):
         """`workers` has a count for each machine, spares included."""
         self.world, self.policy, self.slots, self.compute_s = world, policy, slots, compute_s
         self.start = program.start(steps, slots)
         self.homes = {f"a{n}": Home(f"a{n}", each) for n, each in enumerate(workers)}
         self.ids, self.addresses_by_id = count(1), {}
+        self.unseeded = False  # If so, each process draws another initial state.
         self.referee = Referee(self)
         self.ledger = Ledger(world, coordinators, partial(JobCoordinator, self))
         self.ledger.start()
@@ -51,16 +54,23 @@ class Job:
             if not (process and process.alive) and not self.ended():
                 Agent(self, self.homes[address])
 
-    def salt(self):
-        return 0
+    def extend(self, steps, machines):
+        """Run the finished job again, with a higher limit and on another number of machines."""
+        self.world.note("extension", steps, machines)
+        for agent in self.agents():
+            agent.die()
+        self.start = program.start(self.start.limit + steps, self.slots)
+        self.policy = replace(self.policy, machines=machines)
+        self.referee.ending = None
+        self.start_agents()
 
     def left(self, agent, farewell):
-        require(farewell.code in self.referee.excused, f"{agent.address} left: {farewell.reason}")
+        told = self.referee.history.farewells.get(agent.machine.id) == farewell
+        require(told or farewell.code is Exit.STOPPED, f"{agent.address} left: {farewell.reason}")
         self.world.after(self.world.duration(), self.start_agents, agent.address)
 
     def ended(self):
-        halt = self.referee.history.halt
-        return halt is not None and halt.code is not Exit.STOPPED
+        return self.referee.ending is not None
 
     def stuck(self):
         leaders = [each.leader for each in self.ledger.running() if each.leader]
@@ -108,7 +118,7 @@ class JobFaults(Faults):
     def stall_worker(self, victim):
         if worker := self._worker(victim):
             self.world.note("worker stall", worker.address)
-            worker.pause(self.random.choice([self.long(), 1e9]))
+            worker.pause(self.random.choice([self.long(), 12]))
 
     def misbehave(self, victim):
         """One worker's compute gives other bits from now on, or its state drifts."""
@@ -118,7 +128,7 @@ class JobFaults(Faults):
             if self.random.random() < 0.5:
                 worker.noise = self.random.uniform(1, 2)
             else:
-                worker.state = worker.state + 1
+                worker.state = worker.state * (worker.state != worker.state[0])
 
     def rot(self, victim):
         if (home := self.job.homes.get(victim)) and home.files:
@@ -184,11 +194,22 @@ def simulate(world):
             slots=random.choice([None, None, 2, 7]),
             compute_s=random.choice([0.002, 0.05, 0.2]),
         )
-        world.run(random.choice([0, 0.3, 0.6]), lambda: job.referee.history.cursor > 1)
-        faults = JobFaults(job, budget=random.choice([2, 6, 15]))
-        world.run(4, job.ended)
-        faults.end()
-        require(world.run(60, job.ended), f"no end after the faults ended: {job.stuck()}")
-        halted = job.referee.history.halt.agents
-        gone = world.run(5, lambda: all(each.machine.id not in halted for each in job.agents()))
-        require(gone, "an agent outlived the job")
+        job.unseeded = random.random() < 0.3
+        run_to_the_end(job)
+        if job.referee.ending.code is Exit.FINISHED and random.random() < 0.2:
+            job.extend(steps=3, machines=random.randint(1, len(job.homes)))
+            run_to_the_end(job)
+
+
+def run_to_the_end(job):
+    world, random, history = job.world, job.world.random, job.referee.history
+    if random.random() < 0.8:  # Or else most faults would hit a job that has yet to begin.
+        step = random.randint(history.cursor, job.start.limit)
+        world.run(5, lambda: history.begun and history.cursor >= step)
+    faults = JobFaults(job, budget=random.choice([2, 6, 15, 30]))
+    world.run(6, job.ended)
+    faults.end()
+    require(world.run(60, job.ended), f"no end after the faults ended: {job.stuck()}")
+    halted = job.referee.ending.agents
+    gone = world.run(5, lambda: all(each.machine.id not in halted for each in job.agents()))
+    require(gone, "an agent outlived the job")

@@ -5,10 +5,14 @@ import sys
 import textwrap
 from unittest.mock import patch
 
+from samestep.protocol.attempt import Attempt
 from samestep.protocol.consensus.election import Candidate
 from samestep.protocol.consensus.log import Log
 from samestep.protocol.consensus.node import Node
 from samestep.protocol.consensus.replication import Follower, Leader
+from samestep.protocol.leader import Leader as JobLeader
+from samestep.protocol.member import Member
+from samestep.protocol.tally import Tally
 
 LEDGER_BUGS = {
     "early rejoin": (Log.__init__, "= found.voter", "= True"),
@@ -28,6 +32,33 @@ LEDGER_BUGS = {
     "an old term's acknowledgement": (Leader.acknowledge, "stored.ballot == self.ballot", "True"),
     "acknowledged before the sync": (Follower._acknowledge, ".durable.outline", ".outline"),
     "a stale confirmation": (Leader.is_confirmed, "echoed >= probe", "True"),
+}
+
+JOB_BUGS = {
+    "no fence on frames": (
+        Member.from_peer,
+        "(message.view, message.step)",
+        "(self.standing.view, self.step)",
+    ),
+    "no fence on votes": (Tally.add, "(vote.view, vote.step) != (self.view, self.step)", "False"),
+    "no fence on the leader's word": (
+        Member._hear,
+        "<= (old.term, old.serial)",
+        "== (old.term, old.serial)",
+    ),
+    "a vote counted twice": (
+        Tally.add,
+        "update(vote.machines)",
+        "update(range(len(self.machines) + len(vote.machines)))",
+    ),
+    "a vote without every result": (Attempt.try_vote, "or self._pending", ""),
+    "a replay with today's slots": (
+        JobLeader._described,
+        "self._recorded(step).slots",
+        "history.slots",
+    ),
+    "an unchecked retry": (Attempt._completed, ".checksum != checksum", ".checksum is None"),
+    "unchecked drift": (Tally.add, "known != digest", "False"),
 }
 
 

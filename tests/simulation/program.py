@@ -40,10 +40,10 @@ def updated(state, results):
 def specs(slots):
     odd = runs(range(1, slots, 2))
     found = [
-        Spec("", "seen", "sum", "int64", (RECORDS,), (), 0, slots),
-        Spec("", "grad", "sum", "float32", (WIDTH,), (), 0, slots),
-        Spec("odd", "mix", "sum", "float32", (2,), odd, 0, len(odd)),
-        Spec("", "back", "sum", "float32", (), (), 0, slots),
+        Spec("", "seen", "sum", "int64", (RECORDS,), False, (), 0, slots),
+        Spec("", "grad", "sum", "float32", (WIDTH,), False, (), 0, slots),
+        Spec("odd", "mix", "sum", "float32", (2,), False, odd, 0, len(odd)),
+        Spec("", "back", "sum", "float32", (), False, (), 0, slots),
     ]
     return {spec.key: spec for spec in found if spec.leaves}
 

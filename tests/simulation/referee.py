@@ -12,13 +12,15 @@
 from itertools import accumulate
 
 from samestep.core.arithmetic import checksum
-from samestep.core.entries import Checkpoint, Commit, Finish, Halt, View
+from samestep.core.entries import Checkpoint, Commit, Finish, Halt, Source, View
 from samestep.core.errors import Exit
 from samestep.core.messages import Task
 from samestep.protocol.history import History
 
 from . import program
 from .world import require
+
+_OTHER_BITS = Exit.NOT_REPRODUCIBLE
 
 
 def _same(first, second):
@@ -29,6 +31,7 @@ class Referee:
     def __init__(self, job):
         self.history = History()
         self.saved = set()
+        self.ending = None  # The halt after which the operator does not resume the job.
         self.excused = {Exit.FINISHED}  # Faults add the other ways in which the job may halt.
         self._job, self._world = job, job.world
         self._commits = []
@@ -36,10 +39,11 @@ class Referee:
         self._results = []
         self._done = {}  # The state that each (agent, step, rank, world size) finished with.
         self._applied = {}
+        self._finishers = set()
 
     @property
     def _sound(self):
-        return Exit.NOT_REPRODUCIBLE not in self.excused
+        return _OTHER_BITS not in self.excused
 
     def reported(self, index, entry):
         history = self.history
@@ -63,16 +67,30 @@ class Referee:
                 require(entry.step == history.cursor == history.start.limit, "finished too soon")
                 require(entry.step in history.checkpoints, "finished without a checkpoint")
             case Halt():
-                require(entry.code in self.excused, f"the job halted: {entry.reason}")
-                require(entry.code or history.finished, f"the job ended early: {entry.reason}")
+                self._world.events[f"Halt with {entry.code.name}"] += 1
+                self._halted(entry)
+                if entry.code is Exit.FINISHED:
+                    limit = self._job.start.limit
+                    require(history.finished and history.cursor == limit, "the job ended early")
+                    left = {(limit, rank) for rank in range(history.view.world_size)}
+                    require(left <= self._finishers, "a rank never reached the end of its program")
         history.apply(index, entry)
+
+    def _halted(self, halt):
+        if halt.code is not Exit.STOPPED:
+            self.ending = self.ending or halt
+        view = self.history.view
+        initial_state_lost = view and view.source is not Source.CHECKPOINT and view.state_digest
+        hopeless = self._job.unseeded and initial_state_lost and halt.code is _OTHER_BITS
+        require(halt.code in self.excused or hopeless, f"the job halted: {halt.reason}")
 
     def entered(self, worker):
         step, task = worker.step, worker.go.assignment
         require(step <= self.history.cursor, f"{worker.address} is past the cursor")
         if task.task is Task.FINISH:
-            require(self.history.finished or step < self.history.start.limit, "left the loop early")
-        if self._sound and self._states and (step or self._current(worker)):
+            require(self.history.finished and step == self._job.start.limit, "left the loop early")
+            self._finishers.add((step, task.rank))
+        if self._sound and step:  # A fresh initial state is on trial until step 0 passes.
             require(_same(worker.state, self._states[step]), f"wrong state at step {step}")
         if step and task.task is Task.RUN:
             require(task.slots == self._commits[step - 1].next_slots, f"step {step} changed slots")
@@ -90,10 +108,6 @@ class Referee:
         for key, value in results.items():
             require(_same(value, first.setdefault(key, value)), f"step {step}: wrong {key!r}")
 
-    def _current(self, worker):
-        """A machine that was cut off may still begin step 0 from a state that was given up."""
-        return worker.agent.member.view.number == self.history.view.number
-
     def _committed(self, commit):
         step, view = commit.step, self.history.view
         require(step == len(self._commits), f"step {step} was committed out of turn")
@@ -108,7 +122,8 @@ class Referee:
         require(all(each is not None for each in states), f"step {step} committed without a rank")
         require(all(_same(each, states[0]) for each in states), "states differed at a commit")
         if not step:
-            require(checksum(states[0]) == self.history.checkpoints[0].digest, "unsaved start")
+            saved = checksum(states[0]) == self.history.checkpoints[0].digest
+            require(saved or not self._sound, "the initial checkpoint is not the initial state")
             self._states.append(states[0])
         self._commits.append(commit)
         self._results.append(program.expected_results(self._states[step], step, commit.slots))

@@ -28,7 +28,7 @@ class Worker(Process):
     def __init__(self, agent, seat):
         super().__init__(agent.world, f"{agent.address}/{seat}")
         self.agent, self.seat, self.job = agent, seat, agent.job
-        self.state = program.initial_state(self.job.salt())
+        self.state = program.initial_state(self.job.unseeded * self.world.random.getrandbits(8))
         self.step = self.go = self._body = None
         self.noise = 0  # Set by a fault, to make it compute other bits.
         self._results = {}

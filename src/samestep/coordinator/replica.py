@@ -166,7 +166,11 @@ class _Disk:
     ) -> None:
         self._ledger = ledger = Ledger(folder, coordinators=coordinators)
         position = ledger.outline.position
-        self._mark = Mark(address, folder, ledger.database_id, ledger.promised, position)
+        try:
+            self._mark = Mark(address, folder, ledger.database_id, ledger.promised, position)
+        except OSError as error:
+            ledger.close()
+            raise DataError(f"{address} needs a few KB in a writable /dev/shm: {error}") from error
         self.found = Write(ledger.promised, ledger.outline, self._mark.vouches)
         self._report = report
         self._queue: SimpleQueue[Write | None] = SimpleQueue()
@@ -181,6 +185,8 @@ class _Disk:
         return self._ledger.read(term, start, stop)
 
     def close(self) -> None:
+        if self._closing.is_set():
+            return
         self._closing.set()
         self._queue.put(None)
         self._thread.join()

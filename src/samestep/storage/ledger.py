@@ -26,6 +26,7 @@ logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 1
 DATABASE = "ledger.sqlite"
+_VALUES_PER_INSERT = 4 * 128  # SQLite before 3.32 allows 999.
 
 # `openings` is apart from `head` because it grows with every election and seldom changes.
 _SCHEMA = f"""
@@ -176,9 +177,11 @@ class Ledger:
         values: list[int | bytes] = []
         for index, payload in enumerate(block.payloads, block.start):
             values += block.term, index, payload, _checksum(payload, block.term, index)
-        # One statement, since `executemany` would queue for the interpreter's lock on every row.
-        rows = ",".join(["(?,?,?,?)"] * len(block.payloads))
-        self._writer.execute(f"INSERT OR REPLACE INTO entries VALUES {rows}", values)
+        # Many rows at once, since `executemany` would queue for the interpreter's lock on each.
+        for at in range(0, len(values), _VALUES_PER_INSERT):
+            some = values[at : at + _VALUES_PER_INSERT]
+            rows = ",".join(["(?,?,?,?)"] * (len(some) // 4))
+            self._writer.execute(f"INSERT OR REPLACE INTO entries VALUES {rows}", some)
 
     def _adopt(self, old: Outline, new: Outline) -> int:
         """Record new openings, and delete the rows that they leave out of the log."""
@@ -248,7 +251,10 @@ def _explained(path: Path) -> Iterator[None]:
     """Tell a damaged database, which is given up, from a disk in trouble, which is not."""
     try:
         yield
+    except sqlite3.ProgrammingError:
+        raise
     except sqlite3.Error as error:
+        # An error has no code if it is about a cell that has turned into undecodable text.
         code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
         if code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR):
             raise CorruptLedger(f"{path} is corrupt ({error})") from error
@@ -266,7 +272,7 @@ def _write_head(database: sqlite3.Connection, head: _Head) -> None:
 
 def _read_head(database: sqlite3.Connection, path: Path) -> tuple[_Head, Outline] | None:
     (version,) = database.execute("PRAGMA user_version").fetchone()
-    if version == 0 and not database.execute("SELECT 1 FROM sqlite_schema").fetchall():
+    if version == 0 and not database.execute("SELECT 1 FROM sqlite_master").fetchall():
         return None
     if version > FORMAT_VERSION:
         raise DataError(

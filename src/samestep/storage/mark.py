@@ -60,6 +60,7 @@ class Mark:
             path.unlink(missing_ok=True)
         self._file = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
         fcntl.flock(self._file, fcntl.LOCK_SH)  # Keeps other coordinators' sweeps away.
+        os.ftruncate(self._file, _NOTE.size)
         os.pwrite(self._file, self._ledger_folder, _NOTE.size)
         self._sweep(path)
 

@@ -1,0 +1,88 @@
+"""Random seeds find nothing wrong with the product, and do find each planted bug."""
+
+from collections import Counter
+
+import pytest
+
+from samestep.core import schedule
+from samestep.core.messages import Policy
+
+from . import scale
+from .job import Job
+from .planted import JOB_BUGS, LEDGER_BUGS, plant
+from .runner import run_seed
+from .world import Violation, World
+
+_LEDGER_FAULTS = {"coordinator reboot", "disk rollback", "outage", "partition", "pause", "follow"}
+MUST_HAPPEN = {
+    "ledger": {*_LEDGER_FAULTS, "slow disk", "confirmed"},
+    "job": {
+        *_LEDGER_FAULTS,
+        *("agent crash", "worker crash", "eviction", "checkpoint rot", "new world size"),
+        *("View from LIVE", "View from CHECKPOINT", "replayed by a worker", "extension"),
+        *("Halt with FINISHED", "Halt with STOPPED"),
+    },
+}
+_QUICKLY_FOUND = {
+    *("early rejoin", "an acknowledgement counted twice", "acknowledged before the sync"),
+    *("no fence on frames", "no fence on votes", "a vote counted twice"),
+}
+
+
+@pytest.mark.parametrize("scenario", MUST_HAPPEN)
+@pytest.mark.parametrize(
+    "first",
+    [0, *(pytest.param(first, marks=pytest.mark.slow) for first in range(150, 3000, 150))],
+)
+def test_every_promise_holds(scenario, first):
+    events = sum((run_seed(scenario, seed) for seed in range(first, first + 150)), Counter())
+    assert MUST_HAPPEN[scenario] <= events.keys()
+
+
+@pytest.mark.parametrize("scenario", MUST_HAPPEN)
+def test_a_seed_replays_exactly(scenario, capsys):
+    traces = []
+    for _ in range(2):
+        run_seed(scenario, 5, trace=True)
+        traces.append(capsys.readouterr().out)
+    assert traces[0] == traces[1] != ""
+
+
+@pytest.mark.parametrize(
+    ("scenario", "bug"),
+    [
+        pytest.param(
+            scenario,
+            bug,
+            id=f"{scenario}: {name}",
+            marks=() if name in _QUICKLY_FOUND else pytest.mark.slow,
+        )
+        for scenario, bugs in [("ledger", LEDGER_BUGS), ("job", JOB_BUGS)]
+        for name, bug in bugs.items()
+        if name != "no confirm round"  # It takes a story.
+    ],
+)
+def test_a_planted_bug_is_caught(scenario, bug):
+    with plant(*bug), pytest.raises(Violation, match=r"Violation: .*\nreplay: python -m "):
+        for seed in range(20_000):
+            run_seed(scenario, seed)
+
+
+def test_fixed_slots_give_one_digest_on_any_machines():
+    chains = set()
+    for workers in [1], [3, 1, 2], [4, 4, 4]:
+        world = World(0)
+        policy = Policy(len(workers))
+        job = Job(world, coordinators=1, workers=workers, policy=policy, steps=5, slots=7)
+        assert world.run(10, job.ended)
+        chains.add(job.referee.history.chain)
+    assert len(chains) == 1
+
+
+@pytest.mark.parametrize("machines", [150, pytest.param(1000, marks=pytest.mark.slow)])
+def test_no_process_talks_to_every_machine_in_a_step(machines):
+    loads = scale.measure(machines)
+    assert loads.leader == (2 * -(-machines // 32), -(-machines // 32))
+    assert loads.agent_votes.peers == 32
+    team = schedule.team_size(machines)
+    assert loads.agent_data.peers <= 4 * (team + machines / team) < machines  # Four reductions.
