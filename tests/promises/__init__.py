@@ -1,0 +1,1 @@
+"""A black-box check of samestep's promises. README.md lists them."""

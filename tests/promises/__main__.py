@@ -1,0 +1,114 @@
+"""Runs a recorded job through random faults, then checks the record against every promise."""
+
+import argparse
+import itertools
+import json
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from . import check, network, workload
+from .cluster import Broken, Cluster
+from .nemesis import WEIGHTS, Nemesis
+from .observer import SAMESTEP
+from .records import Recorder, Twin
+
+WORKER = Path(__file__).with_name("worker.py")
+LEG_STEPS = 500  # The job is extended by this many whenever it finishes.
+
+
+def write_corpus(folder, spec):
+    ids, paths = itertools.count(), []
+    for number, count in enumerate(workload.file_counts(spec)):
+        paths.append(folder / f"corpus-{number:02}.txt")
+        paths[-1].write_text("".join(f"{next(ids)}\n" for _ in range(count)))
+    manifest = folder / "corpus.json"
+    subprocess.run([SAMESTEP, "index", *paths, "-o", manifest], check=True, capture_output=True)
+    return manifest
+
+
+def torment(cluster, nemesis, rng, seconds):
+    cluster.steps = LEG_STEPS
+    cluster.revive(cluster.nodes)
+    cluster.observe()
+    if rng.random() < 0.7:  # Otherwise the first start meets faults too.
+        nemesis.settle()
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        nemesis.storm()
+        draw, machines = rng.random(), rng.randrange(1, len(cluster.agents))
+        if draw < 0.35:
+            time.sleep(rng.random() * 1.5)  # The next storm meets the recovery from this one.
+            continue
+        if cluster.finished(nemesis.settle()):
+            cluster.wait_for_finish()
+            cluster.steps += LEG_STEPS
+            nemesis.note("extend", f"to {cluster.steps} steps")
+            nemesis.settle()
+        elif draw > 0.95 and "stop" in nemesis.kinds:
+            nemesis.calm_stop()
+            nemesis.settle()
+        elif draw > 0.88 and "resize" in nemesis.kinds:
+            nemesis.calm_resize(machines)
+    nemesis.settle()
+    cluster.wait_for_finish()
+
+
+def run_twin(cluster, folder):
+    """With fixed slots, a run without faults has the same digest at any world size."""
+    program = [*cluster.program, "--steps", cluster.steps, "--records", folder / "twin-records"]
+    run = [SAMESTEP, "run", "--workers", "4", "--dir", folder / "twin", *map(str, program)]
+    subprocess.run(run, check=True, capture_output=True, timeout=60 + cluster.steps / 5)
+    status = [SAMESTEP, "status", "--json", "--dir", folder / "twin"]
+    answer = json.loads(subprocess.check_output(status))
+    Recorder(cluster.records, "twin")(Twin(answer["committed_steps"], answer["digest"]))
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m tests.promises", description=__doc__)
+    parser.add_argument("--seed", type=int, default=0, help="odd seeds fix the slots")
+    parser.add_argument("--seconds", type=float, default=60, help="how long faults keep coming")
+    parser.add_argument("--faults", nargs="+", choices=WEIGHTS, default=list(WEIGHTS))
+    parser.add_argument("--dir", type=Path, help="a new folder, to keep the logs and records in")
+    args = parser.parse_args()
+    network.isolate(__package__)
+    if args.dir:
+        args.dir.mkdir(parents=True)
+    folder = (args.dir or Path(tempfile.mkdtemp(prefix="promises-"))).resolve()
+
+    rng = random.Random(args.seed)
+    slots = rng.choice([3, 7, 8, 12]) if args.seed % 2 else 0
+    options = ["--deadline", 2, "--machine-timeout", 2, "--checkpoint-every", rng.choice([0.5, 3])]
+    shape = {
+        "coordinators": rng.choice([3, 3, 5]),
+        "workers": [rng.randint(1, 3) for _ in range(rng.choice([4, 5]))],
+        "machines": rng.choice([3, 4]),
+        "options": options + rng.choice([[], ["--min-machines", 1]]),
+        "shared_checkpoints": rng.random() < 0.25,
+    }
+    print(f"seed {args.seed} in {folder}: slots {slots or 'by rank'}, {shape}")
+    cluster = Cluster(folder, **shape)
+    manifest = write_corpus(folder, workload.Spec(args.seed, slots, 0))
+    cluster.program = [WORKER, "--records", cluster.records, "--manifest", manifest]
+    cluster.program += ["--seed", args.seed, "--slots", slots]
+    finished = False
+    try:
+        torment(cluster, Nemesis(cluster, random.Random(args.seed), args.faults), rng, args.seconds)
+        finished = True
+    except Broken as error:
+        print(f"BROKEN: progress, at {time.strftime('%X')}: {error}")
+    for node in cluster.nodes:
+        node.kill()
+    if finished and slots:
+        run_twin(cluster, folder)
+    if not (check.report(cluster.records, finished=finished) and finished):
+        sys.exit(f"Logs are in {folder}. Again: {parser.prog} {' '.join(sys.argv[1:])}")
+    if not args.dir:
+        shutil.rmtree(folder)
+
+
+main()

@@ -1,0 +1,209 @@
+"""A folder of records in, a verdict out: python -m tests.promises.check FOLDER
+
+Nothing here knows which faults happened. Each rule is named as in README.md, and holds for
+aborted attempts as well as for committed ones.
+"""
+
+import argparse
+import bisect
+import collections
+import itertools
+import math
+import sys
+
+from . import records, reference, workload
+from .records import Answered, Began, Ended, Got, Joining, Read, Returning, Sent, Twin, Yielded
+
+
+class History:
+    def __init__(self, files):
+        self.files = files
+        self._events = collections.defaultdict(list)
+        for who, events in files.items():
+            for event in events:
+                self._events[type(event)].append((who, event))
+        self.slots = {event.step: event.slots for _, event in self.of(Yielded)}
+        self.length = next(step for step in itertools.count() if step not in self.slots)
+
+    def of(self, *kinds):
+        return [pair for kind in kinds for pair in self._events[kind]]
+
+
+def check(files, *, skew_s=0.0, finished=True):
+    """Every (rule, explanation) that the record breaks. Clocks may differ by `skew_s`."""
+    history = History(files)
+    specs = {event.spec for _, event in history.of(Joining)}
+    if len(specs) != 1 or not history.length:
+        return [("complete", f"a record of {len(specs)} jobs and {history.length} steps")]
+    steps = list(reference.run(*specs, [history.slots[s] for s in range(history.length)]))
+    return [
+        *check_complete(history, finished),
+        *check_against_reference(history, steps),
+        *check_exactly_once(history, steps),
+        *check_repeatable(history),
+        *check_not_early(history, skew_s),
+        *check_not_lost(history, skew_s),
+    ]
+
+
+def check_complete(history, finished):
+    if max(history.slots) >= history.length:
+        yield "complete", f"step {history.length} was never yielded, but a later one was"
+    limit = max(event.steps for _, event in history.of(Joining))
+    if history.length > limit:
+        yield "complete", f"{history.length} steps were yielded, past the limit of {limit}"
+    if finished and history.length < limit:
+        yield "complete", f"only {history.length} of {limit} steps were yielded"
+    if finished and not any(event.steps == limit for _, event in history.of(Ended)):
+        yield "complete", f"no worker's loop ended at the limit of {limit} steps"
+
+
+def check_against_reference(history, steps):
+    for who, event in history.of(Began, Read, Sent, Got, Yielded, Ended):
+        number = event.steps - 1 if isinstance(event, Ended) else event.step
+        if number >= len(steps):
+            continue  # Never committed, which check_complete judges.
+        for rule, what, actual, expected in comparisons(event, steps[number]):
+            if actual != expected:
+                yield rule, f"step {number}, {who}: {what} is {actual}, not {expected}"
+
+
+def comparisons(event, step):
+    match event:
+        case Began():
+            share = reference.cut(range(event.slots), event.world_size)[event.rank]
+            yield "slices", f"rank {event.rank} of {event.world_size}'s share", event.held, share
+            yield "slices", "the epoch", event.epoch, step.epoch
+            yield "model", "the state on entry", event.state, step.state_before
+        case Read():
+            expected = step.ids[event.slot] if event.slot < len(step.ids) else None
+            yield "slices", f"slot {event.slot}'s list of ids", event.ids, expected
+            yield "slices", f"slot {event.slot}'s list of records", event.records, event.ids
+        case Sent():
+            expected = step.sent.get((event.name, event.slot))
+            yield "model", f"slot {event.slot}'s input to {event.name}", event.value, expected
+        case Got():
+            yield "sums", event.name, event.value, step.results.get(event.name)
+        case Yielded():
+            yield "sums", "the yielded value", event.value, step.value
+            yield "model", "the state before the update", event.state, step.state_before
+        case Ended():
+            yield "model", "the final state", event.state, step.state_after
+
+
+def check_exactly_once(history, steps):
+    """Counts the ids that workers saw, with no help from samestep's Order."""
+    seen = {(event.step, event.slot): event.ids for _, event in history.of(Read)}
+    epochs = collections.defaultdict(collections.Counter)
+    for number, step in enumerate(steps):
+        ids = [i for slot in range(len(step.ids)) for i in seen.get((number, slot), [])]
+        epochs[step.epoch].update(ids)
+        if len(ids) != step.size:
+            yield "once", f"step {number} consumed {len(ids)} records, not {step.size}"
+    # Each epoch's size is now known to be right, so distinct ids in range are all of them.
+    for epoch, counts in epochs.items():
+        if wrong := [i for i, n in counts.items() if n > 1 or not 0 <= i < workload.RECORDS]:
+            yield "once", f"epoch {epoch} repeats or invents ids {wrong[:5]}"
+
+
+def check_repeatable(history):
+    (spec,) = {event.spec for _, event in history.of(Joining)}
+    values = collections.defaultdict(set)
+    for _, event in history.of(Began, Yielded):
+        values["slots", f"step {event.step}'s slot count"] |= {event.slots, spec.slots} - {None}
+    for _, event in history.of(Read):
+        values["seeds", f"step {event.step}, slot {event.slot}'s seed"].add(event.seed)
+    for _, event in history.of(Yielded):
+        values["seeds", f"step {event.step}'s random draws"].add(tuple(event.draws))
+    for _, event in history.of(Answered, Twin):
+        if event.committed_steps:
+            values["digest", f"the digest of {event.committed_steps} steps"].add(event.digest)
+    for (rule, what), seen in values.items():
+        if len(seen) > 1:
+            yield rule, f"{what} took several values: {sorted(seen)}"
+
+
+def claims(history):
+    """(time, committed steps, who) for every sign that steps were committed."""
+    for who, event in history.of(Yielded):
+        yield event.time, event.step + 1, who
+    for who, event in history.of(Began):
+        yield event.time, event.step + event.replayed, who
+    for who, event in history.of(Answered):
+        yield event.time, event.committed_steps, who
+
+
+def check_not_early(history, skew_s):
+    returned = {}
+    for _, event in history.of(Returning):
+        for slot in event.held:
+            returned[event.step, slot] = min(event.time, returned.get((event.step, slot), math.inf))
+    slot_counts = {event.step: event.slots for _, event in history.of(Began)} | history.slots
+    ready = {
+        step: max(returned.get((step, slot), math.inf) for slot in range(slots))
+        for step, slots in slot_counts.items()
+    }
+    for when, count, who in claims(history):
+        earliest = ready.get(count - 1, math.inf)
+        if count and (earliest == math.inf or when + skew_s < earliest):
+            yield "not early", f"{who} saw step {count - 1} saved before every body had returned"
+
+
+def check_not_lost(history, skew_s):
+    """Once anyone has seen a step committed, whoever asks or joins later sees that too."""
+    times, counts, _ = zip(*sorted(claims(history)), strict=True)
+    highest = [0, *itertools.accumulate(counts, max)]
+
+    def known_at(when):
+        return highest[bisect.bisect_left(times, when - skew_s)]
+
+    for who, events in history.files.items():
+        floor = 0
+        for event in events:
+            match event:
+                case Joining():
+                    floor = known_at(event.time)
+                case Answered():
+                    floor = max(floor, known_at(event.asked))
+                    if event.committed_steps < floor:
+                        yield "not lost", f"{who} heard {event.committed_steps} steps after {floor}"
+                    floor = max(floor, event.committed_steps)
+                case Yielded():
+                    if event.step < floor and not event.replayed:
+                        yield "not lost", f"{who} committed step {event.step} anew after {floor}"
+                    floor = max(floor, event.step + 1)
+
+
+def report(folder, **options):
+    """Prints the verdict, and returns whether every promise held."""
+    files = records.load(folder)
+    broken = collections.defaultdict(list)
+    for rule, explanation in check(files, **options):
+        broken[rule].append(explanation)
+    history = History(files)
+    replays = {event.step for _, event in history.of(Yielded) if event.replayed}
+    print(
+        f"{history.length} steps ({len(replays)} replayed) by {len(history.of(Joining))} workers, "
+        f"at world sizes {sorted({event.world_size for _, event in history.of(Began)})}: "
+        f"{len(history.of(Sent))} contributions, {len(history.of(Got))} results, "
+        f"{len(history.of(Began)) - len(history.of(Yielded))} bodies never yielded, "
+        f"{len(history.of(Answered))} status answers, {len(history.of(records.Fault))} faults"
+    )
+    for rule, explanations in broken.items():
+        print(f"BROKEN: {rule}, {len(explanations)} times", *explanations[:4], sep="\n  ")
+    if not broken:
+        print("The record keeps every promise.")
+    return not broken
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", help="searched for *.jsonl at any depth")
+    parser.add_argument("--skew", type=float, default=0.0, help="seconds that clocks may differ")
+    parser.add_argument("--unfinished", action="store_true", help="the job was cut short")
+    args = parser.parse_args()
+    sys.exit(not report(args.folder, skew_s=args.skew, finished=not args.unfinished))
+
+
+if __name__ == "__main__":
+    main()

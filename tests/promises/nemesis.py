@@ -1,0 +1,302 @@
+"""The faults. Each is a generator that does its harm, yields what it did, then undoes it.
+
+They stay within the docs' one assumption: at most a minority of coordinators is damaged at
+once. The seed fixes the choices, but not the timing that they meet.
+"""
+
+import contextlib
+import itertools
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import psutil
+
+from .cluster import PATIENCE_S, Broken, send
+from .records import Fault, Recorder
+
+WEIGHTS = {
+    "kill_workers": 5,
+    "pause_workers": 3,
+    "kill_agents": 4,
+    "pause_nodes": 4,
+    "kill_coordinators": 3,
+    "damage_coordinator": 4,
+    "kill_everything": 2,
+    "pause_everything": 1,
+    "partition": 7,
+    "resize": 3,
+    "stop": 1,
+}
+
+
+class Nemesis:
+    def __init__(self, cluster, rng, kinds=tuple(WEIGHTS)):
+        self.cluster, self.rng, self.kinds = cluster, rng, kinds
+        self._record = Recorder(cluster.records, "nemesis")
+        self._damaged = set()
+        self._old_disks = {node: [] for node in cluster.coordinators}
+        self._serial = itertools.count()
+        self._orphans = []
+
+    def note(self, kind, detail):
+        self._record(Fault(kind, detail))
+        step = self.cluster.latest.get("committed_steps", 0)
+        print(f"{time.strftime('%X')} step {step}: {kind}: {detail}")
+
+    def storm(self):
+        """Up to three overlapping faults, held for less or more than the time-outs."""
+        weights = [WEIGHTS[kind] for kind in self.kinds]
+        with contextlib.ExitStack() as undo:
+            for kind in self.rng.choices(self.kinds, weights, k=self.rng.choice([1, 1, 2, 3])):
+                fault = contextlib.contextmanager(getattr(self, kind))()
+                self.note(kind, undo.enter_context(fault))
+                time.sleep(self.rng.choice([0, 0.02, 0.2, 0.6]) * self.rng.random())
+            time.sleep(self.rng.choice([0, 0.3, 1, 2.5, 4]))
+
+    def settle(self):
+        """With every fault undone, the job must commit again and damage must heal."""
+        status = self.cluster.wait_for_progress()
+        if self._damaged:
+            self._prove_caught_up()
+        if any(_running(process) for process in self._orphans):
+            time.sleep(5)
+            if alive := [process.pid for process in self._orphans if _running(process)]:
+                raise Broken(f"workers {alive} outlived their agent")
+        self._orphans.clear()
+        return status
+
+    def _prove_caught_up(self):
+        """Has `status` answered by a majority that needs every coordinator that was damaged."""
+        cluster = self.cluster
+        sound = [node for node in cluster.coordinators if node not in self._damaged]
+        deadline = time.monotonic() + PATIENCE_S
+        while time.monotonic() < deadline:
+            cluster.wait(
+                "every coordinator to catch up",
+                lambda s: all(c["pid"] and not c["waiting_for"] for c in s["coordinators"]),
+            )
+            with _paused([node.family()[0] for node in sound[: len(cluster.coordinators) // 2]]):
+                if cluster.status():
+                    self._damaged.clear()
+                    return
+        raise Broken(f"{self._damaged} never voted again")
+
+    def _some(self, items):
+        """One, several or all of them, by the same draws however many there are."""
+        share, start = self.rng.choice([0, 0, 0.5, 1]), self.rng.random()
+        first = int(start * len(items))
+        return (items[first:] + items[:first])[: max(1, round(share * len(items)))]
+
+    def _workers(self):
+        return [worker for agent in self.cluster.agents for worker in agent.family()[1:]]
+
+    def _kill(self, nodes):
+        families = [node.family() for node in nodes]
+        self._orphans += [worker for family in families for worker in family[1:]]
+        send([family[0] for family in families if family], signal.SIGKILL)
+        for node in nodes:
+            node.kill()
+            if node in self._old_disks and node.folder.exists():
+                copy = node.folder.with_name(f"old-{node}-{next(self._serial)}")
+                self._old_disks[node].append(shutil.copytree(node.folder, copy))
+
+    def _reboot(self, node):
+        for mark in Path("/dev/shm").glob(f"samestep-marks-*/{node.host.address}*"):
+            mark.unlink()
+
+    def _lose_checkpoints(self, agent):
+        harm = self.rng.choice(["kept", "kept", "emptied", "torn"])
+        if harm == "emptied":
+            shutil.rmtree(agent.folder, ignore_errors=True)
+        elif harm == "torn":
+            for path in sorted(agent.folder.rglob("*.safetensors"))[-1:]:
+                path.write_bytes(path.read_bytes()[:-100] + bytes(100))
+        return f"{agent} (disk {harm})"
+
+    def _damage(self, node):
+        harm, age = self.rng.choice(["emptied", "old", "old", "corrupt"]), self.rng.random()
+        if len(self._damaged | {node}) > len(self.cluster.coordinators) // 2:
+            return f"{node} (disk kept)"
+        self._damaged.add(node)
+        older = self._old_disks[node][:-1]
+        if harm == "corrupt":
+            for path in node.folder.glob("ledger.sqlite*"):
+                content = path.read_bytes()
+                at = int(age * len(content))
+                path.write_bytes(content[:at] + b"\xa5" * 600 + content[at + 600 :])
+        else:
+            shutil.rmtree(node.folder, ignore_errors=True)
+            if harm == "old" and older:
+                shutil.copytree(older[int(age * len(older))], node.folder)
+            else:
+                harm = "emptied"
+        return f"{node} (disk {harm})"
+
+    def kill_workers(self):
+        victims = self._some(self._workers())
+        send(victims, signal.SIGKILL)
+        yield f"pids {[victim.pid for victim in victims]}"
+
+    def pause_workers(self):
+        victims = self._some(self._workers())
+        with _paused(victims):
+            yield f"pids {[victim.pid for victim in victims]}"
+
+    def kill_agents(self):
+        victims = self._some(self.cluster.agents)
+        self._kill(victims)
+        yield ", ".join(map(self._lose_checkpoints, victims))
+        self.cluster.revive(victims)
+
+    def pause_nodes(self):
+        cluster = self.cluster
+        nodes = self._some(
+            self.rng.choice([cluster.agents, cluster.coordinators, [cluster.leader()]])
+        )
+        whole = self.rng.random() < 0.5
+        with _paused([p for node in nodes for p in node.family()[: None if whole else 1]]):
+            yield f"{nodes}{' and any workers' * whole}"
+
+    def pause_everything(self):
+        with _paused([process for node in self.cluster.nodes for process in node.family()]):
+            yield "every process"
+
+    def kill_coordinators(self):
+        victims = self._some(self.rng.choice([self.cluster.coordinators, [self.cluster.leader()]]))
+        self._kill(victims)
+        yield str(victims)
+        self.cluster.revive(victims)
+
+    def damage_coordinator(self):
+        """Hardest when the one that lags is all that the damaged leader can reach on its return."""
+        cluster, leader = self.cluster, self.cluster.leader()
+        others = [node for node in cluster.coordinators if node is not leader]
+        self.rng.shuffle(others)
+        lagging, informed = others[: len(others) // 2], others[len(others) // 2 :]
+        if self.rng.random() < 0.5:
+            victim = self.rng.choice(cluster.coordinators)
+            self._kill([victim])
+            detail = self._damage(victim)
+            cluster.revive([victim])
+            yield detail
+            return
+        self._kill(lagging)
+        time.sleep(0.7)
+        self._kill([leader, *informed])
+        detail = self._damage(leader)
+        cluster.revive([leader, *lagging])
+        time.sleep(1.5)
+        yield f"{detail} returns with lagging {lagging}, while {informed} stay down"
+        cluster.revive(informed)
+
+    def kill_everything(self):
+        cluster = self.cluster
+        self._kill(cluster.nodes)
+        details = list(map(self._lose_checkpoints, cluster.agents))
+        if self.rng.random() < 0.5:
+            details.append(self._damage(cluster.leader()))
+        if self.rng.random() < 0.5:
+            details.append("all reboot")
+            for node in cluster.coordinators:
+                self._reboot(node)
+        yield ", ".join(details)
+        cluster.revive(self.rng.sample(cluster.nodes, len(cluster.nodes)))
+
+    def partition(self):
+        cluster, rng = self.cluster, self.rng
+        nodes = rng.sample(cluster.nodes, len(cluster.nodes))
+        agents = [node for node in nodes if node in cluster.agents]
+        leader, cut = cluster.leader(), rng.randrange(1, len(nodes))
+        others = [node for node in cluster.coordinators if node is not leader]
+        senders, receivers = rng.choice(
+            [
+                (nodes[:cut], nodes[cut:]),
+                (agents[:1], [node for node in nodes if node is not agents[0]]),
+                (agents[:1], agents[1:3]),
+                (agents[:2], [leader]),
+                ([leader], others),
+                ([leader], others[:1]),
+                ([leader, *agents[:2]], others + agents[2:]),
+            ]
+        )
+        verdict = rng.choice(
+            ["drop"] * 3 + ["reject with tcp reset", "numgen random mod 10 < 2 drop"]
+        )
+        sides = rng.sample([(senders, receivers), (receivers, senders)], rng.choice([1, 2]))
+        table = f"cut{next(self._serial)}"
+        for sources, targets in sides:
+            for node in targets:
+                node.host.block(table, [source.host for source in sources], verdict)
+        yield f"{sides[0][0]} {'<->' if len(sides) == 2 else '->'} {sides[0][1]}: {verdict}"
+        for _, targets in sides:
+            for node in targets:
+                node.host.unblock(table)
+
+    def resize(self):
+        machines = self.rng.randrange(1, len(self.cluster.agents))
+        with _ended(self.cluster.command("resize", "--machines", machines)):
+            time.sleep(0.4)
+            yield f"to {machines} machines"
+
+    def stop(self):
+        with _ended(self.cluster.command("stop")):
+            time.sleep(0.4)
+            yield "amid other faults"
+
+    def calm_resize(self, machines):
+        """With nothing else wrong, a resize must take effect."""
+        cluster = self.cluster
+        self.note("resize", f"to {machines} machines, undisturbed")
+        code = _exit_code(cluster.command("resize", "--machines", machines))
+        if code and not cluster.finished(cluster.wait("a leader", lambda status: True)):
+            raise Broken(f"resize exited {code}")
+        cluster.wait("the resize", lambda s: s["machines"] == machines or cluster.finished(s))
+
+    def calm_stop(self):
+        """With nothing else wrong, a stop must end in a checkpoint. Resumes in another shape."""
+        cluster = self.cluster
+        cluster.wait(
+            "every agent to join",
+            lambda s: len(s["agents"]) == len(cluster.agents) or cluster.finished(s),
+        )
+        self.note("stop", "undisturbed, then a resume in another shape")
+        code = _exit_code(cluster.command("stop"))
+        status = cluster.wait("every agent's exit", self._all_exited, revive=False)
+        if code or status["committed_steps"] not in status["checkpoints"]:
+            raise Broken(f"stop exited {code} and left {status}")
+        cluster.machines = self.rng.randrange(1, len(cluster.agents))
+        cluster.workers = [self.rng.randint(1, 3) for _ in cluster.agents]
+
+    def _all_exited(self, status):
+        halted = status["state"] in ("stopped", "finished")
+        return halted and not any(agent.alive for agent in self.cluster.agents)
+
+
+def _running(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+def _exit_code(command):
+    try:
+        return command.wait(PATIENCE_S)
+    except subprocess.TimeoutExpired as error:
+        raise Broken(str(error)) from None
+
+
+@contextlib.contextmanager
+def _paused(processes):
+    send(processes, signal.SIGSTOP)
+    yield
+    send(processes, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def _ended(command):
+    yield
+    command.kill()
+    command.wait()

@@ -1,0 +1,139 @@
+"""The record of a run: one append-only file of JSON lines for each process.
+
+An event is one write(2), made before the act that it announces or after the answer that it
+reports. So a kill can cost at most an unfinished last line, and never reorders events.
+"""
+
+import os
+import socket
+import time
+import uuid
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import xxhash
+
+from .workload import Spec
+
+
+class Event(msgspec.Struct, tag=True, kw_only=True, gc=False):
+    time: float = msgspec.field(default_factory=time.time)
+
+
+class Joining(Event):
+    spec: Spec
+    steps: int
+
+
+class Began(Event):
+    """The body was called."""
+
+    step: int
+    epoch: int
+    slots: int
+    rank: int
+    world_size: int
+    held: list[int]
+    replayed: bool
+    state: str
+
+
+class Read(Event):
+    step: int
+    slot: int
+    ids: list[int]
+    records: list[int]
+    seed: int
+
+
+class Sent(Event):
+    step: int
+    name: str
+    slot: int
+    value: str
+
+
+class Got(Event):
+    """A result, as it arrived or as it looked after being kept for some steps."""
+
+    step: int
+    name: str
+    value: str
+
+
+class Returning(Event):
+    """The body is about to return. Until then its step cannot commit."""
+
+    step: int
+    held: list[int]
+    replayed: bool
+
+
+class Yielded(Event):
+    step: int
+    slots: int
+    replayed: bool
+    state: str
+    value: str
+    draws: list[float]
+
+
+class Ended(Event):
+    steps: int
+    state: str
+
+
+class Answered(Event):
+    """`samestep status`, started at `asked`, printed this."""
+
+    asked: float
+    state: str
+    committed_steps: int
+    digest: str
+
+
+class Twin(Event):
+    """A run of the same job without faults ended with this."""
+
+    committed_steps: int
+    digest: str
+
+
+class Fault(Event):
+    kind: str
+    detail: str
+
+
+_decoder = msgspec.json.Decoder(
+    Joining | Began | Read | Sent | Got | Returning | Yielded | Ended | Answered | Twin | Fault
+)
+
+
+class Recorder:
+    def __init__(self, folder, role):
+        Path(folder).mkdir(parents=True, exist_ok=True)
+        name = f"{role}-{socket.gethostname()}-{os.getpid()}-{uuid.uuid4().hex[:6]}.jsonl"
+        self._file = os.open(Path(folder, name), os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+
+    def __call__(self, event):
+        os.write(self._file, msgspec.json.encode(event) + b"\n")
+
+
+def load(folder):
+    """Each process's events, by file name, from anywhere under `folder`."""
+    return {
+        path.stem: _decoder.decode_lines(path.read_bytes().rpartition(b"\n")[0])
+        for path in sorted(Path(folder).rglob("*.jsonl"))
+    }
+
+
+def fingerprint(value):
+    """A digest of the dtype, shape and bits of an array, or of a dict of arrays."""
+    if isinstance(value, dict):
+        text = " ".join(f"{key}={fingerprint(value[key])}" for key in sorted(value))
+        return xxhash.xxh3_64_hexdigest(text.encode())
+    array = np.asarray(value)
+    digest = xxhash.xxh3_64(f"{array.dtype.char}{array.shape}".replace("q", "l").encode())
+    digest.update(np.ascontiguousarray(array).reshape(-1).view(np.uint8))
+    return digest.hexdigest()

@@ -1,0 +1,91 @@
+"""The job without faults: one process, serial arithmetic, written from the promises alone.
+
+Of samestep it uses only `Order`, for a whole step's ids. The checker tests separately that
+those cover each epoch once.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+import samestep
+
+from . import workload
+from .records import fingerprint
+
+
+class Step(NamedTuple):
+    epoch: int
+    size: int
+    ids: list[list[int]]  # By slot.
+    state_before: str
+    sent: dict[tuple[str, int], str]
+    results: dict[str, str]
+    value: str
+    state_after: str
+
+
+def cut(items, pieces):
+    """Consecutive runs whose sizes differ by at most one, the larger first."""
+    return [piece.tolist() for piece in np.array_split(np.asarray(items), pieces)]
+
+
+def pairwise(values, combine):
+    while len(values) > 1:
+        pairs = [combine(values[i], values[i + 1]) for i in range(0, len(values) - 1, 2)]
+        values = pairs + values[2 * len(pairs) :]
+    return values[0]
+
+
+@np.errstate(all="ignore")
+def reduce(reduction, values):
+    """The result of contributions listed by rising slot."""
+    match reduction.op:
+        case "barrier":
+            return np.zeros(0)
+        case "broadcast":
+            return values[reduction.members.index(reduction.root)]
+        case "gather":
+            return np.stack(values)
+        case "min" | "max":
+            return pairwise(values, np.minimum if reduction.op == "min" else np.maximum)
+    if np.issubdtype(reduction.dtype, np.integer):
+        return pairwise([value.astype(np.int64) for value in values], np.add)
+    wide = np.float64 if reduction.dtype is np.float64 else np.float32
+    total = pairwise([value.astype(wide, copy=False) for value in values], np.add)
+    if reduction.op == "mean":
+        total = total / wide(len(values))
+    return np.where(np.isnan(total), wide(np.nan), total).astype(reduction.dtype)
+
+
+def run(spec, slot_counts):
+    """Yields a Step for each of the given slot counts, from step 0."""
+    ramp = workload.batch_ramp(spec)
+    order = samestep.Order(
+        samestep.Manifest.from_counts(workload.file_counts(spec)),
+        seed=spec.seed,
+        global_batch=ramp if len(ramp) > 1 else ramp[0][1],
+    )
+    state, consumed = workload.initial_state(spec), 0
+    for step, slots in enumerate(slot_counts):
+        epoch, position = divmod(consumed, workload.RECORDS)
+        batch = [size for first, size in ramp if first <= step][-1]
+        size = min(batch, workload.RECORDS - position)
+        consumed += size
+        ids = cut(order.ids(step, 0, 1), slots)
+        keys = [workload.slot_key(state, step, slot, ids[slot]) for slot in range(slots)]
+        plan = {r.name: r for wave in workload.plan(spec, step, slots) for r in wave}
+        sent, results, shared = {}, {}, {}
+        for name, reduction in plan.items():
+            values = []
+            for slot in reduction.members:
+                needed = [results[n] for n in reduction.needs if slot in plan[n].members]
+                values.append(workload.contribution(reduction, keys[slot], len(ids[slot]), needed))
+                sent[name, slot] = fingerprint(values[-1])
+            result = reduce(reduction, values)
+            results[name] = fingerprint(result)
+            if not reduction.group:
+                shared[name] = result
+        before, value = fingerprint(state), fingerprint(shared)
+        workload.update(state, shared, value)
+        yield Step(epoch, size, ids, before, sent, results, value, fingerprint(state))

@@ -1,0 +1,160 @@
+"""The program that samestep runs: the workload, with everything sent and received recorded.
+
+It is as awkward as the interface allows. Calls come in a new order on every rank and retry,
+inputs are overwritten once sent, and results are overwritten or kept.
+"""
+
+import argparse
+import collections
+import contextlib
+import os
+import random
+import sys
+from pathlib import Path
+
+import numpy as np
+
+import samestep
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from promises import records, workload
+from promises.records import fingerprint
+
+
+class Program:
+    def __init__(self, spec, record):
+        self.spec, self.record = spec, record
+        self.state = workload.initial_state(spec)
+        self.whim = random.Random()  # Unseeded: nothing that it decides may matter.
+        self.kept = collections.deque()
+
+    def body(self, step):
+        held = [part.slot for part in step.parts]
+        self.record(
+            records.Began(
+                step.number,
+                step.epoch,
+                step.slots,
+                step.rank,
+                step.world_size,
+                held,
+                step.replayed,
+                fingerprint(self.state),
+            )
+        )
+        keys = {part.slot: self.read(step, part) for part in step.parts}
+        waves = workload.plan(self.spec, step.number, step.slots)
+        mine = {
+            r.name: r for wave in waves for r in wave if not r.group or set(r.members) & set(held)
+        }
+        results = {}
+
+        def result(name):
+            if name not in results:
+                results[name] = self.receive(step, mine[name])
+            return results[name]
+
+        for wave in waves:
+            sends = [(r, part) for r in wave for part in step.parts if part.slot in r.members]
+            for reduction, part in self.whim.sample(sends, len(sends)):
+                needs = [n for n in reduction.needs if n in mine and part.slot in mine[n].members]
+                needed = [fingerprint(result(name)) for name in needs]
+                value = workload.contribution(reduction, keys[part.slot], len(part.ids), needed)
+                self.record(
+                    records.Sent(step.number, reduction.name, part.slot, fingerprint(value))
+                )
+                self.send(part, reduction, value)
+        for name in self.whim.sample(list(mine), len(mine)):
+            result(name)
+        self.record(records.Returning(step.number, held, step.replayed))
+        return {name: value for name, value in results.items() if not mine[name].group}
+
+    def read(self, step, part):
+        ids = part.ids.tolist()
+        contents = [int(record) for record in part.records]
+        self.record(records.Read(step.number, part.slot, ids, contents, part.seed))
+        return workload.slot_key(self.state, step.number, part.slot, ids)
+
+    def send(self, part, reduction, value):
+        key, group = reduction.key, group_of(reduction)
+        if value.ndim == 2 and self.whim.random() < 0.5:
+            value = np.asfortranarray(value)
+        elif key == "large" and self.whim.random() < 0.5:
+            buffer = part.buffer(key, value.shape, value.dtype)
+            buffer[...] = value
+            value = buffer
+        match reduction.op:
+            case "barrier":
+                part.barrier(key, group=group)
+            case "broadcast":
+                part.broadcast(key, value, root=reduction.root, group=group)
+            case "gather":
+                part.gather(key, value, group=group)
+            case op:
+                part.contribute(key, value, op=op, group=group)
+        scribble(value)
+
+    def receive(self, step, reduction):
+        value = step.result(reduction.key, group=group_of(reduction))
+        if reduction.op == "barrier":
+            value = np.zeros(0)
+        self.record(records.Got(step.number, reduction.name, fingerprint(value)))
+        if self.whim.random() < 0.2:
+            own = np.array(value)
+            scribble(value)
+            return own
+        if self.whim.random() < 0.1:
+            self.kept.append((step.number, reduction.name, value))
+        return value
+
+    def apply(self, step, results):
+        value = fingerprint(results)
+        draws = [random.random(), np.random.random()]
+        before = fingerprint(self.state)
+        self.record(records.Yielded(step.number, step.slots, step.replayed, before, value, draws))
+        workload.update(self.state, results, value)
+        while len(self.kept) > 5:
+            number, name, old = self.kept.popleft()
+            self.record(records.Got(number, name, fingerprint(old)))
+
+
+def group_of(reduction):
+    return samestep.Group(reduction.group, reduction.members) if reduction.group else None
+
+
+def scribble(array):
+    with contextlib.suppress(ValueError):  # "It works or it raises."
+        np.asarray(array)[...] = 77
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--records", required=True, help="the folder to record in")
+    parser.add_argument("--steps", type=int, required=True)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--slots", type=int, default=0, help="default: one for each rank")
+    parser.add_argument("--large", type=int, default=1_500_000, help="floats in a large vector")
+    parser.add_argument("--manifest", help="of files whose lines are their own ids")
+    args = parser.parse_args()
+    spec = workload.Spec(args.seed, args.slots or None, args.large)
+    record = records.Recorder(args.records, "worker")
+    program = Program(spec, record)
+    if os.environ["RANK"] != "0":
+        program.state["weights"] += 1  # Rank 0's initial state must replace this.
+    ramp = workload.batch_ramp(spec)
+    record(records.Joining(spec, args.steps))
+    with samestep.join(
+        args.manifest or samestep.Manifest.from_counts(workload.file_counts(spec)),
+        seed=spec.seed,
+        global_batch=ramp if len(ramp) > 1 else ramp[0][1],
+        state=program.state,
+        steps=args.steps,
+        slots=spec.slots,
+    ) as job:
+        for step, results in job.steps(program.body):
+            program.apply(step, results)
+        record(records.Ended(args.steps, fingerprint(program.state)))
+
+
+if __name__ == "__main__":
+    main()

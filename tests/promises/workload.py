@@ -1,0 +1,138 @@
+"""The job under test, as pure functions that both the workers and the reference call.
+
+Every contribution depends on the state and the slot's records, and every result reaches the
+state. So one wrong record or bit at any step changes the final model.
+"""
+
+import functools
+import random
+from typing import NamedTuple
+
+import ml_dtypes
+import msgspec
+import numpy as np
+import xxhash
+
+RECORDS = 4999  # A prime, so that every epoch ends in a short step.
+WEIGHTS = 1021
+_SPECIALS = [np.nan, -np.nan, np.inf, -np.inf, -0.0, 0.0, -0.0, 1e-40, -3e-45, 6e-8, 3e38]
+
+
+class Spec(msgspec.Struct, frozen=True):
+    seed: int
+    slots: int | None
+    large: int  # The most elements in a large vector.
+
+
+class Reduction(NamedTuple):
+    key: str
+    op: str
+    group: str | None
+    members: tuple[int, ...]
+    dtype: type
+    shape: tuple[int, ...]
+    root: int = 0
+    needs: tuple[str, ...] = ()  # Results that go into it, at the slots that get them.
+
+    @property
+    def name(self):
+        return f"{self.group or 'all'}/{self.key}"
+
+
+def file_counts(spec):
+    cuts = sorted(random.Random(spec.seed).sample(range(1, RECORDS), 16))
+    return np.diff([0, *cuts, RECORDS]).tolist()
+
+
+def batch_ramp(spec):
+    """(first step, size) pairs. The first size leaves slots empty."""
+    return [(0, 5), (7, 61), (40, 98)] if spec.seed % 3 == 0 else [(0, 98)]
+
+
+def initial_state(spec):
+    return {"weights": _noise(spec.seed, WEIGHTS).copy(), "chain": 0, "records": 0}
+
+
+def plan(spec, step, slots):
+    """A step's reductions, in three waves. Each needs results of earlier waves only."""
+    rng = random.Random(f"{spec.seed} {step}")
+    everyone = tuple(range(slots))
+    first = [
+        Reduction("grad", "sum", None, everyone, np.float32, (WEIGHTS,)),
+        Reduction("count", "sum", None, everyone, np.int64, ()),
+        _any_reduction(rng, "x", None, everyone),
+    ]
+    second = []
+    for group in ("red", "green", "blue")[: rng.randrange(4)]:
+        members = tuple(sorted(rng.sample(everyone, rng.randint(1, slots))))
+        first.append(_any_reduction(rng, "x", group, members))
+        if rng.random() < 0.5:
+            second.append(_any_reduction(rng, "y", group, members)._replace(needs=(f"{group}/x",)))
+    if rng.random() < 0.15:
+        like = rng.choice(first)
+        op, size = rng.choice(["sum", "mean"]), rng.randint(spec.large // 3, spec.large)
+        first.append(Reduction("large", op, like.group, like.members, np.float32, (size,)))
+    if rng.random() < 0.02:
+        first += [_any_reduction(rng, f"tiny{i}", None, everyone) for i in range(40)]
+    # Only members see a group's result, so it reaches the state through this sum.
+    grouped = tuple(r.name for r in first + second if r.group)
+    return [first, second, [Reduction("seal", "sum", None, everyone, np.int64, (), needs=grouped)]]
+
+
+def _any_reduction(rng, key, group, members):
+    op = rng.choice(["sum", "sum", "mean", "min", "max", "broadcast", "gather", "barrier"])
+    floats = [np.float64, np.float32, np.float16, ml_dtypes.bfloat16]
+    dtype = rng.choice(floats if op == "mean" else [*floats, np.int32, np.int64])
+    shape = rng.choice([(), (0,), (1,), (37,), (3, 5), (129, 33), (rng.randint(2, 20_000),)])
+    return Reduction(key, op, group, members, dtype, shape, root=rng.choice(members))
+
+
+def slot_key(state, step, slot, ids):
+    return _hash(f"{state['chain']} {state['weights'][:4].tobytes()} {step} {slot} {list(ids)}")
+
+
+def contribution(reduction, key, count, needed):
+    """What one slot sends. `needed` holds the fingerprints of the results that it depends on."""
+    if reduction.key == "count":
+        return np.array(count, np.int64)
+    key = _hash(f"{key} {reduction.name} {needed}")
+    size = int(np.prod(reduction.shape))
+    values = _noise(key, size)
+    if np.issubdtype(reduction.dtype, np.integer):
+        # Sums of these overflow 32 bits, and do not fit a float64 exactly.
+        bits = values.view(np.int32).astype(reduction.dtype)
+        values = bits * 1_000_003 + key % 1009 if reduction.dtype is np.int64 else bits
+    elif reduction.dtype is np.float64:
+        values = values.astype(np.float64) / 3
+    else:
+        values = values.copy()
+    is_float = values.dtype.kind == "f"
+    if is_float and reduction.op in ("sum", "mean") and reduction.key != "grad" and size > 30:
+        values[:24] = random.Random(key).choices(_SPECIALS, k=24)
+        values[24:27] = -0.0, 1e-42, 1e-7
+    with np.errstate(over="ignore"):
+        return values.astype(reduction.dtype, copy=False).reshape(reduction.shape)
+
+
+def update(state, results, results_fingerprint):
+    state["weights"] -= np.float32(1e-3) * results["all/grad"]
+    state["records"] += int(results["all/count"])
+    state["chain"] = _hash(f"{state['chain']} {results_fingerprint}")
+
+
+def _hash(text):
+    return xxhash.xxh3_64_intdigest(text.encode()) >> 2
+
+
+def _noise(key, size):
+    table = _table(max(16, size.bit_length() + 1))
+    start = key % (len(table) - size)
+    return table[start : start + size]
+
+
+@functools.cache
+def _table(bits):
+    """Nonzero values of many magnitudes, so that another order of addition gives other bits."""
+    rng = np.random.default_rng(bits)
+    values = rng.uniform(1, 2, 1 << bits) * rng.choice([-1, 1], 1 << bits)
+    return np.ldexp(values, rng.integers(-8, 8, 1 << bits)).astype(np.float32)
