@@ -26,8 +26,9 @@ def measure(name, manifest):
     whole = corpora.seconds(lambda: made.ids(119_999, 0, 1), 21)
     each = corpora.seconds(feed_steps) / STEPS
     print(
-        f"{name}: first answer {first * 1e3:.1f} ms; whole steps {corpora.TARGET_BATCH / whole:,.0f}"
-        f" ids/s; one rank's 52 ids {each * 1e6:.1f} us a step, {52 / each:,.0f} ids/s"
+        f"{name}: first answer {first * 1e3:.1f} ms; "
+        f"whole steps {corpora.TARGET_BATCH / whole:,.0f} ids/s; "
+        f"one rank's 52 ids {each * 1e6:.1f} us a step, {52 / each:,.0f} ids/s"
     )
 
 

@@ -4,6 +4,7 @@ import math
 import os
 from collections import OrderedDict
 from collections.abc import Sequence
+from dataclasses import dataclass
 from functools import lru_cache
 from typing import Any, cast
 
@@ -20,6 +21,13 @@ SPARE_BYTES = 32 << 20
 """Blocks are kept up to this size even if no lane needs them."""
 
 
+@dataclass(slots=True)
+class _Kept:
+    columns: list[tuple[str, Any]]
+    size: int
+    unread: int
+
+
 class BlockStore:
     """For one thread at a time. No file stays open."""
 
@@ -30,7 +38,7 @@ class BlockStore:
         self._first_ids = np.zeros(len(self._entries) + 1, np.int64)
         np.cumsum(self._entries["length"], out=self._first_ids[1:])
         self._open = lru_cache(FOOTERS)(self._columnar.open)
-        self._kept: OrderedDict[int, tuple[list[tuple[str, Any]], int]] = OrderedDict()
+        self._kept: OrderedDict[int, _Kept] = OrderedDict()
         self._kept_bytes = 0
         # A window lies in this many stored blocks, and the next one starts before it is dropped.
         window = blocks.rows * blocks.window * len(self._entries) / self._first_ids[-1]
@@ -41,25 +49,31 @@ class BlockStore:
         self._capacity = max(lanes, 1) * self._per_lane
         blocks = holding(self._first_ids, ids)
         rows = ids - self._first_ids[blocks]
-        return list(zip(map(self._columns, blocks.tolist()), rows.tolist(), strict=True))
+        return [self._row(*pair) for pair in zip(blocks.tolist(), rows.tolist(), strict=True)]
 
     def close(self) -> None:
         self._kept.clear()
         self._open.cache_clear()
 
-    def _columns(self, number: int) -> list[tuple[str, Any]]:
-        if number in self._kept:
-            self._kept.move_to_end(number)
-            return self._kept[number][0]
+    def _row(self, number: int, row: int) -> Row:
+        kept = self._kept.get(number) or self._keep(number)
+        self._kept.move_to_end(number)
+        kept.unread -= 1
+        if not kept.unread and self._kept_bytes > SPARE_BYTES:
+            self._kept_bytes -= self._kept.pop(number).size
+        return kept.columns, row
+
+    def _keep(self, number: int) -> _Kept:
+        # Blocks that were shared with another rank, or left by a jump, never get read to the end.
         while len(self._kept) >= self._capacity and self._kept_bytes > SPARE_BYTES:
-            self._kept_bytes -= self._kept.popitem(last=False)[1][1]
+            self._kept_bytes -= self._kept.popitem(last=False)[1].size
         block = self._decode(number)
         columns = list(zip(block.column_names, block.columns, strict=True))
         size = block.nbytes + 1024 * len(columns)  # With Python's objects around the data.
-        self._kept[number] = (columns, size)
+        self._kept[number] = _Kept(columns, size, block.num_rows)
         self._kept_bytes += size
         self.decoded_bytes += block.nbytes
-        return columns
+        return self._kept[number]
 
     def _decode(self, number: int) -> Any:
         files, file = self._files, int(holding(self._first_blocks, np.array(number)))

@@ -38,7 +38,7 @@ OPENERS: dict[str, Callable[[BinaryIO], Any]] = {
 
 def suffix(path: str) -> str:
     """The ending that marks the file as compressed, or an empty string."""
-    ending = os.path.splitext(path)[1].lower()
+    ending = path[path.rfind(".") :].lower()
     return ending if ending in OPENERS else ""
 
 

@@ -98,7 +98,7 @@ def _walk(folder: str, above: tuple[str, ...]) -> Iterator[str]:
     for entry in entries:
         if entry.name.startswith(".") or entry.name.endswith(INDEX_SUFFIX):
             continue
-        if os.path.isdir(entry):
+        if entry.is_dir():
             yield from _walk(entry.path, (*above, real))
         elif not (entry.name.endswith(".json") and is_manifest(entry.path)):
             yield entry.path
@@ -118,7 +118,7 @@ def _by_ending(listed: set[str], format: str | None) -> set[str]:
 
 def _format_of(path: str) -> str | None:
     name, packed = path.lower(), compression.suffix(path)
-    ending = ".tar" if packed == ".tgz" else os.path.splitext(name.removesuffix(packed))[1]
+    ending = ".tar" if packed == ".tgz" else "." + name.removesuffix(packed).rpartition(".")[2]
     if ending == ".bin" and os.path.exists(path[:-4] + ".idx"):
         return "megatron"
     return ENDINGS.get(ending)

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from samestep.core.errors import DataError
 from samestep.core.order import Order
 from samestep.core.order_shuffle import Ids
-from samestep.core.tree import cut
+from samestep.core.order_steps import cut_starts
 from samestep.data import table
 from samestep.data.manifest import Manifest, holding
 from samestep.data.reader import Reader
@@ -33,6 +33,8 @@ class _Stretch:
 
     steps: range
     size: int
+    bounds: list[int]
+    """Where each slot starts within this rank's share of a step, and where the last ends."""
     ids: Ids
     stored: Future[Sequence[Any]] | None = None
 
@@ -44,7 +46,7 @@ class Feed:
         self._manifest, self._order = manifest, order
         self._names = np.array([source.name for source in manifest.sources])
         self._held, self._slots = range(0), 0
-        self._now = _Stretch(range(0), 0, np.empty((0, 0), np.int64))
+        self._now = _Stretch(range(0), 0, [0], np.empty(0, np.int64))
         self._next: _Stretch | None = None
         self._thread: ThreadPoolExecutor | None = None
 
@@ -63,7 +65,7 @@ class Feed:
     def ids(self, step: int, slot: int, slots: int) -> Ids:
         if (span := self._span(step, slot, slots)) is None:
             return self._order.slot_ids(step, slot, slots)
-        return self._now.ids.ravel()[span].copy()
+        return self._now.ids[span].copy()
 
     def records(self, step: int, slot: int, slots: int) -> Sequence[Any]:
         """Raises `DataError` if a file that holds one of them has changed or gone."""
@@ -76,7 +78,7 @@ class Feed:
             self._read_ahead(self._now)
             self._next = self._plan(self._now.steps.stop, 2 * len(self._now.steps))
             self._read_ahead(self._next)
-        ids = self._now.ids.ravel()[span]
+        ids = self._now.ids[span]
         try:
             stored = self._read_ahead(self._now).result()[span]
         except DataError:  # It may belong to another step or slot of the stretch.
@@ -115,17 +117,18 @@ class Feed:
         if slots != self._slots or slot not in self._held:
             return None
         self.expect(step, self._held, slots)
-        now = self._now
-        columns, first = cut(now.size, slots, slot), cut(now.size, slots, self._held.start).start
-        row = (step - now.steps.start) * now.ids.shape[1] - first
-        return slice(row + columns.start, row + columns.stop)
+        now, index = self._now, slot - self._held.start
+        row = (step - now.steps.start) * now.bounds[-1]
+        return slice(row + now.bounds[index], row + now.bounds[index + 1])
 
     def _plan(self, step: int, steps: int) -> _Stretch:
         size = self._order.size(step)
         most = self._records_ahead if self._thread else STRETCH_IDS
-        steps = min(steps, most // max(1, -(-size * len(self._held) // self._slots)))
+        edges = cut_starts(size, self._slots, np.arange(self._held.start, self._held.stop + 1))
+        bounds = (edges - edges[0]).tolist()
+        steps = min(steps, most // max(1, bounds[-1]))
         ids = self._order.ahead(step, max(1, steps), self._held, self._slots)
-        return _Stretch(range(step, step + len(ids)), size, ids)
+        return _Stretch(range(step, step + len(ids)), size, bounds, ids.ravel())
 
     @cached_property
     def _records_ahead(self) -> int:
@@ -144,12 +147,12 @@ class Feed:
         if stretch.stored is None:
             self._thread = self._thread or ThreadPoolExecutor(1, "samestep-prefetch")
             lanes = self._lanes(stretch)
-            stretch.stored = self._thread.submit(self.reader.fetch, stretch.ids.ravel(), lanes)
+            stretch.stored = self._thread.submit(self.reader.fetch, stretch.ids, lanes)
         return stretch.stored
 
     def _lanes(self, stretch: _Stretch) -> int:
         """At most how many lanes the stretch reads from."""
-        width: int = stretch.ids.shape[1]
+        width = stretch.bounds[-1]
         return min(width, width * self._order.lanes // stretch.size + 2)
 
     def _forget(self) -> None:

@@ -101,6 +101,7 @@ class Place:
 class Manifest:
     def __init__(self, sources: Iterable[Source]) -> None:
         self.sources = tuple(sources)
+        self.path = ""  # Of the file that it was loaded from, if any.
         self.records = sum(sum(source.counts) for source in self.sources)
         if self.records > MAX_RECORDS:
             raise UsageError(f"a manifest holds at most 2**48 records, not {self.records}")
@@ -144,7 +145,9 @@ class Manifest:
                 found = _follow(files.root, files.paths[0], here, stored.folder)
             return replace(files, root=found, table=_follow(files.table, "", here, stored.folder))
 
-        return cls(replace(s, files=s.files and resolve(s.files)) for s in stored.sources)
+        manifest = cls(replace(s, files=s.files and resolve(s.files)) for s in stored.sources)
+        manifest.path = os.path.abspath(path)
+        return manifest
 
     def save(self, path: StrPath) -> None:
         """Write the manifest whole or not at all."""

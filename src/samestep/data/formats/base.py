@@ -67,9 +67,7 @@ class Format(ABC):
         return list(stored)
 
 
-def refuse_other_types(path: str, but: str = "") -> None:
-    with open(path, "rb") as stream:
-        head = stream.read(32)
+def refuse_other_types(head: bytes, but: str = "") -> None:
     for signature, kind in SIGNATURES.items():
         if head.startswith(signature) and kind != but:
             raise Unsound(f"it holds {kind}, whatever its name says. Rename or replace it")

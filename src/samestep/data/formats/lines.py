@@ -32,8 +32,8 @@ class Text(Format):
         found, entries = bytearray(), np.empty(4096, ENTRY)
         with open(path, "rb") as stream:
             if piece == 0:
-                self._check_start(path, stream.read(CHUNK_BYTES))
-            for offset, text in _chunks(stream, cut(os.path.getsize(path), pieces, piece)):
+                self._check_start(stream.readline(CHUNK_BYTES), stream.read(1))
+            for offset, text in _chunks(stream, cut(stream.seek(0, os.SEEK_END), pieces, piece)):
                 while text:
                     count, used, sound = scan_lines(text, entries, self.is_json)
                     if not sound:
@@ -45,11 +45,11 @@ class Text(Format):
                     offset, text = offset + used, text[used:]
         return Scan(entries=bytes(found))
 
-    def _check_start(self, path: str, head: bytes) -> None:
-        base.refuse_other_types(path)
+    def _check_start(self, head: bytes, after: bytes) -> None:
+        base.refuse_other_types(head)
         if head.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE, codecs.BOM_UTF32_BE)):
             raise Unsound("it is UTF-16 or UTF-32. Save it as UTF-8")
-        if b"\n" not in (text := head.strip()) and b"\r" in text:
+        if not (after and head.endswith(b"\n")) and b"\r" in head.strip():
             raise Unsound("its lines end in a carriage return alone. Save it with LF or CRLF")
 
     def _fault(self, line: bytes) -> str | None:

@@ -24,7 +24,8 @@ class Tar(Format):
         try:
             return base.scan_ranges(path, _samples(path) if os.path.getsize(path) else ())
         except tarfile.TarError as error:
-            base.refuse_other_types(path)
+            with open(path, "rb") as stream:
+                base.refuse_other_types(stream.read(32))
             raise Unsound(f"it is truncated, damaged or not a tar archive ({error})") from None
 
     def decode(self, stored: Sequence[bytes]) -> Sequence[Any]:

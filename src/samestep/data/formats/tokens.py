@@ -76,13 +76,13 @@ class Tokens(Format):
             raise Unsound(f"its header says {found}, not {self.dtype}. Leave out --dtype")
 
     def header(self, path: str, size: int) -> Header:
-        base.refuse_other_types(path, but="a NumPy array")
         with open(path, "rb") as stream:
-            head = stream.read(12).ljust(12, b"\0")
+            head = stream.read(32).ljust(32, b"\0")
+            base.refuse_other_types(head, but="a NumPy array")
             stream.seek(0)
             if head.startswith(np.lib.format.MAGIC_PREFIX):
                 return _npy_header(stream, size)
-        magic, version, tokens = struct.unpack("<III", head)
+        magic, version, tokens = struct.unpack_from("<III", head)
         if magic in LLMC_VERSIONS:
             known, dtype = LLMC_VERSIONS[magic]
             if version != known:

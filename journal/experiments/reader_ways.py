@@ -1,0 +1,50 @@
+"""Other ways to read shuffled records, beside the reader's batched pread.
+
+Run on a manifest that benchmarks/data/reads.py made: python reader_ways.py MANIFEST
+"""
+
+import mmap
+import os
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+
+from samestep.data._records import checksum
+from samestep.data.manifest import Manifest, holding, starts
+from samestep.data.reader import Reader
+from samestep.data.table import ENTRY, HEADER
+
+manifest = Manifest.load(sys.argv[1])
+files = manifest.sources[0].files
+firsts = starts(files.entries)
+descriptors = [os.open(files.stored(file), os.O_RDONLY) for file in range(len(files.paths))]
+table = os.open(files.table, os.O_RDONLY)
+maps = [mmap.mmap(descriptor, 0, prot=mmap.PROT_READ) for descriptor in descriptors]
+mapped_table = np.memmap(files.table, ENTRY, "r", len(HEADER))
+
+
+def python_pread(ids):
+    for record, file in zip(ids.tolist(), holding(firsts, ids).tolist(), strict=True):
+        offset, length, crc = np.frombuffer(os.pread(table, 16, 16 + 16 * record), ENTRY).item()
+        assert checksum(os.pread(descriptors[file], length, offset)) == crc
+
+
+def mapped(ids):
+    pairs = zip(holding(firsts, ids).tolist(), mapped_table[ids].tolist(), strict=True)
+    for file, (offset, length, crc) in pairs:
+        assert checksum(maps[file][offset : offset + length]) == crc
+
+
+def resident_megabytes():
+    return int(Path("/proc/self/statm").read_text().split()[1]) * mmap.PAGESIZE / 1e6
+
+
+batches = np.random.default_rng(0).permutation(manifest.records)[:200_000].reshape(100, -1)
+for way in (python_pread, Reader(manifest).fetch, python_pread, mapped):
+    before, start = resident_megabytes(), time.process_time()
+    for batch in batches:
+        way(batch)
+    rate = batches.size / (time.process_time() - start)
+    print(f"{way.__name__}: {rate:,.0f} records/s, {resident_megabytes() - before:,.0f} MB more")
