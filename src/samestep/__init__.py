@@ -12,6 +12,7 @@ if TYPE_CHECKING:
     from samestep.data.manifest import Manifest
     from samestep.worker.group import Group
     from samestep.worker.job import Job, join
+    from samestep.worker.saved import load_state
     from samestep.worker.step import Part, Step
 
 __all__ = [
@@ -26,6 +27,7 @@ __all__ = [
     "Step",
     "UsageError",
     "join",
+    "load_state",
 ]
 _MODULES = (
     "core.errors",
@@ -34,6 +36,7 @@ _MODULES = (
     "worker.group",
     "worker.step",
     "worker.job",
+    "worker.saved",
 )
 
 

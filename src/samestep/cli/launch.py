@@ -6,12 +6,13 @@ agent. Only those few keep asking the leader for news, so its load does not grow
 
 import asyncio
 import time
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
 from typer import Option
 
-from samestep.cli.hosts import expand, own_place
+from samestep.cli.hosts import await_own_name, expand, own_place
 from samestep.cli.options import (
     AgentOptions,
     SecretFile,
@@ -21,9 +22,10 @@ from samestep.cli.options import (
 )
 from samestep.cli.plan import Plan
 from samestep.cli.progress import Progress
-from samestep.cli.run_folder import Note, RunFolder
+from samestep.cli.run_folder import RunFolder
 from samestep.cli.supervisor import End, Supervisor
 from samestep.core.errors import Exit, UsageError
+from samestep.storage.run_files import Note
 
 _POLL_S = 0.5
 _ALONE_S = 600.0
@@ -61,6 +63,7 @@ def launch(
     # With fewer hosts than coordinators, some share one, so the ledger suits any number of hosts.
     homes = [number % len(names) for number in range(coordinators)]
     home = RunFolder(folder)
+    options = replace(options, checkpoint_dir=home.choose_shared(options.checkpoint_dir))
     plan = Plan(
         options=options,
         folder=home.path,
@@ -72,11 +75,13 @@ def launch(
     supervisor = _OneMachine(plan, place)
     note = Note(plan.addresses, str(plan.secret_file) if plan.secret_file else None, launched=True)
     if plan.coordinators:
-        home.publish(note)
+        home.publish(note, options.checkpoint_dir)
     end = supervisor.supervise()
     if plan.coordinators and end.status is not None:
-        home.publish(Note(plan.addresses))
-    end.exit()
+        home.publish(Note(plan.addresses), options.checkpoint_dir)
+    if place == 0 or end.status is None:
+        end.report()
+    raise SystemExit(end.code)
 
 
 class _OneMachine(Supervisor):

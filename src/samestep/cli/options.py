@@ -67,6 +67,7 @@ class AgentOptions:
     until: Annotated[
         int | None, Option(min=0, metavar="STEP", help="Checkpoint and stop on entering this step.")
     ] = None
+    replay_from: Annotated[int | None, Option(min=0, hidden=True)] = None  # For `samestep replay`.
     verbose: Verbose = False
 
     def __post_init__(self) -> None:
@@ -89,6 +90,7 @@ class AgentOptions:
             checkpoint_every_s=self.checkpoint_every,
             keep_checkpoints=self.keep_checkpoints,
             until=self.until,
+            replay_from=self.replay_from,
         )
 
     def flags(self, *names: str) -> list[str]:

@@ -3,6 +3,7 @@
 import asyncio
 import socket
 from contextlib import ExitStack
+from dataclasses import replace
 from itertools import count
 from pathlib import Path
 from typing import Annotated
@@ -17,9 +18,10 @@ from samestep.cli.options import (
 )
 from samestep.cli.plan import Plan
 from samestep.cli.progress import Progress
-from samestep.cli.run_folder import Note, RunFolder
-from samestep.cli.supervisor import Supervisor
+from samestep.cli.run_folder import RunFolder
+from samestep.cli.supervisor import End, Supervisor
 from samestep.core.errors import UsageError
+from samestep.storage.run_files import Note
 
 MAX_LOCAL_MACHINES = 1024
 _POLL_S = 0.1  # Less than an agent takes to start, so none resumes a job that has just halted.
@@ -36,6 +38,12 @@ def run(
     ] = None,
 ) -> None:
     """Run a job on this machine, and restart whatever dies."""
+    run_job(options, folder, machines, spares, coordinators).exit()
+
+
+def run_job(
+    options: AgentOptions, folder: Path, machines: int, spares: int, coordinators: int | None
+) -> End:
     options.policy(machines)
     if coordinators is not None:
         check_coordinator_count(coordinators)
@@ -45,11 +53,12 @@ def run(
     before = len(home.note().coordinators)
     if before and coordinators not in (None, before):
         raise UsageError(f"{folder} has {before} coordinators, and their number cannot change")
+    options = replace(options, checkpoint_dir=home.choose_shared(options.checkpoint_dir))
     fresh = not home.ledgers() and options.checkpoint_dir is None
     with ExitStack() as stack:
         addresses = [reserve_port(stack) for _ in range(coordinators or before or 3)]
         home.make_secret()
-        home.publish(Note(addresses, str(home.secret_file)))
+        home.publish(Note(addresses, str(home.secret_file)), options.checkpoint_dir)
         plan = Plan(
             options=options,
             folder=home.path,
@@ -60,7 +69,7 @@ def run(
             agent_listen="127.0.0.1:0",
             locks=[lock],
         )
-        _WholeJob(plan, fresh=fresh, spares=spares).supervise().exit()
+        return _WholeJob(plan, fresh=fresh, spares=spares).supervise()
 
 
 class _WholeJob(Supervisor):

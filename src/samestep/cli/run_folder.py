@@ -1,9 +1,6 @@
 """The folder of `run` or `launch`. A run's is locked for as long as any of its processes lives.
 
-secret           the job's secret, readable by its owner alone
-run.json         how to reach the coordinators
-coordinator-N/   a ledger
-agent-N/         checkpoints
+It holds what `storage.run_files` lists, and `secret`, which only its owner can read.
 """
 
 import fcntl
@@ -15,26 +12,16 @@ from tempfile import NamedTemporaryFile
 
 import msgspec
 
-from samestep.core import entries
-from samestep.core.errors import DataError, UsageError
-from samestep.protocol.history import History
-from samestep.storage.ledger import DATABASE, most_advanced_log
+from samestep.core.errors import UsageError
+from samestep.storage.run_files import Note, RunFiles
 
 _LOCK_PATIENCE_S = 3.0
 
 
-class Note(msgspec.Struct):
-    coordinators: list[str] = []
-    secret_file: str | None = None  # None: the secret is in the environment.
-    launched: bool = False  # No lock spans machines, so this is set until the job ends.
-    version: int = 1
-
-
-class RunFolder:
+class RunFolder(RunFiles):
     def __init__(self, path: Path) -> None:
-        self.path = path.absolute()
+        super().__init__(path)
         self.secret_file = self.path / "secret"
-        self._note = self.path / "run.json"
 
     def lock(self) -> int:
         """Returns a descriptor that holds the lock. The run's processes inherit it."""
@@ -61,31 +48,22 @@ class RunFolder:
         if not self.secret_file.exists():
             _replace(self.secret_file, f"{secrets.token_hex(32)}\n".encode())
 
-    def publish(self, note: Note) -> None:
+    def choose_shared(self, given: Path | None) -> Path | None:
+        """The --checkpoint-dir in force: the one that was given, or else the one from before."""
+        before = self.shared()
+        if given is not None and before == self.path and given.resolve() != self.path.resolve():
+            raise UsageError(
+                f"{self.path} holds the job's history and checkpoints, so it is the job's "
+                "--checkpoint-dir. Leave that option out, or move the folder and name it there"
+            )
+        return before if given is None else given.absolute()
+
+    def publish(self, note: Note, shared: Path | None) -> None:
+        if shared is not None:
+            inside = shared.is_relative_to(self.path)
+            note.checkpoint_dir = str(shared.relative_to(self.path) if inside else shared)
         if note != self.note():
             _replace(self._note, msgspec.json.encode(note))
-
-    def note(self) -> Note:
-        try:
-            return msgspec.json.decode(self._note.read_bytes(), type=Note)
-        except FileNotFoundError:
-            return Note()
-        except msgspec.DecodeError as error:
-            raise DataError(f"{self._note} is damaged ({error}): delete it") from None
-
-    def ledgers(self) -> list[Path]:
-        """The coordinators' folders. The folder of one coordinator is accepted too."""
-        if (self.path / DATABASE).exists():
-            return [self.path]
-        return sorted(path for path in self.path.glob("coordinator-*") if path.is_dir())
-
-    def history(self) -> History:
-        if not (folders := self.ledgers()):
-            raise UsageError(f"{self.path} holds no run: give the --dir of `samestep run`")
-        history = History()
-        for index, payload in enumerate(most_advanced_log(folders).payloads):
-            history.apply(index, entries.decode(payload))
-        return history
 
 
 def _try_lock(descriptor: int, kind: int) -> bool:

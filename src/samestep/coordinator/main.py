@@ -4,13 +4,15 @@ import asyncio
 import logging
 import signal
 import time
+from collections.abc import Coroutine
 from pathlib import Path
 from typing import Any
 
 from samestep.coordinator import status
+from samestep.coordinator.archivist import Archivist
 from samestep.coordinator.replica import Replica
 from samestep.core import entries
-from samestep.core.entries import Entry, Resize, View
+from samestep.core.entries import Checkpoint, Entry, Halt, Resize, View
 from samestep.core.messages import (
     Accepted,
     Beat,
@@ -21,7 +23,7 @@ from samestep.core.messages import (
     ToLeader,
     Vote,
 )
-from samestep.core.status import StatusRequest
+from samestep.core.status import Page, PageRequest, StatusRequest
 from samestep.protocol.consensus import Message
 from samestep.protocol.history import History
 from samestep.protocol.leader import Leader
@@ -33,7 +35,8 @@ from samestep.transport.tcp import Endpoint
 log = logging.getLogger(__name__)
 _TICK_S = 0.05
 _LINGER_S = 30.0
-_Inbound = Message | ToLeader | StatusRequest | StopRequest | ResizeRequest
+_PAGE_ENTRIES = 512  # Few enough that commits and heartbeats pass between two pages.
+_Inbound = Message | ToLeader | StatusRequest | PageRequest | StopRequest | ResizeRequest
 
 
 def serve(
@@ -48,7 +51,7 @@ def serve(
 
     async def main() -> None:
         loop = asyncio.get_running_loop()
-        coordinator = Coordinator(loop, listen, coordinators, folder, secret)
+        coordinator = Coordinator(loop, listen, coordinators, folder, secret, checkpoint_dir)
         leave_at = float("inf")
 
         def leave(within_s: float) -> None:
@@ -62,7 +65,7 @@ def serve(
                 await asyncio.sleep(_TICK_S)
                 coordinator.tick()
         finally:
-            coordinator.replica.close()
+            coordinator.close()
 
     raise_descriptor_limit()
     run(main())
@@ -78,6 +81,7 @@ class Coordinator:
         coordinators: list[str],
         folder: Path,
         secret: bytes,
+        checkpoint_dir: Path | None = None,
     ) -> None:
         self.agents: dict[int, Link] = {}
         self.now = SteadyClock()
@@ -90,6 +94,9 @@ class Coordinator:
         self.replica = Replica(
             loop, me=address, coordinators=coordinators, folder=folder, secret=secret, listener=self
         )
+        self._learned = 0
+        self._archivist = checkpoint_dir and Archivist(checkpoint_dir, self.replica.read_range)
+        self._chores: set[asyncio.Task[None]] = set()  # They end when the lead does.
         self._server = Endpoint(loop, secret, _Inbound, self._receive, self._closed).listen(address)
 
     def tick(self) -> None:
@@ -97,13 +104,27 @@ class Coordinator:
         if self._leader is not None:
             self._leader.tick()
 
+    def close(self) -> None:
+        self.follow()
+        self.replica.close()
+
     # The replica's listener.
 
     def learned(self, index: int, payload: bytes) -> None:
         entry = entries.decode(payload)
         self._history.apply(index, entry)
+        self._learned = index + 1
+        if self._archivist:
+            self._archivist.add(payload)
         if self._leader is None:
             return
+        if self._archivist and isinstance(entry, Halt):
+            # Machines may vanish once they hear of it, so lead in silence until it is shared.
+            leader, self._leader = self._leader, None
+            self._begin(self._share_halt(self._archivist, leader, entry))
+            return
+        if self._archivist and isinstance(entry, Checkpoint) and len(self._chores) < 2:
+            self._begin(self._archivist.save())
         self._leader.learned(entry)
         if isinstance(entry, View):
             log.info("view %d from step %d: %s", entry.number, entry.start, entry.reason)
@@ -112,13 +133,52 @@ class Coordinator:
 
     def lead(self, term: int) -> None:
         log.info("leading term %d", term)
-        self._leader = Leader(self, self._history, term)
-        for agent in self.agents:
-            self.send(agent, Briefing(self._leader.standing))
+        if self._archivist:
+            self._begin(self._catch_up(self._archivist, term))
+        else:
+            self._take_office(term)
 
     def follow(self) -> None:
         self._leader = None
         self._resizers.clear()
+        for chore in self._chores:
+            chore.cancel()
+
+    def _take_office(self, term: int) -> None:
+        self._leader = Leader(self, self._history, term)
+        for agent in self.agents:
+            self.send(agent, Briefing(self._leader.standing))
+
+    # The ledger's copy in the shared folder.
+
+    async def _catch_up(self, archivist: Archivist, term: int) -> None:
+        missing = await archivist.missing()
+        for at in range(0, len(missing), _PAGE_ENTRIES):
+            page = missing[at : at + _PAGE_ENTRIES]
+            goal = self._learned + len(page)
+            self.replica.append(page)
+            while self._learned < goal:
+                await asyncio.sleep(0.001)
+        if missing:
+            log.warning("taking up the shared folder's history, at step %d", self._history.cursor)
+        elif self._history.halt:
+            await archivist.save()  # The last leader may have died before it could.
+        self._take_office(term)
+
+    async def _share_halt(self, archivist: Archivist, leader: Leader, halt: Halt) -> None:
+        await archivist.save()
+        self._leader = leader
+        leader.learned(halt)
+
+    def _begin(self, work: Coroutine[Any, Any, None]) -> None:
+        def ended(chore: asyncio.Task[None]) -> None:
+            self._chores.discard(chore)
+            if not chore.cancelled():
+                chore.result()  # An error ends the process.
+
+        chore = asyncio.create_task(work)
+        self._chores.add(chore)
+        chore.add_done_callback(ended)
 
     # The leader's port.
 
@@ -155,6 +215,9 @@ class Coordinator:
                     leader=leader,
                     reply=link.send,
                 )
+            case PageRequest(start):
+                page = self.replica.read_range(start, start + _PAGE_ENTRIES)
+                link.send(Page(start, [payload for _, payload in page], self._learned))
             case StopRequest():
                 if leader is not None:
                     leader.request_stop()

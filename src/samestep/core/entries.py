@@ -40,6 +40,9 @@ class Start(Record, frozen=True, tag=1):
     command: tuple[str, ...]
     directory: str
     environment: dict[str, str]  # Library versions and the like, to explain a later mismatch.
+    # Each source's records and weight, and whether it is read in blocks. Enough to work out most
+    # orders with no manifest at hand, and small enough to ride in every heartbeat.
+    sources: tuple[tuple[int, float, bool], ...] = ()
 
     @property
     def digest(self) -> int:

@@ -21,6 +21,7 @@ class Policy(Record, frozen=True):
     checkpoint_every_s: float = 300.0
     keep_checkpoints: int = 2  # Besides the initial one.
     until: int | None = None  # Checkpoint and stop on entering this step.
+    replay_from: int | None = None  # Start from no later state than this step's.
 
     @property
     def beat_s(self) -> float:

@@ -99,3 +99,15 @@ class Report(Record, frozen=True, tag=True):
     serial: int
     leader: str
     status: Status
+
+
+class PageRequest(Record, frozen=True, tag=True):
+    """Every coordinator answers with a `Page` of its own ledger."""
+
+    start: int
+
+
+class Page(Record, frozen=True, tag=True):
+    start: int
+    payloads: list[bytes]
+    length: int  # How many entries this coordinator knows a majority to have.

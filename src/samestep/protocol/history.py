@@ -51,6 +51,11 @@ class History:
         """Whether the initial state is settled."""
         return bool(self.commit_indexes or self.checkpoints)
 
+    @property
+    def origin(self) -> int:
+        """The first step that is this job's own. Earlier ones were run by another program."""
+        return self.forks[-1].step if self.forks else 0
+
     def may_become(self, start: Start) -> bool:
         """Only the limit may change, and only upward, unless the run has just been forked."""
         if self.start is None:

@@ -168,13 +168,20 @@ class Leader:
     def _close_step(self, view: View) -> Entry | None:
         history, standing = self._history, self.standing
         step = standing.step
+        closing_replay = standing.task is Task.CLOSE and step < history.cursor
+        if closing_replay and self._recorded(step).state_sample != self._tally.state_sample:
+            raise Verdict(
+                Exit.NOT_REPRODUCIBLE,
+                f"step {step}: the state is not what it was when the step was committed. "
+                "Likely cause: the update that follows a commit has changed.",
+            )
         self._saving.agreed(step)
         if standing.task is Task.FINISH:
             return None  # The tally still holds the votes that closed the job.
         if standing.task is Task.CLOSE:
             if standing.save:
                 return None
-            if history.start and step == history.start.limit:
+            if history.start and step == history.start.limit != self.roster.policy.until:
                 return Finish(step)
             raise Verdict(Exit.STOPPED, f"stopped at step {step}, with a checkpoint")
         names = {spec.name for spec in self._tally.outcomes}
@@ -291,7 +298,9 @@ class Leader:
             if self._stopping:
                 raise Verdict(Exit.STOPPED, f"stopped while waiting for {machines}")
             return None
-        recovery = plan_recovery(history, machines, roster.beats, roster.policy.until)
+        policy = roster.policy
+        latest = policy.until if policy.replay_from is None else policy.replay_from
+        recovery = plan_recovery(history, machines, roster.beats, latest)
         leavers = set(old) - set(machines) if self._resizing and len(machines) < len(old) else ()
         reason = self._reason or ("the job resumed" if history.view else "the job started")
         return View(

@@ -4,8 +4,10 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from samestep.core.entries import Machine, Source
+from samestep.core.errors import Exit
 from samestep.core.messages import Beat
 from samestep.protocol.history import History
+from samestep.protocol.tally import Verdict
 
 _MAX_DONORS = 16
 
@@ -48,4 +50,11 @@ def plan_recovery(
         return plan(live, Source.LIVE, expected, [each for each in held if held[each] == live])
     if stateless:
         return plan(last, Source.FRESH, None, [machines[0]])
+    if history.origin:
+        raise Verdict(
+            Exit.FAILED,
+            f"this job was forked at step {history.origin}, and no machine has a sound checkpoint "
+            f"from there up to step {last}. Earlier steps belong to {history.forks[-1].parent}, so "
+            "they cannot be replayed here. Bring a checkpoint back, or fork again.",
+        )
     return plan(0, Source.FRESH, initial.digest if initial else None, [machines[0]])

@@ -19,11 +19,12 @@ from samestep.core.errors import DataError
 FOLDER = "checkpoints"
 """Inside an agent's own folder."""
 
-_NAME = re.compile(r"step-(\d+)-([0-9a-f]{16})\.safetensors")
+_NAME = re.compile(r"step-(\d+)-([0-9a-f]{16})(\.fork)?\.safetensors")
 
 
-def file_name(step: int, digest: int) -> str:
-    return f"step-{step:09d}-{digest:016x}.safetensors"
+def file_name(step: int, digest: int, *, fork: bool = False) -> str:
+    """`fork` marks the state that a fork began with. Like the initial one, it is never pruned."""
+    return f"step-{step:09d}-{digest:016x}{'.fork' * fork}.safetensors"
 
 
 def write_whole(path: Path, content: bytes | memoryview) -> None:
@@ -90,7 +91,11 @@ class Checkpoints:
     def prune(self, oldest_kept: int) -> None:
         """Removes older checkpoints and their abandoned drafts, except the initial one."""
         for path in self._listing():
-            if (match := _NAME.match(path.name)) and 0 < int(match[1]) < oldest_kept:
+            if (
+                (match := _NAME.match(path.name))
+                and 0 < int(match[1]) < oldest_kept
+                and not match[3]
+            ):
                 with suppress(OSError):
                     path.unlink()
 

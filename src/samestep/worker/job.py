@@ -52,8 +52,7 @@ def join(
     The job ends after `epochs` or `steps`, whichever comes first, or after one epoch. With `slots`
     fixed, the result is the same at every world size.
     """
-    path = "" if isinstance(manifest, Manifest) else os.path.abspath(manifest)
-    corpus = manifest if isinstance(manifest, Manifest) else Manifest.load(path)
+    corpus = manifest if isinstance(manifest, Manifest) else Manifest.load(manifest)
     order = Order(corpus, seed=seed, global_batch=global_batch, slots=slots)
     if (order.slots or 0) > MAX_SLOTS or not -(2**63) <= order.seed < 2**64:
         raise UsageError(f"slots must be at most {MAX_SLOTS}, and seed must fit in 64 bits")
@@ -63,7 +62,9 @@ def join(
     settings = Settings(
         corpus.fingerprint, order.seed, order.batches, order.slots, ORDER_VERSION, state is None
     )
-    start = Start(settings, min(*limits, 2**63), path, tuple(sys.argv), os.getcwd(), describe())
+    sources = tuple((sum(each.counts), each.weight, bool(each.blocks)) for each in corpus.sources)
+    limit = min(*limits, 2**63)
+    start = Start(settings, limit, corpus.path, tuple(sys.argv), os.getcwd(), describe(), sources)
     return Job(session(), start, order, Feed(corpus, order), State(state))
 
 

@@ -1,0 +1,113 @@
+"""The ledger's copy in a shared checkpoint folder, from which new machines continue a job.
+
+It is a few immutable files. Each holds a run of entries that a majority had, and its name ends with
+the digest of all entries up to its last. So a listing tells whether a ledger agrees with the copy,
+and a deposed leader that is still writing can spoil nothing.
+"""
+
+import os
+import re
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from xxhash import xxh3_64_intdigest
+
+from samestep.core.errors import DataError
+from samestep.storage.checkpoints import write_whole
+
+FOLDER = "history"
+FORMAT_VERSION = 1
+_NAME = re.compile(r"entries-(\d+)-(\d+)-([0-9a-f]{16})\.v(\d+)")
+
+
+def extended(digest: int, payload: bytes) -> int:
+    """The digest of a history, from that of all but its last entry. An empty one has 0."""
+    return xxh3_64_intdigest(payload, digest)
+
+
+class Segment(NamedTuple):
+    start: int
+    stop: int
+    digest: int
+
+
+class Archive:
+    """Every method may block."""
+
+    def __init__(self, checkpoint_dir: Path) -> None:
+        self.path = checkpoint_dir / FOLDER
+
+    def segments(self) -> list[Segment]:
+        try:
+            names = os.listdir(self.path)
+        except (FileNotFoundError, NotADirectoryError):
+            return []
+        except OSError as error:
+            raise DataError(f"cannot read {self.path}: {error.strerror}") from error
+        found = [match for name in names if (match := _NAME.fullmatch(name))]
+        if other := {int(match[4]) for match in found} - {FORMAT_VERSION}:
+            raise DataError(
+                f"{self.path} has format {max(other)} and this samestep reads format "
+                f"{FORMAT_VERSION}; use the release that wrote it"
+            )
+        segments = (Segment(int(match[1]), int(match[2]), int(match[3], 16)) for match in found)
+        return sorted(segments, key=lambda segment: (segment.start, -segment.stop))
+
+    def length(self) -> int:
+        return max((segment.stop for segment in self.segments()), default=0)
+
+    def read(self) -> list[bytes]:
+        """All the entries. Raises `DataError` unless they are whole, and one history."""
+        while True:
+            segments = self.segments()
+            try:
+                return self._joined(segments)
+            except DataError:
+                if segments == self.segments():  # Or else a leader has just merged some.
+                    raise
+
+    def write(self, segment: Segment, payloads: Sequence[bytes]) -> None:
+        """Durably adds a segment, and removes those that it covers."""
+        try:
+            write_whole(self._file(segment), msgspec.msgpack.encode(payloads))
+            for old in self.segments():
+                if old != segment and segment.start <= old.start and old.stop <= segment.stop:
+                    self._file(old).unlink(missing_ok=True)
+        except OSError as error:
+            raise DataError(f"cannot write to {self.path}: {error.strerror}") from error
+
+    def create(self, payloads: Sequence[bytes]) -> None:
+        digest = 0
+        for payload in payloads:
+            digest = extended(digest, payload)
+        self.write(Segment(0, len(payloads), digest), payloads)
+
+    def _joined(self, segments: list[Segment]) -> list[bytes]:
+        payloads: list[bytes] = []
+        digests = [0]
+        for segment in segments:
+            if segment.start > len(payloads):
+                raise DataError(f"{self.path} lacks entries {len(payloads)} to {segment.start - 1}")
+            if segment.stop > len(payloads):
+                for payload in self._load(segment)[len(payloads) - segment.start :]:
+                    payloads.append(payload)
+                    digests.append(extended(digests[-1], payload))
+            if segment.stop > len(payloads) or digests[segment.stop] != segment.digest:
+                raise DataError(f"{self._file(segment)} is damaged, or belongs to another job")
+        return payloads
+
+    def _load(self, segment: Segment) -> list[bytes]:
+        path = self._file(segment)
+        try:
+            payloads = msgspec.msgpack.decode(path.read_bytes(), type=list[bytes])
+        except OSError as error:
+            raise DataError(f"cannot read {path}: {error.strerror}") from error
+        except msgspec.DecodeError as error:
+            raise DataError(f"{path} is damaged ({error})") from None
+        return payloads[: segment.stop - segment.start]
+
+    def _file(self, segment: Segment) -> Path:
+        start, stop, digest = segment
+        return self.path / f"entries-{start:09d}-{stop:09d}-{digest:016x}.v{FORMAT_VERSION}"

@@ -1,0 +1,81 @@
+"""What a job has left in a folder, read without changing it, even while the job runs.
+
+run.json         how to reach the coordinators, and where the shared checkpoint folder is
+coordinator-N/   a ledger
+agent-N/         checkpoints
+
+The folder may instead be a single coordinator's, or a shared checkpoint folder. A fork's folder is
+both a run's folder and its shared checkpoint folder.
+"""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+
+from samestep.core import entries
+from samestep.core.errors import DataError, UsageError
+from samestep.protocol.history import History
+from samestep.storage.archive import Archive
+from samestep.storage.checkpoints import FOLDER, Checkpoints
+from samestep.storage.ledger import DATABASE, most_advanced_log
+
+
+class Note(msgspec.Struct):
+    coordinators: list[str] = []
+    secret_file: str | None = None  # None: the secret is in the environment.
+    launched: bool = False  # No lock spans machines, so this is set until the job ends.
+    checkpoint_dir: str | None = None  # Relative if it is inside, so that the two can move.
+    version: int = 1
+
+
+class RunFiles:
+    def __init__(self, path: Path) -> None:
+        self.path = path.absolute()
+        self._note = self.path / "run.json"
+
+    def note(self) -> Note:
+        try:
+            return msgspec.json.decode(self._note.read_bytes(), type=Note)
+        except (FileNotFoundError, NotADirectoryError):
+            return Note()
+        except msgspec.DecodeError as error:
+            raise DataError(f"{self._note} is damaged ({error}): delete it") from None
+
+    def ledgers(self) -> list[Path]:
+        """The coordinators' folders."""
+        if (self.path / DATABASE).exists():
+            return [self.path]
+        return sorted(path for path in self.path.glob("coordinator-*") if path.is_dir())
+
+    def shared(self) -> Path | None:
+        """The shared checkpoint folder, if the job has one."""
+        if Archive(self.path).segments():
+            return self.path
+        named = self.note().checkpoint_dir
+        return None if named is None else self.path / named
+
+    def checkpoints(self) -> Checkpoints:
+        own = [self.path / FOLDER, *sorted(self.path.glob(f"agent-*/{FOLDER}"))]
+        return Checkpoints([shared, *own] if (shared := self.shared()) else own)
+
+    def payloads(self) -> Iterable[bytes]:
+        """The ledger, or its shared copy if the job has since gone on elsewhere."""
+        folders, shared = self.ledgers(), self.shared()
+        copied = Archive(shared).length() if shared else 0
+        if not folders and not copied:
+            raise UsageError(
+                f"{self.path} holds no run: give the --dir or the --checkpoint-dir of a job"
+            )
+        log = most_advanced_log(folders) if folders else None
+        if log is not None and log.position.length >= copied:
+            return log.payloads
+        assert shared is not None
+        own, copy = list(log.payloads if log else ()), Archive(shared).read()
+        return copy if copy[: len(own)] == own else own
+
+    def history(self) -> History:
+        history = History()
+        for index, payload in enumerate(self.payloads()):
+            history.apply(index, entries.decode(payload))
+        return history
