@@ -75,10 +75,11 @@ def launch(
     supervisor = _OneMachine(plan, place)
     note = Note(plan.addresses, str(plan.secret_file) if plan.secret_file else None, launched=True)
     if plan.coordinators:
-        home.publish(note, options.checkpoint_dir)
+        await_own_name(names[place])
+        home.publish(note)
     end = supervisor.supervise()
     if plan.coordinators and end.status is not None:
-        home.publish(Note(plan.addresses), options.checkpoint_dir)
+        home.publish(Note(plan.addresses))
     if place == 0 or end.status is None:
         end.report()
     raise SystemExit(end.code)

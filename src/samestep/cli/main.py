@@ -2,6 +2,7 @@
 
 import logging
 import os
+import signal
 import sys
 import traceback
 from collections.abc import Iterable
@@ -24,6 +25,12 @@ COMMANDS = {
     "metrics": "metrics",
     "stop": "control",
     "resize": "control",
+    "verify": "verify",
+    "show": "show",
+    "replay": "replay",
+    "diff": "diff",
+    "fork": "fork",
+    "timeline": "timeline",
 }
 _TAKE_A_SCRIPT = {"run", "launch", "agent", "replay"}
 
@@ -56,6 +63,7 @@ def main() -> None:
     # Or importing NumPy starts a thread on every core. Workers get a number of their own.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     logging.basicConfig(format="samestep: %(message)s")
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A script's `&` ignores it.
     try:
         build(COMMANDS.keys() & sys.argv[1:2] or COMMANDS)(prog_name="samestep")
     except UsageError as error:
@@ -66,6 +74,8 @@ def main() -> None:
         _leave(str(error))
     except OSError as error:
         _leave(f"{os.fsdecode(error.filename)}: {error.strerror}" if error.filename else str(error))
+    except KeyboardInterrupt:
+        sys.exit(Exit.INTERRUPTED)
     except Exception:
         traceback.print_exc()
         sys.exit(Exit.BUG)

@@ -21,6 +21,7 @@ from samestep.cli.progress import Progress
 from samestep.cli.run_folder import RunFolder
 from samestep.cli.supervisor import End, Supervisor
 from samestep.core.errors import UsageError
+from samestep.storage.mark import remove_mark
 from samestep.storage.run_files import Note
 
 MAX_LOCAL_MACHINES = 1024
@@ -57,8 +58,10 @@ def run_job(
     fresh = not home.ledgers() and options.checkpoint_dir is None
     with ExitStack() as stack:
         addresses = [reserve_port(stack) for _ in range(coordinators or before or 3)]
+        for address in addresses:
+            stack.callback(remove_mark, address)  # The next run has other ports.
         home.make_secret()
-        home.publish(Note(addresses, str(home.secret_file)), options.checkpoint_dir)
+        home.publish(Note(addresses, str(home.secret_file)))
         plan = Plan(
             options=options,
             folder=home.path,

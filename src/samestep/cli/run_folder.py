@@ -58,10 +58,14 @@ class RunFolder(RunFiles):
             )
         return before if given is None else given.absolute()
 
-    def publish(self, note: Note, shared: Path | None) -> None:
-        if shared is not None:
-            inside = shared.is_relative_to(self.path)
-            note.checkpoint_dir = str(shared.relative_to(self.path) if inside else shared)
+    def remember_shared(self, shared: Path) -> None:
+        """Call once a leader has accepted the folder, so that a mistaken one is not kept."""
+        note, inside = self.note(), shared.is_relative_to(self.path)
+        note.checkpoint_dir = str(shared.relative_to(self.path) if inside else shared)
+        self.publish(note)
+
+    def publish(self, note: Note) -> None:
+        note.checkpoint_dir = note.checkpoint_dir or self.note().checkpoint_dir
         if note != self.note():
             _replace(self._note, msgspec.json.encode(note))
 

@@ -17,13 +17,12 @@ from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple, NoReturn
 
-import typer
-
 from samestep.cli.client import Client, NoLeader
 from samestep.cli.options import read_secret
 from samestep.cli.plan import Plan
 from samestep.cli.processes import Processes
 from samestep.cli.progress import Progress
+from samestep.cli.run_folder import RunFolder
 from samestep.core.errors import Exit
 from samestep.core.messages import StopRequest
 from samestep.core.status import Status
@@ -42,13 +41,16 @@ class End(NamedTuple):
     reason: str
     status: Status | None = None  # If the ledger ended the job.
 
-    def exit(self) -> NoReturn:
-        if self.status is None or self.code is not Exit.FINISHED:
+    def report(self) -> None:
+        if self.reason != "finished":
             print(f"samestep: {self.reason}", file=sys.stderr)
         if self.status is not None and self.code in (Exit.FINISHED, Exit.STOPPED):
             steps = self.status.committed_steps
             print(f"{self.code.name.lower()} after {steps:,} steps, digest {self.status.digest}")
-        raise typer.Exit(self.code)
+
+    def exit(self) -> NoReturn:
+        self.report()
+        raise SystemExit(self.code)
 
 
 @dataclass(eq=False)
@@ -145,6 +147,8 @@ class Supervisor(ABC):
 
     async def _follow(self) -> None:
         earlier = None if self._fresh else (await self._status()).last_halt
+        if self.plan.coordinators and (shared := self.plan.options.checkpoint_dir):
+            RunFolder(self.plan.folder).remember_shared(shared)
         self.staff(self.plan.machines)
         while True:
             exited = [agent for agent in self.agents.values() if agent.unexplained is not None]
@@ -174,6 +178,7 @@ class Supervisor(ABC):
                 self.leaderless()
 
     def _note(self, status: Status) -> None:
+        # Pids repeat across machines, but the name of an agent's folder does not.
         ids = {(agent.pid, agent.home.rpartition("/")[2]): agent.id for agent in status.agents}
         for agent in self.agents.values():
             agent.agent_id = ids.get((agent.pid or 0, str(agent)), agent.agent_id)
@@ -207,7 +212,8 @@ class Supervisor(ABC):
         elif service.vain_starts >= (_MOST_CRASHES if service.crashes > 1 else _MOST_KILLS):
             self.finish(End(Exit.FAILED, f"{service} keeps dying: it last {how}"))
         else:
-            log.warning("%s %s; restarting it", service, how)
+            if code or not self.stopping:  # Slurm's SIGTERM ends the coordinators too.
+                log.warning("%s %s; restarting it", service, how)
             pause_s = min(0.1 * (2 ** min(service.crashes, 8) - 1), 10)
             asyncio.get_running_loop().call_later(pause_s, self._start, service)
 

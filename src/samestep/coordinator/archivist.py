@@ -21,6 +21,7 @@ class Archivist:
     def __init__(
         self, checkpoint_dir: Path, read_range: Callable[[int, int], list[tuple[int, bytes]]]
     ) -> None:
+        self.checkpoint_dir = checkpoint_dir
         self._archive, self._read_range = Archive(checkpoint_dir), read_range
         self._digests = array("Q", [0])  # Of the ledger's first 0, 1, 2, ... entries.
         self._turn = asyncio.Lock()

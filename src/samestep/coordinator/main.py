@@ -159,9 +159,9 @@ class Coordinator:
             self.replica.append(page)
             while self._learned < goal:
                 await asyncio.sleep(0.001)
-        if missing:
+        if missing and not self._folder.is_relative_to(archivist.checkpoint_dir):  # As a fork's is.
             log.warning("taking up the shared folder's history, at step %d", self._history.cursor)
-        elif self._history.halt:
+        if self._history.halt and not missing:
             await archivist.save()  # The last leader may have died before it could.
         self._take_office(term)
 

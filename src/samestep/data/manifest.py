@@ -184,13 +184,19 @@ class Manifest:
         """The id of each source's first record."""
         return starts([sum(source.counts) for source in self.sources])[:-1]
 
+    @cached_property
+    def _file_ids(self) -> list[Ids]:
+        """For each source, the id of each file's first record."""
+        pairs = zip(self.sources, self.first_ids, strict=True)
+        return [starts(source.counts) + first for source, first in pairs]
+
     def place(self, record_id: int) -> Place:
         """The file that holds a record. `Feed.offset` adds the byte offset."""
         if not 0 <= record_id < self.records:
             raise UsageError(f"record ids run from 0 to {self.records - 1}, not to {record_id}")
         number = int(holding(self.first_ids, np.array(record_id)))
         source = self.sources[number]
-        firsts = starts(source.counts) + self.first_ids[number]
+        firsts = self._file_ids[number]
         file = int(holding(firsts, np.array(record_id)))
         path = source.files.original(file) if source.files else None
         return Place(source.name, file, path, record_id - int(firsts[file]))

@@ -19,12 +19,22 @@ from samestep.core.errors import DataError
 FOLDER = "checkpoints"
 """Inside an agent's own folder."""
 
+_PIECE_BYTES = 1 << 20
 _NAME = re.compile(r"step-(\d+)-([0-9a-f]{16})(\.fork)?\.safetensors")
 
 
 def file_name(step: int, digest: int, *, fork: bool = False) -> str:
     """`fork` marks the state that a fork began with. Like the initial one, it is never pruned."""
     return f"step-{step:09d}-{digest:016x}{'.fork' * fork}.safetensors"
+
+
+def file_digest(path: Path) -> int:
+    """Reads a piece at a time, so the state need not fit in memory. Raises OSError."""
+    digest = offset = 0
+    with path.open("rb") as file:
+        while piece := file.read(_PIECE_BYTES):
+            digest, offset = digest + checksum(piece, offset), offset + len(piece)
+    return digest % 2**64
 
 
 def write_whole(path: Path, content: bytes | memoryview) -> None:
@@ -60,6 +70,13 @@ class Checkpoints:
             if match := _NAME.fullmatch(path.name):
                 found.setdefault((int(match[1]), int(match[2], 16)), []).append(path)
         return found
+
+    def sound_copy(self, step: int, digest: int) -> Path | None:
+        for path in self.paths().get((step, digest), ()):
+            with suppress(OSError):
+                if file_digest(path) == digest:
+                    return path
+        return None
 
     def save(self, step: int, state: NDArray[np.uint8]) -> int:
         digest = checksum(state)

@@ -1,0 +1,27 @@
+"""`samestep replay`: run one committed step again, here, and compare its bits with the ledger."""
+
+from typing import Annotated
+
+from typer import Option
+
+from samestep.cli.past import Folder, Past
+from samestep.cli.rerun import Script, Workers, refuse_parents_steps, rerun_to
+from samestep.storage.run_files import RunFiles
+
+
+def replay(
+    folder: Folder,
+    step: Annotated[int, Option(min=0, help="The step to rerun.")],
+    script: Script = None,
+    workers: Workers = None,
+) -> None:
+    """Rerun a step on this machine, from the checkpoint before it, and check it."""
+    files = RunFiles(folder)
+    past = Past(files.payloads())
+    commit = past.commit(step)
+    refuse_parents_steps(past, step)
+    with rerun_to(step + 1, files, past, script, workers):
+        if past.history.skips(step):
+            print(f"step {step} was skipped, and the state passes through it as the ledger says")
+        else:
+            print(f"step {step} gave the bits that the ledger holds, digest {commit.digest:016x}")
