@@ -220,8 +220,10 @@ class Leader:
             early = f"the program left its loop at step {standing.step}"
             raise Verdict(Exit.FINISHED, "finished" if standing.task is Task.FINISH else early)
         needed = view.machines + (view.donors if standing.step == view.start else ())
+        # A machine whose workers have exited may still owe another the state.
+        owing = standing.step == view.start and not self._exited.issuperset(view.needy)
         for machine in needed:
-            if machine.id not in self._exited and self.roster.lost(machine):
+            if (owing or machine.id not in self._exited) and self.roster.lost(machine):
                 self._abort = self._abort or f"the machine at {machine.address} went silent"
         # A late beat may be a dead agent's, from before the program was changed.
         beats = [beat for beat in self._member_beats() if beat.view == view.number]
