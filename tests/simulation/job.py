@@ -29,13 +29,25 @@ class Home:
     address: str
     workers: int
     files: dict = field(default_factory=dict)
+    full_until: float = 0.0
 
 
 class Job:
-    def __init__(self, world, *, coordinators, workers, policy, steps, slots, compute_s=0.001):
+    def __init__(
+        self,
+        world,
+        *,
+        coordinators,
+        workers,
+        policy,
+        steps,
+        slots,
+        compute_s=0.001,
+        stateless=False,
+    ):
         """`workers` has a count for each machine, spares included."""
         self.world, self.policy, self.slots, self.compute_s = world, policy, slots, compute_s
-        self.start = program.start(steps, slots)
+        self.start = program.start(steps, slots, stateless)
         self.homes = {f"a{n}": Home(f"a{n}", each) for n, each in enumerate(workers)}
         self.ids, self.addresses_by_id = count(1), {}
         self.unseeded = False  # If so, each process draws another initial state.
@@ -59,7 +71,7 @@ class Job:
         self.world.note("extension", steps, machines)
         for agent in self.agents():
             agent.die()
-        self.start = program.start(self.start.limit + steps, self.slots)
+        self.start = replace(self.start, limit=self.start.limit + steps)
         self.policy = replace(self.policy, machines=machines)
         self.referee.ending = None
         self.start_agents()
@@ -78,7 +90,10 @@ class Job:
 
 
 class JobFaults(Faults):
-    KINDS = (*Faults.KINDS, "kill_worker", "stall_worker", "rot", "resize", "stop", "misbehave")
+    KINDS = (
+        *Faults.KINDS,
+        *("kill_worker", "stall_worker", "misbehave", "rot", "fill_disk", "resize", "stop"),
+    )
     TRIGGERS = (
         *("Append", "Stored", "Chunk", "Vote", "Standing", "Briefing", "Fetch", "Piece"),
         *("Joined", "Admit", "Go", "Result", "Done", "Committed", "Donate", "Donation"),
@@ -125,15 +140,21 @@ class JobFaults(Faults):
         if (worker := self._worker(victim)) and self.random.random() < 0.2:
             self.world.note("nondeterminism", worker.address)
             self.job.referee.excused.add(Exit.NOT_REPRODUCIBLE)
-            if self.random.random() < 0.5:
+            if self.random.random() < 0.5 or self.job.start.settings.stateless:
                 worker.noise = self.random.uniform(1, 2)
             else:
-                worker.state = worker.state * (worker.state != worker.state[0])
+                worker.state = worker.state + 1
 
     def rot(self, victim):
         if (home := self.job.homes.get(victim)) and home.files:
             self.world.note("checkpoint rot", victim)
             home.files[self.random.choice(list(home.files))] = None
+
+    def fill_disk(self, victim):
+        if home := self.job.homes.get(victim):
+            self.world.note("full disk", victim)
+            self.job.referee.excused.add(Exit.FAILED)
+            home.full_until = self.world.now + self.long()
 
     def resize(self, _victim):
         machines = self.random.randint(1, len(self.job.homes))
@@ -193,8 +214,9 @@ def simulate(world):
             steps=random.choice([5, 7, 10]),
             slots=random.choice([None, None, 2, 7]),
             compute_s=random.choice([0.002, 0.05, 0.2]),
+            stateless=random.random() < 0.15,
         )
-        job.unseeded = random.random() < 0.3
+        job.unseeded = random.random() < 0.3 and not job.start.settings.stateless
         run_to_the_end(job)
         if job.referee.ending.code is Exit.FINISHED and random.random() < 0.2:
             job.extend(steps=3, machines=random.randint(1, len(job.homes)))

@@ -22,18 +22,18 @@ _FEATURES = np.float32(
 )
 
 
-def start(steps, slots):
-    return Start(Settings("corpus", 3, ((0, BATCH),), slots, 1, False), steps, "", (), "", {})
+def start(steps, slots, stateless):
+    return Start(Settings("corpus", 3, ((0, BATCH),), slots, 1, stateless), steps, "", (), "", {})
 
 
 def initial_state(salt):
-    """Weights, then how often each record has been seen. Each process draws its own weights."""
-    return np.concatenate([_FEATURES[salt % RECORDS], np.zeros(RECORDS, np.float32)])
+    return _FEATURES[salt % RECORDS]
 
 
-def updated(state, results):
-    change = np.float32(0.01) * results["grad"] + np.float32(1e-4) * results["back"]
-    return np.concatenate([state[:WIDTH] - change, state[WIDTH:] + np.float32(results["seen"])])
+def updated(state, results, settings):
+    if settings.stateless:
+        return state
+    return state - np.float32(0.01) * results["grad"] - np.float32(1e-4) * results["back"]
 
 
 @cache
@@ -55,7 +55,7 @@ def leaf(key, state, results, step, slot, slots):
         case "seen":
             return seen
         case "grad":
-            return features * state[:WIDTH] + features
+            return features * state + features
         case "mix":
             return results["grad"][:2] * np.float32(slot)
         case "back":

@@ -77,7 +77,9 @@ class Referee:
         history.apply(index, entry)
 
     def _halted(self, halt):
-        if halt.code is not Exit.STOPPED:
+        if halt.code is Exit.FAILED:
+            require("no space left" in halt.reason, f"the job failed: {halt.reason}")
+        elif halt.code is not Exit.STOPPED:
             self.ending = self.ending or halt
         view = self.history.view
         initial_state_lost = view and view.source is not Source.CHECKPOINT and view.state_digest
@@ -127,8 +129,10 @@ class Referee:
             self._states.append(states[0])
         self._commits.append(commit)
         self._results.append(program.expected_results(self._states[step], step, commit.slots))
-        self._states.append(program.updated(self._states[step], self._results[step]))
+        self._states.append(
+            program.updated(self._states[step], self._results[step], self._job.start.settings)
+        )
         epochs, rest = divmod(step + 1, program.STEPS_PER_EPOCH)
         if not rest:
-            counts = self._states[-1][program.WIDTH :]
+            counts = sum(results["seen"] for results in self._results)
             require((counts == epochs).all(), "an epoch did not hold each record once")

@@ -133,6 +133,9 @@ class Agent(Process):
 
     def save(self, step, state, then):
         def finish():
+            if self.world.now < self.home.full_until:
+                then(0, "no space left")
+                return
             self.home.files[step, checksum(state)] = state.copy()
             self.job.referee.saved.add((step, checksum(state)))
             then(checksum(state), "")

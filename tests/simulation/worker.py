@@ -73,7 +73,7 @@ class Worker(Process):
                 case Committed():
                     require(self.go and not self._body, f"{self.address} was committed mid-step")
                     self.job.referee.applied(self, self._results)
-                    self.state = program.updated(self.state, self._results)
+                    self.state = program.updated(self.state, self._results, self.job.start.settings)
                     self.step, self.go = self.step + 1, None
 
     def _begin(self, go):

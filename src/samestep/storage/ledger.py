@@ -4,7 +4,6 @@
 check is kept aside and treated as empty, which the consensus rules survive.
 """
 
-import fcntl
 import logging
 import os
 import sqlite3
@@ -21,6 +20,7 @@ from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import DataError, UsageError
 from samestep.protocol.consensus import Block, Outline, Position, Write
+from samestep.storage.lock import lock_folder
 
 logger = logging.getLogger(__name__)
 
@@ -69,18 +69,7 @@ class Ledger:
 
     def __init__(self, folder: Path, *, coordinators: int) -> None:
         self._path = folder / DATABASE
-        try:
-            folder.mkdir(parents=True, exist_ok=True)
-            self._lock = os.open(folder, os.O_RDONLY)
-        except OSError as error:
-            raise DataError(f"cannot use {folder} for a ledger: {error.strerror}") from error
-        try:
-            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            os.close(self._lock)
-            raise UsageError(
-                f"{folder} is in use by another coordinator; give each one a folder of its own"
-            ) from None
+        self._lock = lock_folder(folder, "coordinator")
         try:
             try:
                 self._open(coordinators)
