@@ -80,6 +80,7 @@ def test_bad_bytes_and_wrong_secrets_cost_only_the_connection(shell):
     cluster.end()
 
 
+@pytest.mark.slow
 def test_status_metrics_and_stop_by_address(shell):
     cluster = Cluster(shell, 3)
     agent = shell.start("agent", cluster.flag, "--dir", "a", "--workers", 2, *shell.endless)

@@ -11,6 +11,8 @@ from contextlib import suppress
 
 import pytest
 
+from samestep.storage.mark import mark_path
+
 RUN = "run", "--dir", "run"
 SMALL = *RUN, "--coordinators", 1
 
@@ -34,6 +36,7 @@ def test_a_job_finishes_and_its_folder_tells_of_it(shell):
     assert digest_of(run) in shell.run("status", "--dir", "run", "--watch").out
 
 
+@pytest.mark.slow
 def test_each_run_ends_by_its_own_halt(shell):
     stopped = shell.run(*SMALL, "--until", 5, shell.script, code=75)
     assert "stopped after 5 steps" in stopped.out
@@ -77,9 +80,11 @@ def test_a_signal_leaves_nothing_behind(shell, number, code, state):
     status = shell.run("status", "--dir", "run", "--json").json
     assert status["state"] == state
     assert status["committed_steps"] >= seen.committed_steps
+    assert not mark_path(seen.coordinators[0].address).exists() or number == signal.SIGKILL
     assert state != "stopped" or status["checkpoints"][-1] == status["committed_steps"]
 
 
+@pytest.mark.slow
 def test_resize_and_stop(shell):
     run = shell.start(*SMALL, *shell.endless)
     shell.status_when(lambda now: now.committed_steps)
@@ -95,6 +100,7 @@ def test_resize_and_stop(shell):
     assert "restarting" not in run.err
 
 
+@pytest.mark.slow
 def test_a_crashing_program_ends_the_run_with_its_traceback(shell):
     assert "ZeroDivisionError" in shell.run(*SMALL, shell.script, "--crash", code=1).err
     shown = shell.run("status", "--dir", "run", env={"COLUMNS": "300"}).out
@@ -150,6 +156,7 @@ def test_an_agent_killed_during_a_stop_does_not_resume_the_job(shell, delay_step
     assert "stopped after 20 steps" in run.ends_with(75).out
 
 
+@pytest.mark.slow
 def test_a_terminal_gets_a_live_line_and_ctrl_c(shell):
     terminal, device = pty.openpty()
     streams = dict.fromkeys(("stdin", "stdout", "stderr"), device)

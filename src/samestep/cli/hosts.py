@@ -1,8 +1,10 @@
 """A list of hosts in Slurm's notation, and which of them this machine is."""
 
+import logging
 import os
 import re
 import socket
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import islice
@@ -10,6 +12,9 @@ from itertools import islice
 from samestep.cli.options import MAX_MACHINES
 from samestep.core.errors import UsageError
 
+log = logging.getLogger(__name__)
+
+_NAME_PATIENCE_S = 120
 _ITEM = re.compile(r"(?:[^\s,\[]|\[[^\]]*\]?)+")
 _BRACKET = re.compile(r"(.*?)\[(\d{1,9}(?:-\d{1,9})?(?:,\d{1,9}(?:-\d{1,9})?)*)\](.*)")
 _HOST = re.compile(r"[\w.-]+", re.ASCII)
@@ -58,6 +63,17 @@ def own_place(hosts: list[str], name: str | None) -> int:
             "give --host, spelled as in --hosts"
         )
     return places[0]
+
+
+def await_own_name(host: str) -> None:
+    """A new pod's name is unknown to DNS at first, or still means the pod that it replaces."""
+    for waited_s in range(_NAME_PATIENCE_S):
+        if _is_local(host):
+            return
+        if waited_s == 5:
+            log.warning("waiting for %s to resolve to an address of this machine", host)
+        time.sleep(1)
+    raise UsageError(f"{host} is not an address of this machine: check --hosts and --host")
 
 
 def _is_local(host: str) -> bool:

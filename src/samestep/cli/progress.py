@@ -26,13 +26,13 @@ def headline(status: Status) -> str:
     parts = [f"step {status.committed_steps:,}{total}"]
     if status.state == "replaying":
         parts.append(f"replaying step {status.step:,}")
+    if status.waiting_for:
+        parts.append(f"waiting for {status.waiting_for}")
     elif status.state == "running" and status.steps_per_s and status.total_steps is not None:
         rate = status.steps_per_s
         left_s = max(status.total_steps - status.committed_steps, 0) / rate
         parts.append(f"{rate:,.0f} steps/s" if rate >= 100 else f"{rate:.3g} steps/s")
         parts.append(f"{timedelta(seconds=round(min(left_s, 1e10)))} left")
-    if status.waiting_for:
-        parts.append(f"waiting for {status.waiting_for}")
     return ", ".join(parts)
 
 

@@ -8,14 +8,13 @@ from typing import Annotated
 import msgspec
 from rich.console import Console
 from rich.live import Live
-from rich.table import Table
 from rich.text import Text
 from typer import Option
 
 from samestep.cli.client import TIMEOUT_S, NoLeader, Target
 from samestep.cli.options import SecretFile
 from samestep.cli.progress import headline
-from samestep.core.status import Coordinator, Status
+from samestep.core.status import Coordinator, Fault, Status
 
 Folder = Annotated[Path | None, Option("--dir", help="The folder of `samestep run`.")]
 Addresses = Annotated[
@@ -49,7 +48,7 @@ def status(
 
 def print_status(news: Status | NoLeader, *, json: bool) -> None:
     if not json:
-        Console().print(_table(news))
+        print(_text(news), flush=True)
     elif isinstance(news, Status):
         print(msgspec.json.encode(news).decode(), flush=True)
     else:
@@ -65,7 +64,7 @@ def _watch(target: Target, timeout_s: float, *, json: bool) -> None:
         return
     with Live(console=console, auto_refresh=False) as live:
         for news in _updates(target, timeout_s):
-            live.update(_table(news), refresh=True)
+            live.update(Text(_text(news)), refresh=True)
 
 
 def _updates(target: Target, timeout_s: float) -> Iterator[Status | NoLeader]:
@@ -81,15 +80,14 @@ def _updates(target: Target, timeout_s: float) -> Iterator[Status | NoLeader]:
         time.sleep(_WATCH_EVERY_S)
 
 
-def _table(news: Status | NoLeader) -> Table:
-    table = Table.grid(padding=(0, 2))
-    table.add_column(style="bold", no_wrap=True)
-    table.add_column(overflow="fold")
-    rows = _rows(news) if isinstance(news, Status) else [("state", "no leader answers")]
-    for label, text in *rows, ("coordinators", "\n".join(map(_coordinator, news.coordinators))):
-        if text:
-            table.add_row(label, Text(text))  # Not markup: it may quote the user's program.
-    return table
+def _text(news: Status | NoLeader) -> str:
+    rows = list(_rows(news)) if isinstance(news, Status) else [("state", "no leader answers")]
+    rows.append(("coordinators", "\n".join(map(_coordinator, news.coordinators))))
+    return "\n".join(
+        f"{'' if number else label:14}{line}"
+        for label, text in rows
+        for number, line in enumerate(text.splitlines())
+    )
 
 
 def _rows(status: Status) -> Iterator[tuple[str, str]]:
@@ -98,24 +96,19 @@ def _rows(status: Status) -> Iterator[tuple[str, str]]:
     yield "progress", headline(status)
     yield "digest", status.digest
     spares = sum(agent.spare for agent in status.agents)
-    yield (
-        "world",
-        f"{status.world_size} workers on {status.machines} machines, "
-        f"{spares} spare, view {status.view}",
-    )
+    sizes = f"workers {status.world_size}, machines {status.machines}, spares {spares}"
+    yield "world", f"{sizes}, view {status.view}"
     phases = status.step_time_s.items()
     yield "step time", ", ".join(f"{phase} {time_s * 1e3:,.1f} ms" for phase, time_s in phases)
     yield "slowest", ", ".join(f"rank {rank} in {n} steps" for rank, n in status.slowest_ranks)
     yield "results", ", ".join(f"{key} {value:.6g}" for key, value in status.scalars.items())
     yield "checkpoints", ", ".join(f"step {step}" for step in status.checkpoints[-5:])
-    yield (
-        "faults",
-        "\n".join(
-            f"{time.strftime('%b %d %H:%M:%S', time.localtime(fault.time))} "
-            f"step {fault.step}: {fault.reason}"
-            for fault in status.faults
-        ),
-    )
+    yield "faults", "\n".join(map(_fault, status.faults))
+
+
+def _fault(fault: Fault) -> str:
+    when = time.strftime("%b %d %H:%M:%S", time.localtime(fault.time))
+    return f"{when} step {fault.step}: {fault.reason}"
 
 
 def _coordinator(one: Coordinator) -> str:

@@ -7,7 +7,7 @@ from pathlib import Path
 from statistics import fmean
 from typing import Protocol
 
-from samestep.core.entries import Halt
+from samestep.core.entries import Halt, Source
 from samestep.core.errors import Exit
 from samestep.core.messages import Beat, Standing, Task
 from samestep.core.status import (
@@ -71,7 +71,6 @@ def answer(
 def recorded(history: History) -> Status:
     """All that the ledger alone can tell, as of a job that no process is running."""
     view, commits = history.view, history.recent_commits
-    span_s = commits[-1].time - commits[0].time if commits else 0
     scalars = commits[-1].scalars if commits else {}
     return Status(
         state=_HALTED.get(history.halt.code, "failed") if history.halt else "interrupted",
@@ -83,7 +82,7 @@ def recorded(history: History) -> Status:
         world_size=view.world_size if view else 0,
         machines=len(view.machines) if view else 0,
         wanted_machines=len(view.machines) if view else 0,
-        steps_per_s=(len(commits) - 1) / span_s if span_s > 0 else None,
+        steps_per_s=_steps_per_s(history),
         step_time_s={
             phase: fmean([getattr(commit.timing, f"{phase}_us") for commit in commits]) / 1e6
             for phase in (_PHASES if commits else ())
@@ -103,8 +102,9 @@ def recorded(history: History) -> Status:
 def _live(history: History, leader: Leader, request: StatusRequest) -> Status:
     status, beats, standing = recorded(history), leader.roster.beats, leader.standing
     machines = history.view.machines if history.view and not history.halt else ()
-    status.waiting_for, status.wanted_machines = leader.waiting_for, leader.wanted_machines
+    status.wanted_machines = leader.wanted_machines
     if not history.halt or beats.keys() - history.farewells.keys():
+        status.waiting_for = leader.waiting_for
         if history.halt or standing.task is Task.WAIT:
             status.state = "waiting"
         else:
@@ -122,6 +122,14 @@ def _live(history: History, leader: Leader, request: StatusRequest) -> Status:
             rank = len(status.workers)
             status.workers.append(Worker(rank, pids.get(local) or None, _hex(machine.id)))
     return status
+
+
+def _steps_per_s(history: History) -> float | None:
+    """Faults count against it, but not the time for which the job was not running."""
+    starts = (view.time for view in history.recent_views if view.source is not Source.LIVE)
+    since = max(starts, default=0.0)
+    times = [commit.time for commit in history.recent_commits if commit.time > since]
+    return (len(times) - 1) / (times[-1] - times[0]) if times and times[-1] > times[0] else None
 
 
 def _ending(halt: Halt) -> Ending:
