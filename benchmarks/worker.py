@@ -69,7 +69,7 @@ def main(options: Options) -> None:
     if options.torch:
         importlib.import_module("torch")
     manifest = samestep.Manifest.from_counts(uneven(options.records, options.files, spread=2))
-    program, recorder, step = Program(options), Recorder(options, agent()), None
+    program, recorder = Program(options), Recorder(options, agent())
     with samestep.join(
         manifest,
         seed=7,
@@ -83,9 +83,9 @@ def main(options: Options) -> None:
             if step.rank == 0 and not step.replayed:
                 recorder.tick(step.number)
             program.update(step, results)
-    if step is not None and step.rank == 0:
+    if job.rank == 0:
         own_bytes = options.size * (plain + options.state)
-        recorder.report(f"samestep ({options.interface})", step.world_size, own_bytes)
+        recorder.report(f"samestep ({options.interface})", job.world_size, own_bytes)
 
 
 if __name__ == "__main__":
