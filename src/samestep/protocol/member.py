@@ -12,6 +12,7 @@ import numpy as np
 from samestep.core.combine import Bytes
 from samestep.core.entries import Machine, Source, View
 from samestep.core.errors import Exit
+from samestep.core.evaluation import Answer, Evaluated, Grant, Wanted
 from samestep.core.messages import (
     Beat,
     Briefing,
@@ -46,6 +47,7 @@ from samestep.core.spec import Name
 from samestep.protocol.attempt import Attempt
 from samestep.protocol.crew import Crew, Run, Seat
 from samestep.protocol.exchange import Garbled
+from samestep.protocol.farm import Errands
 from samestep.protocol.healer import Healer
 from samestep.protocol.layout import Layout, checkpoint_writers, ranks_by_place, vote_team
 from samestep.protocol.ports import MemberPort
@@ -64,6 +66,7 @@ class Member:
         self.standing = Standing(0, 0, 0, 0, Task.WAIT)
         self.step = 0
         self._port, self._me, self._policy = port, me, policy
+        self._errands = Errands(port, self.crew, me.id)
         self._layout: Layout | None = None
         self._attempt: Attempt | None = None
         self._healer: Healer | None = None
@@ -89,6 +92,7 @@ class Member:
     def beat(self) -> None:
         self._beat_at, self._was_idle = self._port.now(), self._idle()
         self._port.network.to_leader(self.report())
+        self._errands.repeat()
 
     def report(self) -> Beat:
         self._beats += 1
@@ -125,6 +129,8 @@ class Member:
             self.beat()
 
     def unreachable(self, machine: Machine, reason: str) -> None:
+        if self.crew.seats and all(seat.finished for seat in self.crew.seats):
+            return  # Ranks that have left the loop need nobody, and nobody should be waited for.
         if self.view and (machine in self.view.machines or machine in self.view.donors):
             self._unreachable.add(machine.id)
             self._abort(f"{self._me.address} cannot reach {machine.address}: {reason}")
@@ -146,6 +152,8 @@ class Member:
                 for seat in [each for each in self.crew.seats if each.rank in message.ranks]:
                     self.crew.replace(seat, show_stack=True)
                     self._abort(f"rank {seat.rank} stayed late and was replaced")
+            case Grant() | Answer():
+                self._errands.hear(message)
             case Farewell():
                 self._port.leave(message)
 
@@ -356,6 +364,10 @@ class Member:
                     self._healer.obtained(data)
             case Unhurried():
                 seat.unhurried = message.on
+            case Wanted():
+                self._errands.want(seat, message)
+            case Evaluated():
+                seat.ask = None
             case Crashing():
                 seat.last_words = message
 
