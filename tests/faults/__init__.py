@@ -1,0 +1,1 @@
+"""Faults on real processes. Each is confirmed to have fired, and must leave the same bits."""

@@ -1,0 +1,139 @@
+"""The job that the faults hit. Any record, slot or step that is lost or repeated changes its model.
+
+Each step has two rounds of reductions: one in overlapping groups, then one that depends on it.
+`--flaw` breaks one of the rules that a program must keep.
+"""
+
+import argparse
+import hashlib
+import json
+import os
+import traceback
+from pathlib import Path
+
+import numpy as np
+from traps import passing
+
+import samestep
+
+FOLDER = Path(os.environ["FAULT_FOLDER"])
+FLAWS = "crash", "abort", "glutton", "noise", "drift", "forgotten", "impure", "unseeded"
+
+parser = argparse.ArgumentParser()
+parser.add_argument("--manifest")
+parser.add_argument("--records", type=int, default=211)
+parser.add_argument("--batch", type=int, default=24)
+parser.add_argument("--steps", type=int, default=12)
+parser.add_argument("--slots", type=int)
+parser.add_argument("--seed", type=int, default=7)
+parser.add_argument("--floats", type=int, default=20_011)
+parser.add_argument("--map-reduce", action="store_true")
+parser.add_argument("--stateless", action="store_true")
+parser.add_argument("--flaw", choices=FLAWS)
+parser.add_argument("--flaw-step", type=int, default=5)
+args = parser.parse_args()
+
+
+def at(point, step):
+    passing(point, step, os.environ["RANK"])
+
+
+def flawed(flaw, step):
+    return args.flaw == flaw and step >= args.flaw_step
+
+
+class Optimizer:
+    """Like torch's, it has no momentum until its first step, so a joiner's begins empty."""
+
+    def __init__(self):
+        self.momentum, self.steps = None, 0
+
+    def update(self, weights, gradient):
+        self.momentum = gradient + (0 if self.momentum is None else 0.5 * self.momentum)
+        weights -= 0.01 * self.momentum
+        self.steps += 1
+
+    def state_dict(self):
+        if any(frame.f_code.co_name == "snapshot" for frame, _ in traceback.walk_stack(None)):
+            at("donating", self.steps)
+        return {"momentum": self.momentum, "steps": self.steps}
+
+    def load_state_dict(self, saved):
+        at("restoring", saved["steps"])
+        self.momentum, self.steps = saved["momentum"], saved["steps"]
+
+
+manifest = args.manifest or samestep.Manifest.from_counts([args.records])
+ramp = np.linspace(-1, 1, args.floats, dtype=np.float32)
+weights = np.random.default_rng(None if args.flaw == "unseeded" else 0).random(len(ramp), "f4")
+seen, optimizer = np.zeros(args.records, np.int64), Optimizer()
+state = {"weights": weights, "seen": seen, "optimizer": optimizer}
+if args.flaw == "forgotten":
+    del state["optimizer"]
+
+
+def gradient(part):
+    content = sum(map(sum, part.records)) if args.manifest else part.ids.sum()
+    scale = np.float32(content % 1009 / 1009 + np.random.random())
+    return {"grad": scale * ramp + weights / 7, "seen": np.bincount(part.ids, minlength=len(seen))}
+
+
+def misbehave(step):
+    if flawed("crash", step.number):
+        raise ArithmeticError("a poisoned record")
+    if flawed("abort", step.number):
+        os.abort()
+    if flawed("glutton", step.number):
+        np.empty(1 << 50, np.uint8)
+
+
+def body(step):
+    at("computing", step.number)
+    groups = [samestep.Group("even", range(0, step.slots, 2))]
+    groups.append(samestep.Group("upper", range(step.slots // 2, step.slots)))
+    values = {}
+    for part in step.parts:
+        if part.slot == 1:
+            misbehave(step)
+        values[part.slot] = value = gradient(part)
+        if flawed("noise", step.number) and part.slot == 0:
+            value["grad"] += os.getpid()
+        part.contribute("seen", value["seen"])
+        for group in groups[:: -1 if step.rank % 2 else 1]:
+            if part.slot in group:
+                part.contribute("mean", value["grad"], op="mean", group=group)
+    seen_now = step.result("seen")
+    for slot, value in values.items():
+        for group in groups:
+            if slot in group:
+                value["grad"] = value["grad"] + step.result("mean", group=group)
+    at("between", step.number)
+    for part in step.parts:
+        part.contribute("grad", values[part.slot]["grad"])
+    at("contributed", step.number)
+    total = {"grad": step.result("grad"), "seen": seen_now}
+    if flawed("impure", step.number):
+        weights[0] += 1
+    at("returning", step.number)
+    return total
+
+
+at("starting", 0)
+with samestep.join(
+    manifest,
+    seed=args.seed,
+    global_batch=args.batch,
+    steps=args.steps,
+    slots=args.slots,
+    state=None if args.stateless else state,
+) as job:
+    for step, total in job.map_reduce(gradient) if args.map_reduce else job.steps(body):
+        at("replayed" if step.replayed else "committed", step.number)
+        if not args.stateless:
+            optimizer.update(weights, total["grad"] / step.slots)
+            seen += total["seen"]
+        if flawed("drift", step.number) and job.rank == 1:
+            weights[0] += 1
+    at("finished", args.steps)
+    model = {"weights": hashlib.sha256(weights).hexdigest(), "seen": seen.tolist()}
+    (FOLDER / f"model-{job.rank}.json").write_text(json.dumps(model))

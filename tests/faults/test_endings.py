@@ -1,0 +1,133 @@
+"""Stopping, resuming, extending and finishing, with faults at each."""
+
+import signal
+
+import pytest
+
+from samestep.core.entries import Commit
+from samestep.core.errors import Exit
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.mark.parametrize("how", ["stop", "SIGTERM to one agent", "SIGTERM to all processes"])
+def test_a_stop_saves_a_checkpoint_so_that_resuming_replays_nothing(make, fault_free, how):
+    job = make(machines=2, workers=2)
+    trap = job.hold("between", 5, 0)
+    if how == "stop":
+        job.stop()
+    else:
+        job.signal(signal.SIGTERM, *(job.descendants() if "all" in how else ["agent-1"]))
+    job.reviewed()
+    trap.release()
+    if "all" in how:  # The coordinators leave after the last agent.
+        job.until(lambda: not job.descendants())
+        job.start(*job.coordinators)
+    job.ends(Exit.STOPPED, "with a checkpoint")
+    assert [job.processes[f"agent-{each}"].returncode for each in (0, 1)] == [Exit.STOPPED] * 2
+    assert job.checkpoints(6)
+    assert not job.passed("finished")
+    assert job.start().result() == fault_free(job)
+    assert not job.passed("replayed")
+
+
+@pytest.mark.parametrize("victim", ["worker", "machine", "leader"])
+def test_a_stop_survives_a_fault_during_its_checkpoint(make, fault_free, victim):
+    job = make(machines=2)
+    trap, donor = job.hold("between", 5, 0), job.trap("donating", 6, 1)
+    job.signal(signal.SIGTERM, job.agent_of(0))
+    job.reviewed()
+    trap.release()
+    job.caught(donor)
+    if victim == "worker":
+        job.kill(donor.pid)
+    else:
+        job.restart(job.leader() if victim == "leader" else job.agent_of(1))
+    donor.release()
+    assert job.ends(Exit.STOPPED, "with a checkpoint").committed_steps == 6
+    assert job.start().result() == fault_free(job)
+
+
+def test_a_job_that_waits_for_a_machine_can_be_stopped(make, fault_free):
+    job = make(machines=2, machine_timeout=2)
+    trap = job.hold("between", 5, 0)
+    job.kill(job.agent_of(1))
+    trap.release()
+    job.waits_for("1 more of 2 machines")
+    job.stop()
+    assert job.ends(Exit.STOPPED).committed_steps == 5
+    assert job.start().result() == fault_free(job)
+
+
+def test_a_replay_can_be_stopped(make, fault_free):
+    job = make(machines=2)
+    job.hold("computing", 8, 0)
+    trap = job.trap("between", 3, 0)
+    job.restart(*job.agents)
+    job.caught(trap)
+    job.stop()
+    trap.release()
+    assert job.ends(Exit.STOPPED).committed_steps == 8
+    assert job.start().result() == fault_free(job)
+
+
+def test_resuming_twice_in_one_epoch_on_other_machines(make, fault_free):
+    job = make(program={"slots": 6})
+    for machines, workers, until in (3, 1, 3), (1, 4, 6):
+        job.machines, job.options = machines, {"workers": workers, "until": until}
+        assert job.start().ends(Exit.STOPPED).committed_steps == until
+    job.machines, job.options = 4, {"workers": 2}
+    assert job.start().result() == fault_free(job)
+    assert len(job.passed("committed", who=0)) == 12
+    assert not job.passed("replayed")
+
+
+def test_a_finished_job_can_be_run_again_and_extended(make, fault_free):
+    job = make(machines=2)
+    assert job.start().result() == job.start().result() == fault_free(job)
+    assert len(job.passed("finished")) == 4
+    job.program["steps"] = 20
+    job.kill(job.hold("computing", 12, 1).pid)
+    assert job.result() == fault_free(job)
+    job.close()
+    assert [each.step for each in job.ledger(Commit)] == list(range(20))
+
+
+@pytest.mark.parametrize(
+    ("change", "words"),
+    [
+        ({"seed": 8}, "seed was 7"),
+        ({"batch": 25}, "global_batch was"),
+        ({"records": 212}, "manifest was"),
+        ({"steps": 11}, "the limit in steps was 12"),
+        ({"floats": 5}, "'weights'"),
+    ],
+)
+def test_a_resume_with_other_settings_is_refused_and_harms_nothing(make, fault_free, change, words):
+    job = make(machines=2)
+    job.hold("computing", 5, 0)
+    job.kill(*job.agents)
+    job.program = change
+    assert job.start().ends(Exit.USAGE, words).committed_steps == 5
+    job.program = {}
+    assert job.start().result() == fault_free(job)
+
+
+def test_a_rank_that_dies_after_all_others_have_exited_gets_the_final_state(make, fault_free):
+    job = make(machines=2, workers=2)
+    trap = job.hold("finished", 12, 3)
+    job.status(lambda status: [each.rank for each in status.workers if each.pid] == [3])
+    job.kill(trap.pid)
+    assert job.result() == fault_free(job)
+    assert [len(job.passed("finished", who=rank)) for rank in range(4)] == [1, 1, 1, 2]
+    assert not job.passed("replayed")
+
+
+def test_a_machine_that_dies_once_its_ranks_have_exited_is_not_waited_for(make, fault_free):
+    job = make(machines=2, machine_timeout=2)
+    trap = job.hold("finished", 12, 0)
+    job.status(lambda status: not status.workers[1].pid)
+    job.kill(*set(job.agents) - {job.agent_of(0)})
+    job.status(lambda status: len(status.agents) == 1)
+    trap.release()
+    assert job.result() == fault_free(job)

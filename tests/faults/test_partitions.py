@@ -1,0 +1,110 @@
+"""Whole, partial and one-way partitions, made with nftables between network namespaces."""
+
+import pytest
+
+from .network import Network
+
+pytestmark = pytest.mark.slow
+CUTS = {
+    "both ways": {},
+    "one way": {"one_way": True},
+    "reset": {"verdict": "reject with tcp reset"},
+}
+each_cut = pytest.mark.parametrize("cut", CUTS.values(), ids=CUTS)
+
+
+@pytest.fixture
+def job(make):
+    """Three machines, with rank 0 held in the middle of step 5, and again at step 8."""
+    job = make(Network, machine_timeout=2)
+    job.now, job.later = job.hold("between", 5, 0), job.trap("computing", 8, 0)
+    job.ranks = [job.agent_of(rank) for rank in range(3)]
+    return job
+
+
+def add_spare(job):
+    job.start("agent-3").status(lambda status: len(status.agents) == 4)
+
+
+def heal_and_finish(job):
+    job.heal()
+    job.later.release()
+    return job.result()
+
+
+@each_cut
+def test_a_spare_replaces_one_end_of_a_bad_link(job, fault_free, cut):
+    add_spare(job)
+    job.cut(job.ranks[1:2], job.ranks[2:], **cut)
+    job.now.release()
+    job.caught(job.later)
+    job.recovers_from("cannot reach")
+    assert "agent-3" in (job.agent_of(1), job.agent_of(2))
+    assert heal_and_finish(job) == fault_free(job)
+
+
+@each_cut
+def test_the_machine_on_most_bad_links_is_the_one_replaced(job, fault_free, cut):
+    add_spare(job)
+    job.cut(job.ranks[1:2], job.ranks[::2], **cut)
+    job.now.release()
+    job.caught(job.later)
+    assert [job.agent_of(rank) for rank in range(3)] == [job.ranks[0], "agent-3", job.ranks[2]]
+    assert heal_and_finish(job) == fault_free(job)
+
+
+@each_cut
+def test_with_no_spare_the_job_names_the_link(job, fault_free, cut):
+    ends = sorted(map(job.address_of, job.ranks[1:]))
+    job.cut(job.ranks[1:2], job.ranks[2:], **cut)
+    job.now.release()
+    assert job.waits_for(f"the link between {ends[0]} and {ends[1]}").committed_steps <= 6
+    assert heal_and_finish(job) == fault_free(job)
+    assert not job.passed("replayed")
+
+
+@each_cut
+def test_a_machine_cut_off_from_all_is_replaced_and_returns_as_a_spare(job, fault_free, cut):
+    add_spare(job)
+    job.cut(job.ranks[1:2], set(job.processes) - {job.ranks[1]}, **cut)
+    job.now.release()
+    job.caught(job.later)
+    assert job.agent_of(1) == "agent-3"
+    job.heal()
+    job.status(lambda status: len(status.agents) == 4)
+    job.later.release()
+    assert job.result() == fault_free(job)
+
+
+@each_cut
+@pytest.mark.parametrize("side", ["alone", "with the agents", "with one agent"])
+def test_a_leader_cut_off_from_its_majority_commits_nothing(job, fault_free, cut, side):
+    leader = job.leader()
+    near = {leader} | {"alone": set(), "with the agents": set()}.get(side, {job.ranks[1]})
+    far = job.followers() if side == "with the agents" else set(job.processes) - near
+    job.cut(near, far, **cut)
+    job.now.release()
+    if side == "with one agent":
+        assert job.waits_for("1 more of 3 machines").committed_steps == 5
+    else:
+        job.caught(job.later)
+    assert job.leader() != leader
+    assert heal_and_finish(job) == fault_free(job)
+
+
+@each_cut
+def test_a_leader_that_one_follower_cannot_reach_goes_on(job, fault_free, cut):
+    job.cut([job.leader()], job.followers()[:1], **cut)
+    job.now.release()
+    job.caught(job.later)
+    assert heal_and_finish(job) == fault_free(job)
+
+
+@each_cut
+@pytest.mark.parametrize("agents", [1, 3])
+def test_agents_that_reach_only_followers(job, fault_free, cut, agents):
+    """The leader keeps its majority, so no election comes to their aid."""
+    job.cut([job.leader()], job.ranks[-agents:], **cut)
+    job.now.release()
+    job.caught(job.later)
+    assert heal_and_finish(job) == fault_free(job)
