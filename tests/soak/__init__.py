@@ -1,0 +1,1 @@
+"""A long job under random faults: `python -m tests.soak`."""

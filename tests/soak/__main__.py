@@ -1,0 +1,108 @@
+"""Runs a job through random faults, then without them, and compares the two bit for bit.
+
+It also fails if memory, descriptors, threads or processes pile up. The seed fixes the draws, but
+real processes do not repeat their timing, so a failed run keeps its folder.
+"""
+
+import argparse
+import os
+import shutil
+import sys
+import tempfile
+import time
+from contextlib import closing
+from pathlib import Path
+from statistics import median
+
+from samestep.core.errors import Exit
+
+from ..faults.cluster import Cluster, stat
+from .storm import DEADLINE_S, ELDERS, MACHINE_TIMEOUT_S, POOL, Storm
+
+PROGRAM = {"slots": 12, "steps": 10**9, "records": 1009, "batch": 100, "floats": 50_021}
+SLACK = {"MiB": 8, "descriptors": 16, "threads": 6, "processes": 6}  # For a burst's leftovers.
+
+
+def measure(job):
+    found = {("all", "processes"): len(job.descendants())}
+    for name in ELDERS:
+        pid = job.processes[name].pid
+        found[name, "MiB"] = int(stat(pid)[21]) * os.sysconf("SC_PAGESIZE") / 2**20
+        found[name, "descriptors"] = len(os.listdir(f"/proc/{pid}/fd"))
+        found[name, "threads"] = int(stat(pid)[17])
+    return found
+
+
+def stays_flat(samples):
+    """Prints each quarter's median. The first quarter warms up, so the second is the base."""
+    flat, quarter = True, len(samples) // 4
+    for name, unit in samples[0]:
+        values = [sample[name, unit] for sample in samples]
+        medians = [median(values[i * quarter : (i + 1) * quarter]) for i in range(4)]
+        grew = medians[3] > medians[1] + SLACK[unit]
+        flat &= not grew
+        print(f"{name:14}{unit:12}", *(f"{each:6.0f}" for each in medians), "GREW" * grew)
+    return flat
+
+
+def outcome(job):
+    """Of a job that has been told to stop: its length, its digest and its state's bytes."""
+    status = job.ends(Exit.STOPPED, "with a checkpoint")
+    (state,) = {path.read_bytes() for path in job.checkpoints(status.committed_steps)}
+    return status.committed_steps, status.digest, state
+
+
+def cluster(folder, **options):
+    job = Cluster(folder, program=PROGRAM, **options)
+    (folder / "traps").rmdir()
+    return closing(job)
+
+
+def soak(folder, faults, seed):
+    began, samples = time.monotonic(), []
+    timeouts = {"machine_timeout": MACHINE_TIMEOUT_S, "deadline": DEADLINE_S}
+    with cluster(folder / "struck", machines=4, workers=2, checkpoint_every=1, **timeouts) as job:
+        job.start().status(lambda status: status.committed_steps)
+        job.start(POOL[-1])
+        storm, elders = Storm(job, seed), [job.processes[name] for name in ELDERS]
+        while storm.fired.total() < faults or len(samples) < 4:
+            storm.burst()
+            samples.append(measure(job))
+            if len(samples) % 20 == 0:
+                print(
+                    f"{time.monotonic() - began:4.0f} s: {storm.fired.total()} faults", flush=True
+                )
+        storm.calm()
+        lived = [name for name, elder in zip(ELDERS, elders, strict=True) if elder.poll() is None]
+        views = job.status(lambda status: len(status.agents) == len(POOL)).view
+        job.stop()
+        steps, digest, state = outcome(job)
+    print(f"{storm.fired.total()} faults in {time.monotonic() - began:.0f} s, with {views} views:")
+    print(", ".join(f"{fault} {count}" for fault, count in storm.fired.most_common()))
+    print(f"medians by quarter; never restarted: {', '.join(lived)}")
+    flat = stays_flat(samples)
+    with cluster(folder / "calm", machines=1, workers=4, coordinators=1, until=steps) as job:
+        job.start()
+        for step in range(0, steps, 1000):  # Patience is for a hang, not for a whole run.
+            job.status(lambda status, step=step: status.committed_steps >= step)
+        _, calm_digest, calm_state = outcome(job)
+    print(f"after {steps} steps: digest {digest}, and {calm_digest} without faults")
+    print(f"the states are {'equal' if state == calm_state else 'DIFFERENT'}")
+    print(f"{time.monotonic() - began:.0f} s in all")
+    return flat and (digest, state) == (calm_digest, calm_state)
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m tests.soak", description=__doc__)
+    parser.add_argument("--faults", type=int, default=1000)
+    parser.add_argument("--seed", type=int, default=1)
+    args = parser.parse_args()
+    folder = Path(tempfile.mkdtemp(prefix="samestep-soak-"))
+    print(f"seed {args.seed}, in {folder}", flush=True)
+    if not soak(folder, args.faults, args.seed):
+        sys.exit("the soak FAILED")
+    shutil.rmtree(folder)
+
+
+if __name__ == "__main__":
+    main()
