@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 
 from samestep.core.order import Order
 from samestep.core.order_shuffle import Blocks
+from samestep.data.block_plan import choose_blocks
 from samestep.data.feed import Feed
 from samestep.data.index import build
 from samestep.data.manifest import Manifest, Source, holding, starts
@@ -57,13 +58,18 @@ def decoded(folder, jobs):
 
 
 def touched():
-    """At the target's size: the row groups that the ranks touch in 600 steps, over the fewest."""
+    """At the target's size: the row groups that the ranks touch in 1,000 steps, over the fewest."""
     counts = corpora.uneven(corpora.TARGET_RECORDS, corpora.TARGET_FILES)
-    blocks, firsts = Blocks(rows=1000, window=2, lanes=1024), starts(counts)
+    groups = [np.diff([*range(0, count, 1000), count]) for count in counts]
+    _, blocks = choose_blocks(
+        np.concatenate(groups), list(map(len, groups)), 2048 * sum(counts), None
+    )
+    firsts = starts(counts)
+    print("at the target's size, the default is", blocks)
     manifest = Manifest([Source(name="rows", counts=counts, blocks=blocks)])
-    ids = Order(manifest, seed=7, global_batch=corpora.TARGET_BATCH).ahead(0, 600, range(1), 1)
+    ids = Order(manifest, seed=7, global_batch=corpora.TARGET_BATCH).ahead(0, 1000, range(1), 1)
     groups = ids - (ids - firsts[holding(firsts, ids)]) % 1000
-    for world_size in (8, 64, 500, 512, 1000, 1024, 4096):
+    for world_size in (8, 500, 512, 3000, 4096):
         shares = np.array_split(groups, world_size, axis=1)
         ratio = sum(len(np.unique(share)) for share in shares) / len(np.unique(groups))
         print(f"target size, {world_size} ranks: {ratio:.2f}x")
@@ -72,7 +78,7 @@ def touched():
 def quality():
     """Data sorted by a value from 0 to 1, at the target's size. 1.0 is independent sampling."""
     counts = corpora.uneven(corpora.TARGET_RECORDS, corpora.TARGET_FILES)
-    settings = [(1024, 2), (1024, 8), (128, 2), (4096, 2), (1, 2)]
+    settings = [(4096, 2), (1024, 8), (1024, 2), (128, 2), (1, 2)]
     for blocks in [None, *(Blocks(rows=1000, window=w, lanes=n) for n, w in settings)]:
         manifest = Manifest([Source(name="sorted", counts=counts, blocks=blocks)])
         order = Order(manifest, seed=7, global_batch=corpora.TARGET_BATCH)

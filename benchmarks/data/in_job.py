@@ -1,9 +1,9 @@
 """Reading inside a running job: records a second on one core, and a resume at step 119,999.
 
-Run reads.py on the same FOLDER first, or this makes the corpora itself.
+Run reads.py on the same FOLDER first. Grain keeps every file open, so at 48,000 files it is given
+few enough reads to stay under the limit on descriptors.
 """
 
-import argparse
 import os
 import subprocess
 import sys
@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 import corpora
+import peers
 import reads
 
 import samestep
@@ -64,7 +65,7 @@ def run(folder, manifest, batch, steps):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = peers.options(__doc__)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--resume", action="store_true", help="first commits 119,999 real steps")
     args = parser.parse_args()
@@ -80,6 +81,12 @@ def main():
             corpora.warm(data, Path(f"{manifest}.samestep"))
             with tempfile.TemporaryDirectory(dir=args.folder) as folder:
                 print(f"{kind}, {files:,} files:", run(folder, manifest, 2048, 400), flush=True)
+            if args.grain:
+                corpora.warm(theirs := args.folder / f"arrayrecord-{files}")
+                print(
+                    "  Grain:",
+                    peers.grain(args.grain, "read", theirs, 15_000 if files > 16 else 100_000, 0),
+                )
 
 
 if __name__ == "__main__":

@@ -9,8 +9,8 @@ from samestep.core.order_shuffle import Blocks
 from samestep.core.order_steps import whole_number
 from samestep.data.manifest import starts
 
-POOL_BYTES = 4 << 30
-"""What all lanes' windows take together, over the whole job, unless that leaves too few lanes."""
+POOL_BYTES, POOL_SHARE = 4 << 30, 256
+"""All lanes' windows together may take this much, or one part in this many of the corpus."""
 FEWEST_LANES, MOST_LANES = 128, 4096
 
 
@@ -30,7 +30,11 @@ def choose_blocks(
         # Even cuts miss the real bounds, so each wastes about one stored block. Make them rare.
         block, window = 4 * round(np.average(rows, weights=rows)), 1
     if lanes is None:
-        fit = POOL_BYTES * records // max(block * window * decoded_bytes, 1)
+        pool = max(POOL_BYTES, decoded_bytes // POOL_SHARE)
+        fit = pool * records // max(block * window * decoded_bytes, 1)
         lanes = min(max(1 << max(fit.bit_length() - 1, 0), FEWEST_LANES), MOST_LANES)
+    lanes = whole_number("--lanes", lanes, 1)
+    if records < 4 * lanes * block:
+        window = 1  # The lanes hold much of the corpus anyway, and wider windows overlap more.
     counts: list[int] = np.diff(firsts[first_blocks]).tolist()
-    return counts, Blocks(rows=block, window=window, lanes=whole_number("--lanes", lanes, 1))
+    return counts, Blocks(rows=block, window=window, lanes=lanes)

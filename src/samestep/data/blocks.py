@@ -2,6 +2,7 @@
 
 import math
 import os
+from bisect import bisect_right
 from collections import OrderedDict
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -16,7 +17,8 @@ from samestep.data.formats.base import Unsound
 from samestep.data.formats.columnar import Columnar, Row
 from samestep.data.manifest import Files, holding, starts
 
-FOOTERS = 16
+FOOTERS, BOUNDS = 16, 8192
+"""Files whose parsed footer, and whose far smaller list of block bounds, are remembered."""
 SPARE_BYTES = 32 << 20
 """Blocks are kept up to this size even if no lane needs them."""
 
@@ -31,37 +33,46 @@ class _Kept:
 class BlockStore:
     """For one thread at a time. No file stays open."""
 
-    def __init__(self, files: Files, blocks: Blocks) -> None:
+    def __init__(self, files: Files, counts: Sequence[int], blocks: Blocks) -> None:
         self._files, self._columnar = files, cast(Columnar, formats.load(files.layout))
-        self._first_blocks = starts(files.entries)
-        self._entries = table.read_entries(files, 0, int(self._first_blocks[-1]))
-        self._first_ids = np.zeros(len(self._entries) + 1, np.int64)
-        np.cumsum(self._entries["length"], out=self._first_ids[1:])
+        self._first_blocks, self._first_ids = starts(files.entries), starts(counts)
         self._open = lru_cache(FOOTERS)(self._columnar.open)
+        self._bounds = lru_cache(BOUNDS)(self._read_bounds)
         self._kept: OrderedDict[int, _Kept] = OrderedDict()
         self._kept_bytes = 0
         # A window lies in this many stored blocks, and the next one starts before it is dropped.
-        window = blocks.rows * blocks.window * len(self._entries) / self._first_ids[-1]
+        window = blocks.rows * blocks.window * self._first_blocks[-1] / self._first_ids[-1]
         self._per_lane, self._capacity = math.ceil(window) + 2, 1
         self.decoded_bytes = 0
 
     def fetch(self, ids: Ids, lanes: int) -> Sequence[Row]:
         self._capacity = max(lanes, 1) * self._per_lane
-        blocks = holding(self._first_ids, ids)
-        rows = ids - self._first_ids[blocks]
-        return [self._row(*pair) for pair in zip(blocks.tolist(), rows.tolist(), strict=True)]
+        files = holding(self._first_ids, ids)
+        rows = ids - self._first_ids[files]
+        return [self._row(*pair) for pair in zip(files.tolist(), rows.tolist(), strict=True)]
 
     def close(self) -> None:
         self._kept.clear()
         self._open.cache_clear()
 
-    def _row(self, number: int, row: int) -> Row:
+    def _read_bounds(self, file: int) -> tuple[int, Sequence[int]]:
+        """The number of the file's first block, and the row at which each of its blocks starts."""
+        first = int(self._first_blocks[file])
+        rows = starts(table.read_entries(self._files, first, self._files.entries[file])["length"])
+        if rows[-1] != self._first_ids[file + 1] - self._first_ids[file]:
+            raise table.bad_table(self._files, "it is damaged")
+        return first, rows.data
+
+    def _row(self, file: int, row: int) -> Row:
+        first, bounds = self._bounds(file)
+        index = bisect_right(bounds, row) - 1
+        number = first + index
         kept = self._kept.get(number) or self._keep(number)
         self._kept.move_to_end(number)
         kept.unread -= 1
         if not kept.unread and self._kept_bytes > SPARE_BYTES:
             self._kept_bytes -= self._kept.pop(number).size
-        return kept.columns, row
+        return kept.columns, row - bounds[index]
 
     def _keep(self, number: int) -> _Kept:
         # Blocks that were shared with another rank, or left by a jump, never get read to the end.
@@ -77,7 +88,7 @@ class BlockStore:
 
     def _decode(self, number: int) -> Any:
         files, file = self._files, int(holding(self._first_blocks, np.array(number)))
-        offset, rows, checksum = self._entries[number].item()
+        offset, rows, checksum = table.read_entries(files, number, 1).item()
         try:
             if os.path.getsize(path := files.stored(file)) != files.sizes[file]:
                 raise table.resized(files, file)

@@ -91,7 +91,7 @@ class Reader:
         if source.blocks:
             from samestep.data.blocks import BlockStore  # It imports pyarrow, which is heavy.
 
-            return BlockStore(files, source.blocks)
+            return BlockStore(files, source.counts, source.blocks)
         allowed = min(resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4, MAX_DESCRIPTORS)
         return RangeStore(files, allowed // len(self._decoders))
 
