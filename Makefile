@@ -2,6 +2,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 INSTALLED := .venv/installed
+WITH_TORCH := .venv/with-torch
 
 .PHONY: demo test test-slow lint
 
@@ -12,14 +13,15 @@ demo: $(INSTALLED)
 	$(BIN)/samestep run --machines 3 --workers 2 --dir runs/demo/run \
 		examples/language_model.py --manifest runs/demo/corpus.json
 
+# The tests that need PyTorch are skipped until `make lint` or `make test-slow` has installed it.
 test: $(INSTALLED)
 	$(BIN)/pytest
 
 # A test may run a whole cluster, so each gets a few cores.
-test-slow: $(INSTALLED)
+test-slow: $(WITH_TORCH)
 	$(BIN)/pytest -m slow -n $$(( ($$(nproc) + 3) / 4 ))
 
-lint: $(INSTALLED)
+lint: $(WITH_TORCH)
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
@@ -29,4 +31,8 @@ $(BIN)/python:
 
 $(INSTALLED): pyproject.toml setup.py $(shell find src -name '*.[ch]') | $(BIN)/python
 	$(BIN)/pip install --quiet --editable '.[dev]'
+	touch $@
+
+$(WITH_TORCH): $(INSTALLED)
+	$(BIN)/pip install --quiet 'torch==2.13.0'
 	touch $@

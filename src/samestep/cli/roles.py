@@ -40,7 +40,7 @@ def coordinator(
     if listen not in addresses:
         raise UsageError(f"--listen {listen} must be one of --coordinators, spelled the same")
     secret = read_secret(secret_file)
-    log_as(f"coordinator {listen}", verbose=verbose)
+    log_as(_name("coordinator", folder), verbose=verbose)
     from samestep.coordinator.main import serve  # Neither role pays for the other's imports.
 
     serve(
@@ -74,7 +74,7 @@ def agent(
         split_address(listen)
     secret = read_secret(secret_file)
     os.environ.pop(SECRET_VARIABLE, None)  # Training code often logs its whole environment.
-    log_as(folder.name if folder.name.startswith("agent") else "agent", verbose=options.verbose)
+    log_as(_name("agent", folder), verbose=options.verbose)
     from samestep.agent.main import serve
 
     code = serve(
@@ -89,3 +89,8 @@ def agent(
         listen=listen,
     )
     raise Exit(code)
+
+
+def _name(role: str, folder: Path) -> str:
+    """Under `run` and `launch` many share one log, and their folders tell them apart."""
+    return folder.name if folder.name.startswith(role) else role
