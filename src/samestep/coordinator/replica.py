@@ -69,6 +69,9 @@ class Replica:
         """Call back once a majority has confirmed the lead anew; never, if it is lost first."""
         self._node.confirm(callback)
 
+    def challenge(self) -> None:
+        self._run(self._node.challenge)
+
     @property
     def waiting_for(self) -> str | None:
         return self._node.waiting_for

@@ -100,6 +100,13 @@ class Node:
             self._confirming.append((probe, callback))
             self._host.soon(self._deliver)
 
+    def challenge(self) -> None:
+        """Stand against a leader that is alive but of no use. Any election is safe."""
+        votes = [self.log.voter, *(status.voter for status in self.peers.reachable.values())]
+        if isinstance(self.role, Follower) and self.peers.leader() and self.peers.can_elect(votes):
+            self._campaign()
+            self._announce()
+
     def read_range(self, start: int, stop: int) -> list[tuple[int, bytes]]:
         """The learned entries of a range."""
         entries: list[tuple[int, bytes]] = []

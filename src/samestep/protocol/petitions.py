@@ -1,0 +1,34 @@
+"""When a follower should take the lead because agents can reach it, but not the leader.
+
+An agent calls on followers only while the leader does not answer it. The leader would see a silent
+machine and wait for ever, and no election would come, since it still has its majority.
+"""
+
+from samestep.core.messages import Beat
+from samestep.protocol.history import History
+
+_GAP_BEATS = 3  # An agent that got an answer leaves the followers alone for longer than this.
+
+
+class Petitions:
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._calls: dict[int, tuple[float, float]] = {}  # Each agent's first and latest.
+
+    def hear(self, beat: Beat, now: float) -> bool:
+        """Returns True once a machine that the job needs has called for two time-outs.
+
+        By then a spare would have replaced it, so a new leader interrupts no step.
+        """
+        view, policy = self._history.view, beat.policy
+        if view and not self._history.halt and beat.machine not in view.machines:
+            return False
+        oldest = now - _GAP_BEATS * policy.beat_s
+        first, latest = self._calls.get(beat.machine.id, (now, now))
+        first = first if latest >= oldest else now
+        due = now - first > 2 * policy.machine_timeout_s
+        self._calls[beat.machine.id] = now if due else first, now
+        return due
+
+    def forget(self, agent: int) -> None:
+        self._calls.pop(agent, None)
