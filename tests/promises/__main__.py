@@ -18,7 +18,6 @@ from .observer import SAMESTEP
 from .records import Recorder, Twin
 
 WORKER = Path(__file__).with_name("worker.py")
-LEG_STEPS = 500  # The job is extended by this many whenever it finishes.
 
 
 def write_corpus(folder, spec):
@@ -32,7 +31,8 @@ def write_corpus(folder, spec):
 
 
 def torment(cluster, nemesis, rng, seconds):
-    cluster.steps = LEG_STEPS
+    """The job is extended whenever it finishes, so that faults meet its end too."""
+    cluster.steps = 300
     cluster.revive(cluster.nodes)
     cluster.observe()
     if rng.random() < 0.7:  # Otherwise the first start meets faults too.
@@ -46,7 +46,7 @@ def torment(cluster, nemesis, rng, seconds):
             continue
         if cluster.finished(nemesis.settle()):
             cluster.wait_for_finish()
-            cluster.steps += LEG_STEPS
+            cluster.steps += rng.choice([1, 100, 600])
             nemesis.note("extend", f"to {cluster.steps} steps")
             nemesis.settle()
         elif draw > 0.95 and "stop" in nemesis.kinds:
@@ -60,6 +60,8 @@ def torment(cluster, nemesis, rng, seconds):
 
 def run_twin(cluster, folder):
     """With fixed slots, a run without faults has the same digest at any world size."""
+    for trap in cluster.traps.iterdir():
+        trap.unlink()
     program = [*cluster.program, "--steps", cluster.steps, "--records", folder / "twin-records"]
     run = [SAMESTEP, "run", "--workers", "4", "--dir", folder / "twin", *map(str, program)]
     subprocess.run(run, check=True, capture_output=True, timeout=60 + cluster.steps / 5)
@@ -94,10 +96,11 @@ def main():
     cluster = Cluster(folder, **shape)
     manifest = write_corpus(folder, workload.Spec(args.seed, slots, 0))
     cluster.program = [WORKER, "--records", cluster.records, "--manifest", manifest]
-    cluster.program += ["--seed", args.seed, "--slots", slots]
+    cluster.program += ["--seed", args.seed, "--slots", slots, "--traps", cluster.traps]
     finished = False
     try:
         torment(cluster, Nemesis(cluster, random.Random(args.seed), args.faults), rng, args.seconds)
+        cluster.verify()
         finished = True
     except Broken as error:
         print(f"BROKEN: progress, at {time.strftime('%X')}: {error}")

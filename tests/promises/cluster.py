@@ -74,6 +74,8 @@ class Cluster:
         self.workers, self.machines, self.options = workers, machines, options
         self.program, self.steps = [], 0
         self.records = folder / "records"
+        self.traps = folder / "traps"
+        self.traps.mkdir()
         self.latest = {}
         self._shared = ["--checkpoint-dir", folder / "shared"] if shared_checkpoints else []
         (folder / "secret").write_text(secrets.token_hex(32))
@@ -117,6 +119,12 @@ class Cluster:
         with (self.records.parent / "commands.log").open("a") as log:
             command = [SAMESTEP, *map(str, arguments), *self.target]
             return subprocess.Popen(command, stdout=log, stderr=log)
+
+    def verify(self):
+        command = [SAMESTEP, "verify", *self.target, *self._shared]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+        if done.returncode:
+            raise Broken(f"verify exited {done.returncode}: {done.stdout}{done.stderr}")
 
     def status(self):
         status = observer.ask(self._record, self.target)

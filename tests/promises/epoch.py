@@ -19,7 +19,7 @@ import psutil
 from . import epoch_worker, network, reference
 from .cluster import Cluster
 from .epoch_worker import PART, SEEN, SLOTS
-from .nemesis import Nemesis
+from .nemesis import WEIGHTS, Nemesis
 
 MACHINES = 4
 TENTHS = 10
@@ -153,9 +153,9 @@ def main():
     cluster.program = [epoch_worker.__file__, "--records", cluster.records, "--ids", ids]
     cluster.program += ["--files", args.files, "--batch", args.batch]
     started = time.monotonic()
-    measurements = run(
-        cluster, Nemesis(cluster, random.Random(args.seed)), random.Random(args.seed)
-    )
+    kinds = [kind for kind in WEIGHTS if kind != "trap"]  # This program springs none.
+    nemesis = Nemesis(cluster, random.Random(args.seed), kinds)
+    measurements = run(cluster, nemesis, random.Random(args.seed))
     final = cluster.latest
     print(f"{final['committed_steps']:,} steps, {final['view']} views,", end=" ")
     print(f"{time.monotonic() - started:.0f} s, digest {final['digest']}")

@@ -20,6 +20,7 @@ from .records import Fault, Recorder
 WEIGHTS = {
     "kill_workers": 5,
     "pause_workers": 3,
+    "trap": 5,
     "kill_agents": 4,
     "pause_nodes": 4,
     "kill_coordinators": 3,
@@ -29,6 +30,7 @@ WEIGHTS = {
     "partition": 7,
     "resize": 3,
     "stop": 1,
+    "roll_back_every_disk": 0,
 }
 
 
@@ -48,7 +50,7 @@ class Nemesis:
 
     def storm(self):
         """Up to three overlapping faults, held for less or more than the time-outs."""
-        weights = [WEIGHTS[kind] for kind in self.kinds]
+        weights = [WEIGHTS[kind] for kind in self.kinds] if len(self.kinds) > 1 else None
         with contextlib.ExitStack() as undo:
             for kind in self.rng.choices(self.kinds, weights, k=self.rng.choice([1, 1, 2, 3])):
                 fault = contextlib.contextmanager(getattr(self, kind))()
@@ -58,7 +60,10 @@ class Nemesis:
 
     def settle(self):
         """With every fault undone, the job must commit again and damage must heal."""
+        started = time.monotonic()
         status = self.cluster.wait_for_progress()
+        if (seconds := time.monotonic() - started) > 8:
+            print(f"slow: {seconds:.0f} s from the last repair to the next commit")
         if self._damaged:
             self._prove_caught_up()
         if any(_running(process) for process in self._orphans):
@@ -145,6 +150,22 @@ class Nemesis:
         with _paused(victims):
             yield f"pids {[victim.pid for victim in victims]}"
 
+    def trap(self):
+        """Has a worker kill or pause itself or its agent, at an exact point of its program."""
+        points = ["Joining", "Began", "Sent", "Got", "Returning", "Yielded", "Ended"]
+        point, victim = self.rng.choice(points), self.rng.choice(["worker", "worker", "agent"])
+        # The end may be far off, so that trap stays set, and nothing would undo a pause.
+        lasting = point == "Ended"
+        harm = self.rng.choice([signal.SIGKILL, signal.SIGKILL if lasting else signal.SIGSTOP])
+        draft = self.cluster.traps / "draft"
+        draft.write_text(f"{victim} {harm.value}")
+        trap = draft.replace(draft.with_name(point))
+        yield f"{harm.name} to the {victim} at {point}"
+        if not lasting:
+            trap.unlink(missing_ok=True)
+            time.sleep(0.3)  # For a worker that has just taken it.
+            send([p for agent in self.cluster.agents for p in agent.family()], signal.SIGCONT)
+
     def kill_agents(self):
         victims = self._some(self.cluster.agents)
         self._kill(victims)
@@ -204,6 +225,21 @@ class Nemesis:
                 self._reboot(node)
         yield ", ".join(details)
         cluster.revive(self.rng.sample(cluster.nodes, len(cluster.nodes)))
+
+    def roll_back_every_disk(self):
+        """Outside the assumption, so never drawn: it shows that the check sees a real loss."""
+        cluster = self.cluster
+        cluster.wait_for_progress()
+        self._kill(cluster.coordinators)
+        cluster.wait_for_progress()
+        time.sleep(1)
+        self._kill(cluster.nodes)
+        for node in cluster.coordinators:
+            shutil.rmtree(node.folder)
+            shutil.copytree(self._old_disks[node][-2], node.folder)
+        shutil.rmtree(cluster.records.with_name("shared"), ignore_errors=True)
+        yield "every coordinator"
+        cluster.revive(cluster.nodes)
 
     def partition(self):
         cluster, rng = self.cluster, self.rng

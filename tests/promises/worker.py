@@ -127,6 +127,23 @@ def scribble(array):
         np.asarray(array)[...] = 77
 
 
+def with_traps(record, folder):
+    """Lets a nemesis strike at an exact point, with a file named after the event to strike at."""
+
+    def record_then_strike(event):
+        record(event)
+        trap = folder / type(event).__name__
+        try:
+            victim, number = trap.read_text().split()
+            trap.unlink()
+        except FileNotFoundError:
+            return
+        record(records.Fault("trap fired", f"{trap.name} {victim} {number}"))
+        os.kill(os.getpid() if victim == "worker" else os.getppid(), int(number))
+
+    return record_then_strike
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--records", required=True, help="the folder to record in")
@@ -135,9 +152,12 @@ def main():
     parser.add_argument("--slots", type=int, default=0, help="default: one for each rank")
     parser.add_argument("--large", type=int, default=1_500_000, help="floats in a large vector")
     parser.add_argument("--manifest", help="of files whose lines are their own ids")
+    parser.add_argument("--traps", type=Path, help="a folder that a nemesis sets traps in")
     args = parser.parse_args()
     spec = workload.Spec(args.seed, args.slots or None, args.large)
     record = records.Recorder(args.records, "worker")
+    if args.traps:
+        record = with_traps(record, args.traps)
     program = Program(spec, record)
     if os.environ["RANK"] != "0":
         program.state["weights"] += 1  # Rank 0's initial state must replace this.

@@ -1,0 +1,118 @@
+"""The product keeps its promises under faults, and the checker can tell when it does not."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from . import observer, records, reference
+from .check import check
+from .records import Answered, Began, Ended, Got, Read, Returning, Sent, Twin, Yielded
+
+HERE = Path(__file__).parent
+STEPS = 56  # Into the second epoch.
+
+
+@pytest.fixture(scope="module")
+def honest(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("honest")
+    run = [observer.SAMESTEP, "run", "--machines", "2", "--workers", "2", "--dir", folder / "run"]
+    program = [HERE / "worker.py", "--records", folder / "records", "--seed", "1", "--slots", "7"]
+    subprocess.run([*run, *program, "--steps", str(STEPS), "--large", "9000"], check=True)
+    observer.ask(records.Recorder(folder / "records", "status"), ["--dir", folder / "run"])
+    return records.load(folder / "records")
+
+
+def broken_rules(files):
+    return {rule for rule, _ in check(files)}
+
+
+def falsified(files, kind, change):
+    """A copy with one event, from the middle of those of its kind, changed or dropped."""
+    events = [event for events in files.values() for event in events if type(event) is kind]
+    target = sorted(events, key=lambda event: event.time)[len(events) // 2]
+    return {
+        who: [e for event in events if (e := change(event) if event is target else event)]
+        for who, events in files.items()
+    }
+
+
+def test_an_honest_record_passes(honest):
+    assert check(honest) == []
+
+
+@pytest.mark.parametrize(
+    ("rule", "kind", "change"),
+    [
+        ("once", Read, lambda e: replace(e, ids=e.ids[1:])),
+        ("once", Read, lambda e: replace(e, ids=[e.ids[1], *e.ids[1:]])),
+        ("once", Read, lambda e: None),
+        ("slices", Read, lambda e: replace(e, ids=e.ids[::-1], records=e.ids[::-1])),
+        ("slices", Read, lambda e: replace(e, records=e.records[::-1])),
+        ("slices", Began, lambda e: replace(e, rank=(e.rank + 1) % e.world_size)),
+        ("slots", Began, lambda e: replace(e, slots=8)),
+        ("sums", Got, lambda e: replace(e, value="0")),
+        ("sums", Got, lambda e: replace(e, step=e.step + 1, name="all/grad")),
+        ("sums", Yielded, lambda e: replace(e, value="0")),
+        ("model", Sent, lambda e: replace(e, value="0")),
+        ("model", Began, lambda e: replace(e, state="0")),
+        ("model", Ended, lambda e: replace(e, state="0")),
+        ("seeds", Yielded, lambda e: replace(e, draws=[0.5, 0.5])),
+        ("not early", Returning, lambda e: None),
+        ("not early", Returning, lambda e: replace(e, time=e.time + 60)),
+        ("not early", Answered, lambda e: replace(e, committed_steps=STEPS + 1)),
+        ("not lost", Answered, lambda e: replace(e, committed_steps=STEPS - 1)),
+        ("not lost", Yielded, lambda e: replace(e, step=e.step - 1)),
+        ("complete", Yielded, lambda e: replace(e, step=STEPS + 1)),
+    ],
+)
+def test_one_falsified_event_is_noticed(honest, rule, kind, change):
+    assert rule in broken_rules(falsified(honest, kind, change))
+
+
+def test_another_digest_is_noticed(honest):
+    assert broken_rules(honest | {"twin": [Twin(STEPS, "0")]}) == {"digest"}
+
+
+def test_a_sum_from_left_to_right_is_noticed(honest, monkeypatch):
+    monkeypatch.setattr(reference, "pairwise", lambda values, op: op.accumulate(values)[-1])
+    with np.errstate(all="ignore"):
+        assert {"sums", "model"} <= broken_rules(honest)
+
+
+def test_a_torn_last_line_is_left_out(tmp_path):
+    event = Twin(1, "0")
+    records.Recorder(tmp_path, "twin")(event)
+    (path,) = tmp_path.iterdir()
+    path.write_bytes(path.read_bytes() + path.read_bytes()[:-5])
+    assert records.load(tmp_path) == {path.stem: [event]}
+
+
+def run_module(name, *arguments):
+    command = [sys.executable, "-m", name, *map(str, arguments)]
+    return subprocess.run(command, cwd=HERE.parents[1], capture_output=True, text=True)
+
+
+@pytest.fixture
+def namespaces():
+    if subprocess.run(["sh", "-c", "unshare -Urn nft list ruleset"]).returncode:
+        pytest.skip("needs user namespaces and nftables")
+
+
+@pytest.mark.slow
+@pytest.mark.usefixtures("namespaces")
+@pytest.mark.parametrize("seed", [2, 3])
+def test_promises_hold_under_random_faults(seed):
+    done = run_module("tests.promises", "--seed", seed, "--seconds", 40)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.slow
+@pytest.mark.usefixtures("namespaces")
+def test_commits_that_are_really_lost_are_noticed():
+    done = run_module("tests.promises", "--seconds", 10, "--faults", "roll_back_every_disk")
+    assert done.returncode == 1
+    assert "BROKEN: not lost" in done.stdout
