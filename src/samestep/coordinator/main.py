@@ -13,6 +13,7 @@ from samestep.coordinator.archivist import Archivist
 from samestep.coordinator.replica import Replica
 from samestep.core import entries
 from samestep.core.entries import Checkpoint, Entry, Halt, Resize, View
+from samestep.core.evaluation import Ask
 from samestep.core.messages import (
     Accepted,
     Beat,
@@ -25,8 +26,10 @@ from samestep.core.messages import (
 )
 from samestep.core.status import Page, PageRequest, StatusRequest
 from samestep.protocol.consensus import Message
+from samestep.protocol.farm import Farm
 from samestep.protocol.history import History
 from samestep.protocol.leader import Leader
+from samestep.protocol.petitions import Petitions
 from samestep.transport.link import Link
 from samestep.transport.loop import SteadyClock, run
 from samestep.transport.memory import raise_descriptor_limit
@@ -89,6 +92,8 @@ class Coordinator:
         self._address, self._folder = address, folder
         self._history = History()
         self._leader: Leader | None = None
+        self._petitions = Petitions(self._history)
+        self._farm = Farm(self.send)
         self._callers: dict[Link, int | str] = {}  # An agent's id, or a coordinator's address.
         self._resizers: list[Link] = []
         self.replica = Replica(
@@ -114,6 +119,8 @@ class Coordinator:
         entry = entries.decode(payload)
         self._history.apply(index, entry)
         self._learned = index + 1
+        if isinstance(entry, Halt):
+            self._farm = Farm(self.send)  # The program may be changed before it runs again.
         if self._archivist:
             self._archivist.add(payload)
         if self._leader is None:
@@ -205,6 +212,11 @@ class Coordinator:
                 self.agents[message.machine.id], self._callers[link] = link, message.machine.id
                 if leader is not None:
                     leader.beat(message)
+                elif self._petitions.hear(message, self.now()):
+                    self.replica.challenge()
+            case Ask():
+                if leader is not None and message.agent not in self._history.farewells:
+                    self._farm.ask(message, self.now())
             case StatusRequest():
                 status.answer(
                     message,
@@ -236,3 +248,4 @@ class Coordinator:
             self.replica.peer_closed(caller)
         elif caller is not None and self.agents.get(caller) is link:
             del self.agents[caller]
+            self._petitions.forget(caller)

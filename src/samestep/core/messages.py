@@ -8,6 +8,7 @@ from enum import IntEnum
 
 from samestep.core.entries import Machine, Record, Start, Timing, View
 from samestep.core.errors import Exit
+from samestep.core.evaluation import Answer, Ask, Grant
 from samestep.core.spec import Name, Spec
 
 
@@ -185,7 +186,7 @@ class Accepted(Record, frozen=True, tag=True):
     refusal: str = ""
 
 
-ToLeader = Beat | Vote
-FromLeader = Standing | Briefing | Evict | Farewell
+ToLeader = Beat | Vote | Ask
+FromLeader = Standing | Briefing | Evict | Farewell | Grant | Answer
 OfAttempt = Chunk | Vote | Fetch | Piece
 BetweenAgents = Greeting | Standing | OfAttempt

@@ -6,6 +6,7 @@ abandoned run of the body sent can be ignored.
 
 from samestep.core.entries import Record, Start
 from samestep.core.errors import Exit
+from samestep.core.evaluation import Answer, Evaluated, Grant, Wanted
 from samestep.core.messages import Farewell, Task
 from samestep.core.spec import Name, Spec
 
@@ -95,5 +96,7 @@ class Crashing(Record, frozen=True, tag=True):
     code: Exit | None = None
 
 
-ToWorker = Go | Result | Committed | Donate | Admit | Farewell
-FromWorker = Joined | Contribution | Waiting | Done | Donation | Unhurried | Crashing
+ToWorker = Go | Result | Committed | Donate | Admit | Farewell | Grant | Answer
+FromWorker = (
+    Joined | Contribution | Waiting | Done | Donation | Unhurried | Crashing | Wanted | Evaluated
+)

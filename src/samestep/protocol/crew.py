@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from samestep.core.combine import Bytes
 from samestep.core.entries import Source, Start, View, difference
 from samestep.core.errors import Exit
+from samestep.core.evaluation import Ask
 from samestep.core.messages import Task
 from samestep.core.orders import Assignment, Contribution, Crashing, Done
 from samestep.core.spec import Name
@@ -43,6 +44,7 @@ class Seat:
     run: Run | None = None
     donating: bool = False
     unhurried: bool = False
+    ask: Ask | None = None  # While it takes part in an evaluation.
     exited: bool = False
     last_words: Crashing | None = None
 
@@ -66,7 +68,7 @@ class Seat:
     @property
     def busy(self) -> bool:
         """Whether others may blame it for a wait."""
-        return not (self.blocked or self.unhurried or self.exited or self.finished)
+        return not (self.blocked or self.unhurried or self.ask or self.exited or self.finished)
 
 
 class Crew:

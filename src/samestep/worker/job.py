@@ -26,6 +26,7 @@ from samestep.core.tree import cut
 from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
 from samestep.worker.environment import describe
+from samestep.worker.evaluation import Evaluator, Function
 from samestep.worker.run import Run
 from samestep.worker.seeding import loop_seed, seed_generators
 from samestep.worker.session import Abandoned, Session, record_imports, session
@@ -84,6 +85,8 @@ class Job:
         if snapshot is not None:
             state.restore(snapshot)
         self.rank, self.world_size = admit.rank, admit.world_size
+        self._evaluator = Evaluator(link, state, order.seed)
+        self._evaluator.reached(admit.step)
         self._resumed_at, self._session.waited_s = time.perf_counter(), 0.0
         self._cleanup = ExitStack()
         self._cleanup.callback(feed.close)
@@ -115,6 +118,23 @@ class Job:
             partial(self._map, function),
             lambda keys, run: {key: run.result(("", key)) for key in keys},
         )
+
+    def evaluate(
+        self, manifest: Manifest | str | os.PathLike[str], function: Function, *, batch: int = 32
+    ) -> dict[str, Any]:
+        """The sums, by key, of what `function` returns for each `batch` records of `manifest`.
+
+        Each record counts once, and the bits are the same at any world size. The ranks that make
+        this call share the work, and none has to. No deadline applies, and no digest includes it.
+        """
+        if self._in_step:
+            raise UsageError("evaluate belongs in the loop or after it, not in a body or function")
+        corpus = manifest if isinstance(manifest, Manifest) else Manifest.load(manifest)
+        self._in_step = True
+        try:
+            return self._evaluator.evaluate(corpus, function, whole_number("batch", batch, 1))
+        finally:
+            self._in_step = False
 
     @contextmanager
     def unhurried(self) -> Iterator[None]:
@@ -168,6 +188,7 @@ class Job:
             run.release()
         self._in_step, self._steps_run = False, self._steps_run + 1
         self._session.pool.age()
+        self._evaluator.reached(number + bool(committed))
         seed_generators(loop_seed(self._order.seed, number))
         return committed
 

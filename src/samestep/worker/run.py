@@ -22,6 +22,15 @@ MAX_KEY_LENGTH = 1000
 _DTYPE_NAMES = {dtype: name for name, dtype in DTYPES.items()}
 
 
+def dtype_name(name: Name, array: NDArray[Any]) -> str:
+    dtype = _DTYPE_NAMES.get(array.dtype)
+    if dtype is None:
+        raise UsageError(
+            f"key {label(name)!r} has dtype {array.dtype}; use one of {', '.join(DTYPES)}"
+        )
+    return dtype
+
+
 class Run:
     def __init__(self, session: Session, go: Go) -> None:
         self.assignment = assignment = go.assignment
@@ -58,11 +67,7 @@ class Run:
         if (slot, name) in self._given:
             raise UsageError(f"slot {slot} contributed key {label(name)!r} twice in one step")
         array = as_array(value)
-        dtype = _DTYPE_NAMES.get(array.dtype)
-        if dtype is None:
-            raise UsageError(
-                f"key {label(name)!r} has dtype {array.dtype}; use one of {', '.join(DTYPES)}"
-            )
+        dtype = dtype_name(name, array)
         if array.nbytes * (len(leaves) if op == "gather" else 1) > MAX_BYTES:
             raise UsageError(f"key {label(name)!r} is over the limit of {MAX_BYTES} bytes")
         self._given.add((slot, name))

@@ -2,6 +2,8 @@
 
 import random
 import sys
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 
 import numpy as np
 import xxhash
@@ -24,6 +26,17 @@ def seed_generators(value: int) -> None:
     if (torch := sys.modules.get("torch")) is not None:
         # torch.manual_seed also visits every kind of accelerator, at 100 times the cost.
         torch.default_generator.manual_seed(value)
+
+
+@contextmanager
+def generators_kept() -> Iterator[None]:
+    """Afterwards they go on as if nothing had been seeded or drawn."""
+    with ExitStack() as stack:
+        stack.callback(random.setstate, random.getstate())
+        stack.callback(np.random.set_state, np.random.get_state())
+        if (torch := sys.modules.get("torch")) is not None:
+            stack.callback(torch.set_rng_state, torch.get_rng_state())
+        yield
 
 
 def _hash(label: bytes) -> int:

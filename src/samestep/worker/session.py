@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from samestep.core.errors import Exit, JobFailed, UsageError
+from samestep.core.evaluation import Answer, Grant
 from samestep.core.messages import Farewell
 from samestep.core.orders import Crashing, Donate, Donation, FromWorker, Go, ToWorker
 from samestep.transport import memory
@@ -65,6 +66,15 @@ class Session:
             self._put_back.appendleft((message, data))
             raise Abandoned
         return message, data
+
+    def receive_reply(self, key: int) -> Grant | Answer:
+        """The next word on an evaluation. All else must wait, since the state is mid-update."""
+        while True:
+            message, data = self._read()
+            if not isinstance(message, Grant | Answer):
+                self._put_back.append((message, data))
+            elif message.key == key:
+                return message
 
     def _read(self) -> tuple[ToWorker, Bytes | None]:
         envelope = self._channel.receive()

@@ -1,0 +1,26 @@
+"""Real processes, through the command line's own `shell` fixture."""
+
+import runpy
+import shutil
+from pathlib import Path
+
+import pytest
+
+shell = runpy.run_path(str(Path(__file__).parents[1] / "cli" / "conftest.py"))["shell"]
+
+
+@pytest.fixture
+def train(shell):
+    """Runs a copy of `model_job.py`, which a test may then edit."""
+    shutil.copy(Path(__file__).with_name("model_job.py"), shell.folder / "job.py")
+
+    def train(folder, *options, args=(), code=0):
+        line = "run", "--dir", folder, "--coordinators", 1, *options, "job.py", *args
+        return shell.run(*line, code=code)
+
+    return train
+
+
+@pytest.fixture
+def digest(shell):
+    return lambda folder: shell.run("status", "--dir", folder, "--json").json["digest"]

@@ -1,0 +1,125 @@
+import json
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+SCRIPT = Path(__file__).with_name("evaluating_job.py")
+WHEN = "2", "5", "8", "end"
+slow = pytest.mark.slow
+
+
+def start(shell, name, *options, args=()):
+    return shell.start("run", "--dir", name, *options, SCRIPT, "--log", f"{name}-log", *args)
+
+
+def notes(shell, name, kind):
+    lines = (shell.folder / f"{name}-log" / kind).read_text().splitlines()
+    return [json.loads(line) for line in lines]
+
+
+def outcome(shell, name, run):
+    """The job's digest, and each evaluation's totals, on which its ranks must agree."""
+    run.ends_with(0)
+    totals = {}
+    for when, _, bits in notes(shell, name, "totals"):
+        assert totals.setdefault(when, bits) == bits
+    return run.out.split()[-1], totals
+
+
+def alone(shell):
+    return outcome(shell, "alone", start(shell, "alone", "--coordinators", 1))
+
+
+def test_each_record_counts_once_with_the_same_bits_at_any_world_size(shell):
+    run = start(shell, "run", "--coordinators", 1, "--workers", 3)
+    digest, totals = outcome(shell, "run", run)
+    assert (digest, totals) == alone(shell)
+    for when in WHEN:
+        assert totals[when]["ids"] == ["int64", sum(range(103))]
+        assert totals[when]["count"] == ["int64", 103]
+        assert totals[when]["extra"] == ["float16", [2.099609375] * 2]  # Rounded once.
+    assert len({totals[when]["loss"][1] for when in WHEN}) == 4
+
+
+@slow
+def test_ranks_share_the_work_and_training_cannot_tell(shell):
+    run = start(shell, "run", "--workers", 2, "--machines", 2, args=["--part-s", 0.05])
+    digest, _ = outcome(shell, "run", run)
+    parts = [(rank, ids) for when, rank, ids in notes(shell, "run", "parts") if when == "5"]
+    assert sorted(each for _, ids in parts for each in ids) == list(range(103))
+    assert len({rank for rank, _ in parts}) > 1
+    assert start(shell, "plain", args=["--callers", "none"]).ends_with(0).out.split()[-1] == digest
+
+
+@slow
+def test_some_ranks_may_evaluate_for_longer_than_the_deadline(shell):
+    args = "--callers", "odd", "--part-s", 0.2
+    run = start(shell, "run", "--workers", 2, "--deadline", 2, args=args)
+    assert outcome(shell, "run", run) == alone(shell)
+    assert shell.run("status", "--dir", "run", "--json").json["faults"] == []
+
+
+@slow
+@pytest.mark.parametrize("layout", [("--workers", 3), ("--machines", 3)])
+@pytest.mark.parametrize(("fault", "when"), [("die", "2"), ("die", "end"), ("freeze", "5")])
+def test_a_worker_is_lost_in_the_middle(shell, layout, fault, when):
+    run = start(shell, "run", *layout, "--deadline", 1, args=["--fault", fault, "--fault-at", when])
+    assert outcome(shell, "run", run) == alone(shell)
+    assert (shell.folder / "run-log" / "struck").exists()
+
+
+@slow
+def test_a_new_leader_starts_over(shell):
+    run = start(shell, "run", "--machines", 2, args=["--fault", "hold", "--part-s", 0.05])
+    shell.until((shell.folder / "run-log" / "struck").exists)
+    status = shell.status_when(lambda status: True)
+    os.kill(next(each.pid for each in status.coordinators if each.leader), signal.SIGKILL)
+    (shell.folder / "run-log" / "go").touch()
+    assert outcome(shell, "run", run) == alone(shell)
+
+
+@slow
+@pytest.mark.parametrize(
+    ("mistake", "words"),
+    [
+        ("state", "changed the state's key 'weights'"),
+        ("shape", "key 'extra' of the evaluation is float64[5] in one part and float64[3]"),
+        ("size", "pass the limit of 262,144 bytes"),
+        ("body", "not in a body"),
+    ],
+)
+def test_a_mistake_stops_the_job(shell, mistake, words):
+    run = start(shell, "run", "--workers", 2, args=["--mistake", mistake]).ends_with(2)
+    assert words in run.err
+
+
+TORCH_JOB = """
+import sys, torch, samestep
+
+model = torch.nn.Sequential(torch.nn.Linear(1, 8), torch.nn.Dropout(0.5))
+
+def measure(part):
+    output = model(torch.from_numpy(part.ids).float()[:, None])
+    return {"sums": output.sum(0).bfloat16(), "none": torch.zeros(0), "seen": torch.tensor(True)}
+
+torch.nn.init.ones_(model[0].weight), torch.nn.init.zeros_(model[0].bias)
+data = samestep.Manifest.from_counts([9001])
+with samestep.join(data, seed=1, global_batch=8, steps=1, state={"model": model}) as job:
+    list(job.map_reduce(lambda part: {"count": 1}))
+    before = torch.get_rng_state()
+    total = job.evaluate(data, measure, batch=2)
+    assert torch.equal(before, torch.get_rng_state())
+    assert total["sums"].dtype == torch.bfloat16 and total["seen"].item() == 4501
+    print("sums", total["sums"].tolist())
+"""
+
+
+@slow
+def test_tensors_dropout_and_more_parts_than_tasks(shell):
+    pytest.importorskip("torch")
+    (shell.folder / "job.py").write_text(TORCH_JOB)
+    runs = [shell.start("run", "--dir", n, "--workers", n, "job.py") for n in (1, 3)]
+    lines = [line for run in runs for line in run.ends_with(0).out.splitlines() if "sums" in line]
+    assert len(lines) == 4 and len({line.partition("sums")[2] for line in lines}) == 1
