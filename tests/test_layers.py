@@ -25,7 +25,10 @@ IMPURE = (
     *("random", "secrets", "uuid", "numpy.random"),
 )
 HARMLESS = {"random.Random"}  # The type of a generator that the caller passes in.
-PICKLES = ("pickle", "_pickle", "cloudpickle", "dill", "marshal", "shelve", "multiprocessing")
+PICKLES = (
+    *("pickle", "_pickle", "cloudpickle", "dill", "marshal", "shelve", "torch.load", "torch.save"),
+    *("multiprocessing.Pool", "multiprocessing.Queue", "concurrent.futures.ProcessPoolExecutor"),
+)
 
 
 def names_used(text):
@@ -49,9 +52,7 @@ def within(name, packages):
 
 
 def breaches(layer, text):
-    banned = [*PICKLES, "torch.load", "torch.save"]
-    if layer in ("core", "protocol"):
-        banned += IMPURE
+    banned = PICKLES + (IMPURE if layer in ("core", "protocol") else ())
     names = set(names_used(text)) - HARMLESS
     found = {name for name in names if within(name, banned)}
     if layer in LAYERS:

@@ -11,6 +11,8 @@ from contextlib import suppress
 
 import pytest
 
+from samestep.cli.control import stop
+from samestep.cli.run_folder import RunFolder
 from samestep.storage.mark import mark_path
 
 RUN = "run", "--dir", "run"
@@ -98,6 +100,16 @@ def test_resize_and_stop(shell):
     stopped = shell.run("stop", "--dir", "run", "--json").json
     assert (stopped["state"], stopped["digest"]) == ("stopped", digest_of(run.ends_with(75)))
     assert "restarting" not in run.err
+
+
+@pytest.mark.slow
+def test_stop_is_not_fooled_by_the_halt_of_the_run_before(shell):
+    shell.run(*SMALL, "--until", 3, *shell.endless, code=75)
+    run = shell.start(*SMALL, *shell.endless)
+    shell.until(lambda: RunFolder(shell.folder / "run").live)
+    stop(shell.folder / "run", timeout=60)  # A new process would start too late to be fooled.
+    assert not RunFolder(shell.folder / "run").live
+    run.ends_with(75)
 
 
 @pytest.mark.slow

@@ -26,12 +26,11 @@ from samestep.transport.tcp import Line
 T = TypeVar("T")
 TIMEOUT_S = 10.0
 _REPEAT_S = 0.2
-_ROUND_S = 1.0  # After this long without a leader, look again at whether the run is alive.
 
 
 class NoLeader(Unavailable):
     def __init__(self, coordinators: list[Coordinator]) -> None:
-        told = "; ".join(f"{each.address}: {each.waiting_for}" for each in coordinators)
+        told = "; ".join(f"{it.address}: {it.waiting_for or 'up'}" for it in coordinators)
         super().__init__(f"no leader answered ({told or 'the run is still starting'})")
         self.coordinators = coordinators
 
@@ -150,11 +149,15 @@ class Target:
             status.coordinators = [Coordinator(None, dir=str(d)) for d in self.folder.ledgers()]
         return status
 
+    def ended(self, status: Status) -> bool:
+        """A run that is resuming shows its last halt until its agents arrive."""
+        return status.over and not (self.folder and self.folder.live)
+
     def request(self, request: StopRequest | ResizeRequest, timeout_s: float = TIMEOUT_S) -> bool:
         """Returns once the leader has accepted it, or False if the run is over."""
 
-        async def ask(client: Client, round_s: float) -> bool:
-            await client.request(request, round_s)
+        async def ask(client: Client, left_s: float) -> bool:
+            await client.request(request, left_s)
             return True
 
         return bool(asyncio.run(self._call(ask, timeout_s)))
@@ -171,9 +174,10 @@ class Target:
             file = Path(note.secret_file) if note.secret_file else None
             secret = read_secret(file) if note.coordinators else b""
             with closing(Client(note.coordinators, secret)) as client:
-                try:
-                    return await ask(client, min(timeout_s, _ROUND_S))
-                except NoLeader:
-                    if time.monotonic() >= give_up and self.folder.live:
-                        raise
+                asking = asyncio.ensure_future(ask(client, give_up - time.monotonic()))
+                # Meanwhile the run may end, or the next one may begin on other ports.
+                while self.folder.live and self.folder.note() == note:
+                    if (await asyncio.wait([asking], timeout=_REPEAT_S / 4))[0]:
+                        return asking.result()
+                asking.cancel()
         return None

@@ -8,7 +8,7 @@ from typer import Option
 from samestep.cli.client import TIMEOUT_S, Target
 from samestep.cli.options import MAX_MACHINES, SecretFile
 from samestep.cli.status import Addresses, Folder, Json, Timeout, print_status
-from samestep.core.errors import UsageError
+from samestep.core.errors import Unavailable, UsageError
 from samestep.core.messages import ResizeRequest, StopRequest
 
 
@@ -21,7 +21,12 @@ def stop(
 ) -> None:
     """Checkpoint at the next step and stop. Returns when the job has."""
     target = Target.of_options(folder, coordinators, secret_file)
-    while not (status := target.status(timeout)).over:
+    staffed_at = time.monotonic()
+    while not target.ended(status := target.status(timeout)):
+        if status.agents or status.over:
+            staffed_at = time.monotonic()
+        elif time.monotonic() - staffed_at > timeout:
+            raise Unavailable(f"no agent has run for {timeout:g} s, so there is nothing to stop")
         target.request(StopRequest(), timeout)  # Repeated, since a new leader would not know.
         time.sleep(0.1)
     print_status(status, json=json)

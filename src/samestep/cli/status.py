@@ -75,7 +75,7 @@ def _updates(target: Target, timeout_s: float) -> Iterator[Status | NoLeader]:
             yield error
         else:
             yield status
-            if status.over:
+            if target.ended(status):
                 return
         time.sleep(_WATCH_EVERY_S)
 
