@@ -6,6 +6,7 @@ Run on a manifest that benchmarks/data/reads.py made: python reader_ways.py MANI
 import mmap
 import os
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -42,9 +43,22 @@ def resident_megabytes():
 
 
 batches = np.random.default_rng(0).permutation(manifest.records)[:200_000].reshape(100, -1)
-for way in (python_pread, Reader(manifest).fetch, python_pread, mapped):
+for way in (python_pread, Reader(manifest).fetch, mapped):
     before, start = resident_megabytes(), time.process_time()
     for batch in batches:
         way(batch)
     rate = batches.size / (time.process_time() - start)
     print(f"{way.__name__}: {rate:,.0f} records/s, {resident_megabytes() - before:,.0f} MB more")
+
+
+def beside_python(way, batch):
+    """As a prefetch thread runs: while the program's own thread is busy in Python."""
+    thread, start = threading.Thread(target=way, args=(batch,)), time.perf_counter()
+    thread.start()
+    while thread.is_alive():
+        pass
+    return len(batch) / (time.perf_counter() - start)
+
+
+for way in (python_pread, Reader(manifest).fetch):
+    print(f"{way.__name__}, beside a busy thread: {beside_python(way, batches[0]):,.0f} records/s")

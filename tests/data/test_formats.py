@@ -191,6 +191,14 @@ class TestRows:
         with pytest.raises(DataError, match=f"{name}: .* not (Parquet|Arrow)"):
             indexed()
 
+    def test_the_same_bytes_under_another_type_are_noticed(self, corpus, indexed, name):
+        write_rows(path := corpus / name, pa.table({"when": pa.array([5], pa.timestamp("ms"))}))
+        reader, size = Reader(indexed()), path.stat().st_size
+        write_rows(path, pa.table({"when": pa.array([5], pa.timestamp("us"))}))
+        assert path.stat().st_size == size
+        with pytest.raises(DataError, match="checksum"):
+            reader.read(np.array([0]))
+
     def test_an_edit_of_the_same_size_is_noticed(self, corpus, indexed, name):
         write_rows(path := corpus / name, pa.Table.from_pylist(ROWS))
         reader = Reader(indexed())

@@ -210,3 +210,9 @@ def test_the_command_indexes_and_mixes(corpus, everything):
     assert json.loads((corpus / "mix.json").read_text())["sources"][0]["weight"] == 3
     wrong = samestep(corpus, "index", "--mix", "web.json=nan")
     assert (wrong.returncode, "weight of web" in wrong.stderr) == (2, True)
+
+
+def test_a_fault_met_by_a_scanning_process_names_the_first_bad_file(corpus, indexed):
+    write(corpus, {f"{n:03}.jsonl": "{" if n in (70, 190) else "1" for n in range(200)})
+    with pytest.raises(DataError, match=r"070\.jsonl: line 1"):
+        indexed(jobs=3)

@@ -1,13 +1,16 @@
 """Runs numbered tasks in forked processes and gives their results in order.
 
-The standard pools hang if a process dies in mid-task or outlive a killed parent. Here each
-process has one pipe to the parent, so either side sees the other's death as the end of a file.
+The standard pools pickle, and can hang if a process dies in mid-task or outlive a killed parent.
+Here each process has one socket to the parent, so either sees the other's death as its end.
 """
 
-import multiprocessing
+import os
+import selectors
 import signal
+import socket
+import traceback
 from collections.abc import Callable, Generator, Iterator
-from multiprocessing.connection import Connection, wait
+from contextlib import suppress
 from typing import TypeVar
 
 import msgspec
@@ -27,63 +30,93 @@ def in_order(
     if min(jobs, count) <= 1:
         yield from map(task, range(count))
         return
-    context = multiprocessing.get_context("fork")
-    pipes: list[Connection] = []
-    processes = []
+    pipes: list[_Pipe] = []
+    children = []
     try:
         for _ in range(min(jobs, count)):
-            ours, theirs = context.Pipe()
+            ours, theirs = map(_Pipe, socket.socketpair())
             pipes.append(ours)
-            processes.append(context.Process(target=_serve, args=(task, theirs, pipes)))
-            processes[-1].start()
+            if not (child := os.fork()):
+                _serve(task, theirs, pipes)
+            children.append(child)
             theirs.close()
-        for kind, body in _replies(pipes, count, name):
-            if kind:
-                raise _ERRORS[kind - 1](msgspec.msgpack.decode(body))
+        for reply in _replies(pipes, count, name):
+            body = memoryview(reply)[1:]
+            if reply[0]:
+                raise _ERRORS[reply[0] - 1](msgspec.msgpack.decode(body))
             yield msgspec.msgpack.decode(body, type=result)
     finally:
-        for process in filter(lambda process: process.pid, processes):
-            process.kill()
-            process.join()
+        for child in children:
+            os.kill(child, signal.SIGKILL)
+        for child in children:
+            os.waitpid(child, 0)
         for pipe in pipes:
             pipe.close()
 
 
-def _replies(
-    pipes: list[Connection], count: int, name: Callable[[int], str]
-) -> Iterator[tuple[int, memoryview]]:
-    idle, busy, done, sent = list(pipes), dict[Connection, int](), dict[int, bytes](), 0
-    for turn in range(count):
-        while turn not in done:
+class _Pipe:
+    """Carries one message at a time, so none can hide in the buffer from a selector."""
+
+    def __init__(self, end: socket.socket) -> None:
+        self.end = end
+        self._reader = end.makefile("rb")
+
+    def send(self, message: bytes) -> None:
+        self.end.sendall(len(message).to_bytes(8) + message)
+
+    def receive(self) -> bytes:
+        return self._read(int.from_bytes(self._read(8)))
+
+    def close(self) -> None:
+        self._reader.close()
+        self.end.close()
+
+    def _read(self, size: int) -> bytes:
+        if len(data := self._reader.read(size)) < size:
+            raise ConnectionResetError
+        return data
+
+
+def _replies(pipes: list[_Pipe], count: int, name: Callable[[int], str]) -> Iterator[bytes]:
+    idle, done, sent = list(pipes), dict[int, bytes](), 0
+    with selectors.PollSelector() as busy:
+        for turn in range(count):
+            number = turn
             try:
-                while idle and sent < min(count, turn + BACKLOG * len(pipes)):
-                    busy[pipe := idle.pop()] = sent
-                    pipe.send_bytes(str(sent).encode())
-                    sent += 1
-                ready = wait(list(busy))
-                for pipe in [pipe for pipe in busy if pipe in ready]:
-                    reply = pipe.recv_bytes()
-                    done[busy.pop(pipe)] = reply
-                    idle.append(pipe)
-            except (EOFError, OSError):
+                while turn not in done:
+                    while idle and sent < min(count, turn + BACKLOG * len(pipes)):
+                        pipe, number, sent = idle.pop(), sent, sent + 1
+                        pipe.send(b"%d" % number)
+                        busy.register(pipe.end, selectors.EVENT_READ, (pipe, number))
+                    for key, _ in busy.select():
+                        pipe, number = key.data
+                        done[number] = pipe.receive()
+                        busy.unregister(pipe.end)
+                        idle.append(pipe)
+            except ConnectionError:
                 raise DataError(
-                    f"the process that was reading {name(busy[pipe])} died. If memory ran out, "
-                    "lower --jobs and run the command again"
+                    f"the process that was reading {name(number)} died. If memory ran out, lower "
+                    "--jobs and run the command again"
                 ) from None
-        reply = done.pop(turn)
-        yield reply[0], memoryview(reply)[1:]
+            yield done.pop(turn)
 
 
-def _serve(task: Callable[[int], object], pipe: Connection, parents: list[Connection]) -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the parent, which ends us.
-    for inherited in parents:
-        inherited.close()
+def _serve(task: Callable[[int], object], pipe: _Pipe, parents: list[_Pipe]) -> None:
     try:
-        while True:
-            try:
-                reply = b"\0" + msgspec.msgpack.encode(task(int(pipe.recv_bytes())))
-            except _ERRORS as error:
-                reply = bytes([1 + _ERRORS.index(type(error))]) + msgspec.msgpack.encode(str(error))
-            pipe.send_bytes(reply)
-    except (EOFError, ConnectionError):
-        return  # The parent is gone.
+        signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the parent, which ends us.
+        for inherited in parents:
+            inherited.close()
+        with suppress(ConnectionError):  # The parent is gone.
+            while True:
+                pipe.send(_attempt(task, int(pipe.receive())))
+    except Exception:
+        traceback.print_exc()
+    finally:
+        os._exit(1)  # The callers' clean-up belongs to the parent.
+
+
+def _attempt(task: Callable[[int], object], number: int) -> bytes:
+    try:
+        return b"\0" + msgspec.msgpack.encode(task(number))
+    except _ERRORS as error:
+        return bytes([1 + _ERRORS.index(type(error))]) + msgspec.msgpack.encode(str(error))

@@ -79,6 +79,7 @@ def _checked(batch: pa.RecordBatch, columns: Sequence[str]) -> tuple[pa.Table, i
     batch, digest = batch.select(columns), xxhash.xxh3_64()
     batch.validate()
     for column in batch.columns:
+        digest.update(str(column.type).encode())
         words = column.dictionary.buffers() if pa.types.is_dictionary(column.type) else []
         for buffer in filter(None, column.buffers() + words):
             digest.update(buffer)

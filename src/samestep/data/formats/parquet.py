@@ -1,4 +1,4 @@
-"""Parquet. A block is a row group, and its checksum covers the stored bytes of the columns."""
+"""Parquet. A block is a row group, and its checksum covers the columns' bytes and the footer."""
 
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -25,6 +25,10 @@ class _File(BlockFile):
             file = pq.ParquetFile(stream)
             self._footer, self.schema = file.metadata, file.schema_arrow
             self._owners = [names[0] for names in file.reader.column_paths]
+            length = self._footer.serialized_size  # The footer says what the bytes mean.
+            self._seed = xxhash.xxh3_64_intdigest(
+                stream.read_at(length, stream.size() - 8 - length)
+            )
 
     def sizes(self, columns: Sequence[str]) -> Iterator[tuple[int, int]]:
         for group in range(self._footer.num_row_groups):
@@ -36,7 +40,7 @@ class _File(BlockFile):
             yield group, sum(sizes)
 
     def read(self, offset: int, columns: Sequence[str]) -> tuple[pa.Table, int]:
-        digest = xxhash.xxh3_64()
+        digest = xxhash.xxh3_64(seed=self._seed)
         with pa.OSFile(self._path) as stream:
             block = self._reader(stream).read_row_group(offset, columns, use_threads=False)
             for chunk in self._chunks(offset, columns):
