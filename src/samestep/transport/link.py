@@ -14,6 +14,7 @@ from typing import Any, Protocol
 
 from samestep.transport.frames import BadFrame, Parser, Place, encode
 from samestep.transport.handshake import Handshake
+from samestep.transport.memory import Lease
 
 _READ_BYTES = 32 << 10
 _MAX_BUFFERS = 512  # Per system call. Linux allows 1024 buffers and 253 descriptors.
@@ -59,7 +60,8 @@ class Link:
         self._files: deque[File] = deque()
         self._flush_due = self._blocked = False
         sock.setblocking(False)
-        loop.add_reader(self._fd, self._read)
+        # After a reset uvloop calls a reader once more and then drops it, even with data unread.
+        loop.add_reader(self._fd, self._read, Lease(self._unwatched))
         self._wait_for_room(bool(self._greeting))
 
     @property
@@ -151,7 +153,12 @@ class Link:
             else:
                 self._loop.remove_writer(self._fd)
 
-    def _read(self) -> None:
+    def _unwatched(self) -> None:
+        if not self.closed and not self._loop.is_closed():
+            self._loop.call_soon(self.drain)
+            self._loop.call_soon(self.fail, "the connection was reset")
+
+    def _read(self, _watch: Lease | None = None) -> None:
         try:
             frames = self._receive()
         except BlockingIOError:
