@@ -250,7 +250,10 @@ class Node:
             return
         role = self.role
         if isinstance(role, Leader):
-            if role.supporters() <= len(self.peers.reachable) and self._could_win():
+            rival = self.peers.leader()
+            if rival and self.peers.reachable[rival].promised > role.ballot.term:
+                self._resign()  # Or this one would win the race against every challenge.
+            elif role.supporters() <= len(self.peers.reachable) and self._could_win():
                 self._campaign()  # To take in a new boot, or to get above a stray promise.
             elif role.supporters() < self.peers.majority:
                 self._resign()
