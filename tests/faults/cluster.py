@@ -97,6 +97,7 @@ class Cluster:
         assert not self.alive(name)
         self._note_crash(name)
         environment = os.environ | {"FAULT_FOLDER": str(self.folder), "SAMESTEP_SECRET": SECRET}
+        environment["PYTHONFAULTHANDLER"] = "1"
         with (self.folder / f"{name}.log").open("ab") as log:
             self.processes[name] = subprocess.Popen(
                 [*self.prefix_for(name), *command],
@@ -105,6 +106,7 @@ class Cluster:
                 stderr=log,
                 cwd=self.folder,
                 env=environment,
+                start_new_session=True,  # Or a paused process gets its group a SIGHUP.
             )
 
     # Striking.

@@ -103,7 +103,7 @@ def test_a_leader_that_one_follower_cannot_reach_goes_on(job, fault_free, cut):
 @each_cut
 @pytest.mark.parametrize("agents", [1, 3])
 def test_agents_that_reach_only_followers(job, fault_free, cut, agents):
-    """The leader keeps its majority, so no election comes to their aid."""
+    """The leader keeps its majority, so only the agents' calls can bring an election."""
     job.cut([job.leader()], job.ranks[-agents:], **cut)
     job.now.release()
     job.caught(job.later)

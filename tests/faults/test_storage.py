@@ -154,7 +154,8 @@ def test_a_data_file_that_goes_away_or_changes_is_named(make, fault_free, change
 
 
 def forbid_growth(pid):
-    size = int(stat(pid)[20])
+    """Its stack may grow, since no process survives a refusal of that. No vector fits."""
+    size = int(stat(pid)[20]) + (1 << 20)
     resource.prlimit(pid, resource.RLIMIT_AS, (size, size))
 
 

@@ -62,7 +62,8 @@ class Storm:
             os.close(pause[1])
         for name, process in list(self._job.processes.items()):
             if process.poll() is not None:
-                assert (process.returncode, name in POOL) == (0, True), self._job.log(name)[-3000:]
+                story = f"{name} exited with {process.returncode}\n{self._job.log(name)[-3000:]}"
+                assert name in POOL and process.returncode == 0, story
                 self._job.start(name)
         if status := self._job.poll(0.05):
             assert not status.over, status.last_halt
