@@ -10,6 +10,7 @@ import sys
 from collections.abc import Callable, Iterable
 from dataclasses import asdict, replace
 from functools import partial
+from itertools import product
 from pathlib import Path
 
 import launch
@@ -122,12 +123,13 @@ class Comparison:
                 line(system, figure(alone), figure(both), f"{(2 * alone - both) / alone:.0%}")
 
     def memory(self) -> None:
+        """The rows for 4 KiB show the fixed cost, which is mostly the workers' interpreters."""
         self.heading("Peak MiB beyond the program's own arrays", [*self.systems, "Goal"])
-        for workers in 8, 32:
-            measured = self.measure(workers, Options(), self.systems)
+        for workers, size in product((8, 32), (64 * MIB, 4 * KIB)):
+            measured = self.measure(workers, Options(size=size), self.systems)
             peaks = [max(r.memory_mib - workers * r.own_mib for r in runs) for runs in measured]
-            goal = (workers + 4) * 64 + 200e6 / MIB
-            line(f"{workers} workers, 64 MiB", *map(figure, [*peaks, goal]))
+            goal = ((workers + 4) * size + 200e6) / MIB
+            line(f"{workers} workers, {spell_size(size)}", *map(figure, [*peaks, goal]))
 
 
 SECTIONS = ["main", "touched", "keys", "overlap", "memory", "layouts", "sweep"]

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from options import Options
-from workload import STRIDE, Workload, WrongAnswer
+from workload import SMALL, STRIDE, Workload, WrongAnswer
 
 OPTIONS = Options(size=2**21 + 4, keys=7)
 
@@ -50,7 +50,7 @@ def test_any_wrong_element_fails_the_first_step():
             workload.check(wrong, 0, 3)
 
 
-@pytest.mark.parametrize("length", [2, 3, STRIDE, STRIDE + 1, STRIDE + 2])
+@pytest.mark.parametrize("length", [SMALL, STRIDE, STRIDE + 1, STRIDE + 2])
 def test_a_fresh_or_foreign_buffer_is_filled_again(length):
     workload = Workload(Options(size=4 * length), exact=True)
     (vector,) = inputs(workload, 0, 1)

@@ -20,6 +20,9 @@ from options import Options
 Vector = NDArray[np.float32]
 
 STRIDE = 65_521  # A prime, so that stamps fall at every place in a page or a chunk.
+PERIOD = 8191  # Stamps are windows on this many random numbers, so one table holds all their sums.
+STEP_SHIFT, SLOT_SHIFT = 4099, 13
+SMALL = 2**14
 
 
 class WrongAnswer(Exception):
@@ -41,8 +44,10 @@ class Workload:
         self._stamps_of = [slice(*pair) for pair in pairwise(counts)]
 
         random = np.random.RandomState(0)
-        noise = random.uniform(1, 2, STRIDE + counts[-1]).astype(np.float32)
-        self._stamp_rows = np.lib.stride_tricks.sliding_window_view(noise, counts[-1])
+        self._noise = random.uniform(1, 2, PERIOD).astype(np.float32)
+        self._stamp_count = counts[-1]
+        self._windows = self._windows_on(self._noise)
+        self._sums: dict[int, Vector] = {}  # By the number of slots.
         self._background = random.randint(1, 1000, STRIDE).astype(np.float32)
         self._background[1] = -1000  # Found nowhere else, so it marks a vector that was filled.
         self._matrix = np.ones((96, 96), np.float32)
@@ -58,8 +63,8 @@ class Workload:
             while time.thread_time() < end:
                 self._matrix @ self._matrix
 
-    def stamps(self, step: int, slot: int | NDArray[np.int64]) -> Vector:
-        return self._stamp_rows[(step * 4099 + slot * 13) % STRIDE]
+    def stamps(self, step: int, slot: int) -> Vector:
+        return self._windows[(step * STEP_SHIFT + slot * SLOT_SHIFT) % PERIOD]
 
     def stamp(self, vector: Vector, key: int, stamps: Vector) -> None:
         vector[::STRIDE] = stamps[self._stamps_of[key]]
@@ -70,24 +75,37 @@ class Workload:
             vector[start : start + STRIDE] = block[: len(vector) - start]
 
     def is_filled(self, vector: Vector, slot: int) -> bool:
-        """Whether a reused buffer still has this slot's background, going by its two ends."""
+        """Whether a reused buffer still has this slot's background, going by its two ends.
+
+        A small one may come from malloc, which could have lent out its middle since.
+        """
         last = len(vector) - 1 - (len(vector) % STRIDE == 1)
-        return last < 1 or (
+        return len(vector) >= SMALL and (
             vector.item(1) == self._background.item(1) + slot % 512
             and vector.item(last) == self._background.item(last % STRIDE) + slot % 512
         )
 
     def check(self, totals: Sequence[Vector], step: int, slots: int) -> None:
-        level = self.stamps(step, np.arange(slots))
-        while len(level) > 1:
-            pairs = level[:-1:2] + level[1::2]
-            level = np.concatenate([pairs, level[-1:]]) if len(level) % 2 else pairs
+        if slots not in self._sums:
+            self._sums[slots] = self._windows_on(self._pairwise_sum(0, slots))
+        expected = self._sums[slots][step * STEP_SHIFT % PERIOD]
         found = np.concatenate([total[::STRIDE] for total in totals])
-        tolerance = 0 if self._exact else 1e-5 * slots
-        if not (abs(found - level[0]) <= tolerance).all():
-            raise WrongAnswer(f"step {step}: the stamps add up to {level[0]}, not to {found}")
+        if found.tobytes() != expected.tobytes() and (
+            self._exact or not abs(found - expected).max() <= 1e-5 * slots
+        ):
+            raise WrongAnswer(f"step {step}: the stamps add up to {expected}, not to {found}")
         if self._options.checks_all(step):
             self._check_background(totals, step, slots)
+
+    def _windows_on(self, cycle: Vector) -> Vector:
+        repeated = np.resize(cycle, PERIOD + self._stamp_count)
+        return np.lib.stride_tricks.sliding_window_view(repeated, self._stamp_count)
+
+    def _pairwise_sum(self, first: int, slots: int) -> Vector:
+        if slots == 1:
+            return np.roll(self._noise, -first * SLOT_SHIFT)
+        left = 1 << (slots - 1).bit_length() - 1  # The largest power of two below `slots`.
+        return self._pairwise_sum(first, left) + self._pairwise_sum(first + left, slots - left)
 
     def _check_background(self, totals: Sequence[Vector], step: int, slots: int) -> None:
         block = self._background * slots + sum(slot % 512 for slot in range(slots))
