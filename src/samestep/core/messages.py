@@ -133,6 +133,7 @@ class Beat(Record, frozen=True, tag=True):
     stop: bool = False
     pid: int = 0
     worker_pids: tuple[int, ...] = ()
+    unhurried: bool = False  # Some rank is at work that no deadline applies to.
 
 
 class Greeting(Record, frozen=True, tag=True):

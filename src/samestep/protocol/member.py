@@ -119,6 +119,7 @@ class Member:
             saved=self._saved,
             exited=bool(seats) and not self._failure and all(seat.exited for seat in seats),
             stop=self._stop,
+            unhurried=any(seat.unhurried or seat.ask for seat in seats if not seat.exited),
         )
 
     def request_stop(self) -> None:

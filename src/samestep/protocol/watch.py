@@ -23,10 +23,15 @@ class Watch:
         self.waiting_for = ""
         self._misses = self._stalls = 0
         self._blamed: set[int] = set()
+        self._excused_s = 0.0
 
     def review(self, beats: Sequence[Beat], policy: Policy, *, everyone: bool) -> Miss | None:
         """`beats` are those that reflect the current step; `everyone` if each member's does."""
         waited_s = max((beat.waited_s for beat in beats), default=0.0)
+        # The time spent waiting for unhurried work must not count against the step after it.
+        if waited_s < self._excused_s or any(beat.unhurried for beat in beats):
+            self._excused_s = waited_s
+        waited_s -= self._excused_s
         deadline_s = self._deadline_s(policy)
         busy = [rank for beat in beats for rank in beat.busy]
         self.waiting_for = (
@@ -55,6 +60,7 @@ class Watch:
         """A step is through. The deadline shrinks back, as far as that step would have allowed."""
         self.waiting_for = ""
         self._blamed.clear()
+        self._excused_s = 0.0
         self._stalls = 0
         while self._misses and took_s < self._deadline_s(policy) / 2:
             self._misses -= 1
