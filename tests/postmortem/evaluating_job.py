@@ -20,6 +20,7 @@ parser.add_argument("--fault", choices=["die", "freeze", "hold"])
 parser.add_argument("--fault-at", default="2")
 parser.add_argument("--mistake")
 parser.add_argument("--part-s", type=float, default=0.002)
+parser.add_argument("--step-s", type=float, default=0.0)
 args = parser.parse_args()
 args.log.mkdir(exist_ok=True)
 
@@ -67,6 +68,7 @@ def evaluate(when):
 def gradient(part):
     if args.mistake == "body":
         evaluate("body")
+    time.sleep(args.step_s / 4)
     return {"grad": np.cos(part.ids[:, None] * state["weights"]).sum(0).astype(np.float32)}
 
 

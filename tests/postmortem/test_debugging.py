@@ -189,3 +189,17 @@ def test_bad_input_is_refused_and_loses_nothing(shell, train):
     }.items():
         assert words in shell.run(*line.split(), code=2).err
     assert (contents(shell.folder / "run"), (shell.folder / "job.py").read_text()) == before
+
+
+@slow
+def test_a_live_job_is_inspected_and_forked_to_a_lower_limit(shell):
+    run = shell.start("run", "--dir", "run", "--checkpoint-every", 0.5, *shell.endless)
+    shell.status_when(lambda status: status.committed_steps > 30)
+    assert shell.run("verify", "--dir", "run", "--json").json["committed_steps"] > 30
+    shell.run("replay", "--dir", "run", "--step", 25)
+    shell.run("fork", "run", "--at", 15, "--dir", "fork")
+    shell.run("stop", "--dir", "run")
+    run.ends_with(75)
+    assert f"total {shell.total}" in shell.run("run", "--dir", "fork", shell.script).out
+    assert "agree on their first 20 steps" in shell.run("diff", "run", "fork").out
+    shell.run("verify", "--dir", "fork")

@@ -55,8 +55,8 @@ def test_ranks_share_the_work_and_training_cannot_tell(shell):
 
 @slow
 def test_some_ranks_may_evaluate_for_longer_than_the_deadline(shell):
-    args = "--callers", "odd", "--part-s", 0.2
-    run = start(shell, "run", "--workers", 2, "--deadline", 2, args=args)
+    args = "--callers", "odd", "--part-s", 0.2, "--step-s", 1.2
+    run = start(shell, "run", "--machines", 2, "--deadline", 2, args=args)
     assert outcome(shell, "run", run) == alone(shell)
     assert shell.run("status", "--dir", "run", "--json").json["faults"] == []
 

@@ -12,7 +12,17 @@ from msgspec.structs import replace
 
 from samestep.cli.verify import verify
 from samestep.core import entries
-from samestep.core.entries import Checkpoint, Commit, Fork, Settings, Source, Start, Timing, View
+from samestep.core.entries import (
+    Checkpoint,
+    Commit,
+    Fork,
+    Machine,
+    Settings,
+    Source,
+    Start,
+    Timing,
+    View,
+)
 from samestep.core.order import ORDER_VERSION
 from samestep.core.order_shuffle import FullShuffle
 from samestep.core.order_steps import Steps
@@ -25,7 +35,18 @@ from samestep.storage.ledger import DATABASE, Ledger
 def story(steps=20, records=61, batch=8, salt=0):
     settings = Settings("ids", 3, ((0, batch),), 4, ORDER_VERSION, False)
     told = [
-        View(1, (), 0, Source.FRESH, None, (), (), (), "the job started", 0.0),
+        View(
+            1,
+            (Machine(1, "a:1", 2, "a"),),
+            0,
+            Source.FRESH,
+            None,
+            (),
+            (),
+            (),
+            "the job started",
+            0.0,
+        ),
         Start(settings, steps, "", ("job.py",), "/", {}, ((records, 1.0, False),)),
     ]
     chain = 0
@@ -72,6 +93,7 @@ def test_a_lagging_copy_and_a_deposed_leaders_last_entry_are_sound(tmp_path, fai
         (lambda told: [*told[:9], replace(told[9], slots=5), *told[10:]], "it has 5 slots"),
         (lambda told: [told[0], replace(told[1], limit=9), *told[2:]], "outside the job's steps"),
         (lambda told: [*told[:9], Fork("p", 7, ((8, 9),), 0.0), *told[9:]], "skipped step has"),
+        (lambda told: [*told[:-1], replace(told[-1], scalars={0: 1})], "a result has no key"),
         (lambda told: [*told, Checkpoint(21, 0, 0.0)], "lies ahead"),
         (
             lambda told: [*told, replace(told[1], settings=replace(told[1].settings, seed=4))],
@@ -104,6 +126,13 @@ def test_one_damaged_copy_of_three_fails(tmp_path, failures, damage):
         path.unlink()
     assert list(found := failures()) == ["copies"]
     assert "coordinator-1" in found["copies"]
+
+
+def test_a_ledger_that_was_rolled_back_behind_a_checkpoint_fails(tmp_path, failures):
+    (tmp_path / "secret").touch()
+    store(tmp_path / "coordinator-0", story()[:12])
+    Checkpoints([tmp_path / "agent-0" / "checkpoints"]).save(20, np.zeros(8, np.uint8))
+    assert "has lost its last steps" in failures()["checkpoints"]
 
 
 def test_a_damaged_or_lost_checkpoint_fails(tmp_path, failures):

@@ -41,6 +41,10 @@ def _flaw(history: History, entry: object) -> str:
             return f"it has {entry.slots} slots, where the entry before fixed {history.slots}"
         case Commit() if history.skips(cursor) and entry.digest != digest_of([]):
             return "a skipped step has results"
+        case Commit() if any(at >= len(entry.keys or history.keys) for at in entry.scalars):
+            return "a result has no key"
+        case View() if not entry.world_size:
+            return f"view {entry.number} has no workers"
         case Start() if not history.may_become(entry):
             return "the job's settings change"
         case View() if history.view and entry.number != history.view.number + 1:
@@ -52,10 +56,17 @@ def _flaw(history: History, entry: object) -> str:
     return ""
 
 
-def check_checkpoints(history: History, store: Checkpoints, *, complete: bool) -> str:
-    """`complete` if the store is all that the job has, so that an absent file is a lost one."""
+def check_checkpoints(
+    history: History, store: Checkpoints, *, complete: bool, private: bool = False
+) -> str:
+    """`complete` if the store is all that the job has, so that an absent file is a lost one.
+
+    `private` if no other ledger can have added to it, so that none of it may lie ahead.
+    """
     sound: list[int] = []
     for (step, digest), paths in sorted(store.paths().items()):
+        if private and step > history.cursor:
+            raise DataError(f"{paths[0]} lies ahead of the ledger, which has lost its last steps")
         named = history.checkpoints.get(step)
         for path in paths if named and named.digest == digest else ():
             try:
@@ -67,6 +78,7 @@ def check_checkpoints(history: History, store: Checkpoints, *, complete: bool) -
                 raise DataError(f"cannot read {path}: {error.strerror}") from error
             sound.append(step)
     found = f"every file of steps [{spell(sound)}] has the digest that the ledger names"
+    found = found if sound else "no file was found"
     newest = max(history.checkpoints, default=None)
     if newest is None or newest in sound:
         return found

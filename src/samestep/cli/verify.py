@@ -71,8 +71,9 @@ def verify(
             return check_checkpoints(history, Checkpoints([checkpoint_dir]), complete=not moving)
         if home is None:
             raise UsageError("they are on the job's machines; give --checkpoint-dir if it has one")
-        all_here = shared is not None or home.secret_file.exists()
-        return check_checkpoints(history, home.checkpoints(), complete=all_here and not moving)
+        complete = not moving and (shared is not None or home.secret_file.exists())
+        private = complete and shared is None
+        return check_checkpoints(history, home.checkpoints(), complete=complete, private=private)
 
     checks = {
         "copies": _outcome(copies.check_agreement),

@@ -1,0 +1,52 @@
+# Evaluation as a task farm
+
+## Problem
+
+An evaluation sits in the loop's body, after a commit. A worker that is replaced there gets the
+state of the next step and never makes the call. So a collective of all ranks would wait for ever,
+in exactly the place where a worker holds a half-updated state that nobody may copy.
+
+## Options
+
+`samestep run --workers 8 --machines 2 --dir RUN journal/experiments/evaluation_ways.py`: 16 workers
+and 2,000 parts that sleep, on a 32-core AMD EPYC with a load average of 57. "Fixed shares" times
+the slowest rank's share and nothing else, so it is a lower bound for any collective.
+
+| Way | Free parts | 5 ms each | 0 to 10 ms, sorted | Survives a replacement |
+| --- | --- | --- | --- | --- |
+| Each rank evaluates everything | 0.20 s | 10.47 s | 10.47 s | Yes |
+| Fixed shares | 0.02 s | 0.65 s | 1.25 s | No |
+| **A farm in the leader** | 0.61 s | 1.00 s | 1.05 s | Yes |
+
+The farm passes each task through the agent and the leader, which on this busy machine capped it
+near 3,300 tasks a second. There are at most 4,096 tasks, so that adds little more than a second to
+any evaluation. Uneven parts win it back.
+
+Evaluation as extra steps in the ledger was not built. It would put evaluations into the digest and
+the step numbers, so that changing how often one evaluates would change the job.
+
+## Decisions
+
+**No failure detector.** A task is handed out again when an idle worker asks and the task is
+overdue: 2 seconds, or three times the longest so far. Handing out duplicates as soon as a worker
+is idle needs no clock, but would call the function twice at the tail of every pass without faults.
+
+**What names an evaluation.** A count of calls fails, since some ranks skip a call and a new worker
+missed them all. The key is a digest of the step, the whole state, the manifest, the batch and the
+call stack's lines, with a count among equal calls. A wrong "different" only costs time. A wrong
+"same" needs ranks that pass different functions from one line, which the manual forbids. Having
+every rank evaluate the first part, and keying on its bits, would catch even that. It was left out
+because every pass would then run that part once for each rank.
+
+**Tasks are aligned subtrees of parts**, so their size cannot change a bit, and the leader holds
+only the subtrees that still lack a sibling.
+
+## What went wrong
+
+Marking the worker unhurried for the length of the call is not enough, in two ways.
+
+1. A worker that freezes inside the call would never be blamed, though the others finish without
+   it. So the agent ends the exemption when the answer comes, whether or not the worker reads it.
+2. When one machine evaluated for longer than the deadline, the others' wait was charged to it the
+   moment it began its next step. The first test missed this, since its steps were quicker than a
+   heartbeat. The leader now subtracts the time during which any rank was unhurried.

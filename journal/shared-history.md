@@ -1,0 +1,52 @@
+# The ledger's copy in the shared folder, and what is built on it
+
+## Problem
+
+A checkpoint counts only if the ledger names it, and the ledger is on local disks. A scheduler that
+requeues a job gives it other machines, which have the checkpoints and no right to trust them.
+
+## The copy
+
+`python journal/experiments/history_saves.py` saves 120,000 entries (16 MB), 300 at a time, on a
+busy 32-core AMD EPYC. The last row is measured, and the others follow from the files' sizes.
+
+| Layout | Written in all | Files | A deposed leader that still writes |
+| --- | --- | --- | --- |
+| One file, rewritten | 3,176 MB | 1 | Can put an older history in its place |
+| One file a save | 16 MB | 400 | Harmless |
+| **Files that swallow smaller neighbours** | 75 MB | At most 8 | Harmless |
+
+The median save took 6 ms and the longest 48 ms, with the disk's share on a thread.
+
+A file's name ends with the digest of all entries up to its last, and each coordinator keeps those
+digests, at 8 bytes an entry. So a failover lists the folder and reads nothing. The price is that a
+hung shared disk holds up a new leader. Going on without it could fork the job's history silently.
+
+While a halt is being copied, the coordinator acts as if it had no leader. Holding back only the
+farewells is not enough: `launch` learns of the halt from `status`, and then ends the coordinators.
+
+The first version had `--dir` remember `--checkpoint-dir` at the start. One mistyped folder was
+then refused, remembered, and refused on every later run. It is now kept once a leader accepts it.
+
+## Replay and fork are imports
+
+Both write a cut of the ledger as a shared folder and start an ordinary job on it. A runner of its
+own for replay would need a second implementation of slots, sums and digests, and would then be
+checking that one. The ordinary path needed four changes:
+
+- A stateless job starts at its cursor and reruns nothing, so `replay_from` bounds the first state.
+- `--until` at the job's limit used to finish it, which would run the user's export again.
+- Stopping at a committed step now compares the state with the ledger's sample. Otherwise a fork
+  one step past a checkpoint would accept an edited update rule, since no result depends on it yet.
+- With no checkpoint, recovery replays from step 0. A fork refuses instead, and its first
+  checkpoint is exempt from pruning.
+
+## What verify can claim
+
+Listing 3.2 billion ids would take minutes and 400 MB of bits, and only tests the permutation again. So
+large epochs get arithmetic and samples, and the output says which was done. `Start` gained each
+source's size, so that this works after the manifest is gone. A manifest's counts would not fit:
+`Start` rides in every heartbeat.
+
+Rolling back every ledger leaves a sound, shorter chain. Only a checkpoint that lies ahead of it
+gives that away, so `verify` looks for one.
