@@ -21,6 +21,7 @@ class BackgroundDisk:
         self._thread = ThreadPoolExecutor(1, "checkpoints")
         self._files = set(checkpoints.paths())
         self._unsound: set[tuple[int, int]] = set()
+        self._queued: list[Bytes] = []
         self._timer = loop.call_later(_LOOK_EVERY_S, self._look)
 
     def files(self) -> Sequence[tuple[int, int]]:
@@ -38,9 +39,17 @@ class BackgroundDisk:
         self._do(work, then)
 
     def save(self, step: int, state: Bytes, then: Callable[[int, str], None]) -> None:
+        """It displaces a save that has yet to begin, so states cannot pile up for a slow disk."""
+        self._queued.clear()
+        self._queued = queued = [state]
+
         def work() -> tuple[int, str]:
             try:
-                digest = self._checkpoints.save(step, state)
+                taken = queued.pop()
+            except IndexError:
+                return 0, "a later checkpoint displaced it"
+            try:
+                digest = self._checkpoints.save(step, taken)
             except DataError as error:
                 log.warning("the checkpoint of step %d was not saved here: %s", step, error)
                 return 0, str(error)

@@ -20,6 +20,7 @@ class Saving:
         self._history = history
         self._essential = self._agreed = False
         self._tried_at = 0.0
+        self._synced_at: float | None = None  # When the first copy was.
 
     def due(self, policy: Policy, date: float) -> bool:
         newest = self._history.checkpoints.get(max(self._history.checkpoints, default=0))
@@ -29,7 +30,7 @@ class Saving:
     def begin(self, step: int, date: float, *, essential: bool) -> None:
         """`essential` if the job cannot go on, or end, without it."""
         self.step, self._essential, self._tried_at = step, essential, date
-        self._agreed = step == 0
+        self._agreed, self._synced_at = step == 0, None
 
     def insist(self, step: int, beats: Mapping[int, Beat], date: float) -> None:
         """Begins an essential checkpoint, unless the ledger names one and a machine has it."""
@@ -49,16 +50,20 @@ class Saving:
         return min(sorted(self._history.checkpoints)[-policy.keep_checkpoints :], default=0)
 
     def review(self, view: View, beats: Mapping[int, Beat], date: float) -> Checkpoint | None:
-        """The entry to append, once each writer has answered. Raises `Verdict`."""
+        """The entry to append, once each writer has answered or is late. Raises `Verdict`."""
         if self.step is None or not self._agreed:
             return None
         writers = checkpoint_writers(view)
         reports = [beats[each.id].saved for each in writers if each.id in beats]
         answers = [r for r in reports if r and (r.view, r.step) == (view.number, self.step)]
-        if len(answers) < len(writers):
-            return None
-        step, self.step = self.step, None
         digests = {answer.digest for answer in answers if not answer.error}
+        if len(answers) < len(writers):
+            if not digests:
+                return None
+            self._synced_at = date if self._synced_at is None else self._synced_at
+            if abs(date - self._synced_at) < next(iter(beats.values())).policy.deadline_s:
+                return None  # After that, a disk that hangs must not hold up the job.
+        step, self.step = self.step, None
         if len(digests) > 1:
             raise Verdict(
                 Exit.NOT_REPRODUCIBLE,
