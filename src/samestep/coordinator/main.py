@@ -92,7 +92,7 @@ class Coordinator:
         self._address, self._folder = address, folder
         self._history = History()
         self._leader: Leader | None = None
-        self._petitions = Petitions(self._history)
+        self._petitions = Petitions(self._history, sorted(coordinators).index(address))
         self._farm = Farm(self.send)
         self._callers: dict[Link, int | str] = {}  # An agent's id, or a coordinator's address.
         self._resizers: list[Link] = []

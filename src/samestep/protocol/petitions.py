@@ -11,12 +11,13 @@ _GAP_BEATS = 3  # An agent that got an answer leaves the followers alone for lon
 
 
 class Petitions:
-    def __init__(self, history: History) -> None:
-        self._history = history
+    def __init__(self, history: History, place: int) -> None:
+        """Each `place` among the coordinators waits its own time, or two would stand at once."""
+        self._history, self._timeouts = history, 2 + place / 2
         self._calls: dict[int, tuple[float, float]] = {}  # Each agent's first and latest.
 
     def hear(self, beat: Beat, now: float) -> bool:
-        """Returns True once a machine that the job needs has called for two time-outs.
+        """Returns True once a machine that the job needs has called for two time-outs or more.
 
         By then a spare would have replaced it, so a new leader interrupts no step.
         """
@@ -26,7 +27,7 @@ class Petitions:
         oldest = now - _GAP_BEATS * policy.beat_s
         first, latest = self._calls.get(beat.machine.id, (now, now))
         first = first if latest >= oldest else now
-        due = now - first > 2 * policy.machine_timeout_s
+        due = now - first > self._timeouts * policy.machine_timeout_s
         self._calls[beat.machine.id] = now if due else first, now
         return due
 
