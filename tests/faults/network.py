@@ -28,10 +28,10 @@ class Network(Cluster):
         super().__init__(folder, **options)
 
     def address_for(self, name):
-        return f"{self._host(name)}:7000"
+        return f"{self.host(name)}:7000"
 
     def prefix_for(self, name):
-        self._host(name)
+        self.host(name)
         return self._enter(name)
 
     @contextmanager
@@ -59,7 +59,7 @@ class Network(Cluster):
         for name in self._hosts:
             self._run(name, "nft", "flush chain ip cuts in")
 
-    def _host(self, name):
+    def host(self, name):
         if not self._holders:
             self._make_namespace("bridge")
             self._ip("bridge", "link add hub up type bridge", "addr add 10.0.0.254/24 dev hub")

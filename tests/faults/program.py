@@ -66,7 +66,7 @@ class Optimizer:
 manifest = args.manifest or samestep.Manifest.from_counts([args.records])
 ramp = np.linspace(-1, 1, args.floats, dtype=np.float32)
 weights = np.random.default_rng(None if args.flaw == "unseeded" else 0).random(len(ramp), "f4")
-seen, optimizer = np.zeros(args.records, np.int64), Optimizer()
+seen, optimizer = np.zeros(min(args.records, 1009), np.int64), Optimizer()
 state = {"weights": weights, "seen": seen, "optimizer": optimizer}
 if args.flaw == "forgotten":
     del state["optimizer"]
@@ -75,7 +75,8 @@ if args.flaw == "forgotten":
 def gradient(part):
     content = sum(map(sum, part.records)) if args.manifest else part.ids.sum()
     scale = np.float32(content % 1009 / 1009 + np.random.random())
-    return {"grad": scale * ramp + weights / 7, "seen": np.bincount(part.ids, minlength=len(seen))}
+    counts = np.bincount(part.ids % len(seen), minlength=len(seen))
+    return {"grad": scale * ramp + weights / 7, "seen": counts}
 
 
 def misbehave(step):

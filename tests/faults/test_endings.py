@@ -7,6 +7,8 @@ import pytest
 from samestep.core.entries import Commit
 from samestep.core.errors import Exit
 
+from .cluster import SAMESTEP, stat
+
 pytestmark = pytest.mark.slow
 
 
@@ -80,6 +82,23 @@ def test_resuming_twice_in_one_epoch_on_other_machines(make, fault_free):
     assert job.start().result() == fault_free(job)
     assert len(job.passed("committed", who=0)) == 12
     assert not job.passed("replayed")
+
+
+def test_samestep_run_heals_itself_and_resumes_after_its_own_death(make, fault_free):
+    job = make(machines=2, workers=2)
+    command = [*SAMESTEP, "run", "--dir", job.folder / "run", "--spares=1", *job.job_arguments()]
+    first, second = job.trap("between", 3, 0), job.trap("committed", 7, 3)
+    job.spawn("run", command)
+    job.kill(int(stat(job.caught(first))[1]))
+    job.caught(second)
+    job.kill("run")
+    job.until(lambda: not job.descendants(), "the run's processes to die with it")
+    job.spawn("run", command)
+    job.until(lambda: not job.alive("run"))
+    assert job.processes["run"].returncode == 0
+    digest, model = fault_free(job)
+    assert f"finished after 12 steps, digest {digest}" in job.log("run")
+    assert job.model(4) == model
 
 
 def test_a_finished_job_can_be_run_again_and_extended(make, fault_free):

@@ -89,6 +89,19 @@ def test_a_machine_and_its_disk_are_lost_just_after_a_commit(make, fault_free):
 
 
 @slow
+def test_a_silent_parent_in_the_tree_of_votes_does_not_condemn_its_children(make, fault_free):
+    job = make(machines=34)
+    trap = job.hold("returning", 5, 33)
+    job.start("agent-34").status(lambda status: len(status.agents) == 35)
+    parent = fall_silent(job, "paused", 32)
+    trap.release()
+    job.until(lambda: job.passed("committed", 6))
+    job.resume(parent)
+    assert job.result() == fault_free(job)
+    assert job.passed("finished", who=33) == job.passed("starting", who=33)
+
+
+@slow
 def test_machines_that_were_all_paused_lose_nothing(make, fault_free):
     job = make(machine_timeout=1)
     trap = job.hold("between", 5, 0)

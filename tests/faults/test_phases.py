@@ -61,6 +61,17 @@ def healing(point, rank):
     return phase
 
 
+def supplying(job):
+    """The rank's machine was asked for the state by another, which has lost it."""
+    first = job.hold("returning", STEP, FAR)
+    traps = {rank: job.trap("donating", STEP, rank) for rank in (RANK, NEIGHBOUR)}
+    job.restart(job.parent_of(first.pid))
+    job.until(lambda: any(trap.pid for trap in traps.values()), "a donor")
+    yield next(rank for rank, trap in traps.items() if trap.pid)
+    for trap in traps.values():
+        trap.release()
+
+
 def writing(step):
     def phase(job):
         job.options["checkpoint_every"] = 0 if step < LAST else 300
@@ -94,6 +105,7 @@ PHASES = {
     "committed": held_at("committed"),
     "donating": healing("donating", NEIGHBOUR),
     "restoring": healing("restoring", RANK),
+    "supplying": supplying,
     "checkpointing": writing(1),
     "replaying": replaying,
     "last commit": held_at("committed", LAST - 1),

@@ -80,7 +80,8 @@ def test_a_fault_during_a_resize(make, fault_free, machines, point, step, rank, 
     if victim == "worker":
         job.kill(trap.pid)
     elif victim == "every machine":
-        job.restart(*map(job.agent_of, range(job.status().machines)))
+        job.until(lambda: point != "committed" or len(job.agents) == 2, "the leaver to exit")
+        job.restart(*job.agents)
     else:
         job.restart(job.leader() if victim == "leader" else job.parent_of(trap.pid))
     trap.release()

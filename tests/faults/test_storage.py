@@ -12,7 +12,7 @@ import pytest
 
 from samestep.core.errors import Exit
 
-from .cluster import SAMESTEP, stat
+from .cluster import SAMESTEP, Cluster, stat
 
 pytestmark = pytest.mark.slow
 
@@ -79,6 +79,29 @@ def test_with_every_ledger_disk_full_the_job_waits_for_room(make, fault_free):
     job.until(lambda: job.poll() is None)
     for disk in disks.values():
         disk.make_room()
+    assert job.result() == fault_free(job)
+
+
+@pytest.mark.parametrize("step", [0, 12])
+def test_one_machines_hung_disk_delays_a_checkpoint_by_a_deadline(make, fault_free, step):
+    job = make(machines=2, deadline=2)
+    trap = job.hold("writing", step, "agent-1")
+    assert job.status(lambda status: status.state == "finished").checkpoints == [0, 12]
+    trap.release()
+    assert job.result() == fault_free(job)
+
+
+class SmallShm(Cluster):
+    def prefix_for(self, name):
+        mount = 'mount -t tmpfs -o size=64k tmpfs /dev/shm && exec "$@"'
+        return ["unshare", "--mount", "sh", "-c", mount, "sh"]
+
+
+def test_a_tiny_dev_shm_limits_nothing(make, fault_free):
+    if subprocess.run(["unshare", "--mount", "true"]).returncode:
+        pytest.skip("mounting a small /dev/shm needs root")
+    job = make(SmallShm, machines=2, program={"floats": 3_000_017})
+    job.kill(job.hold("between", 5, 1).pid)
     assert job.result() == fault_free(job)
 
 

@@ -91,6 +91,15 @@ def test_losing_every_worker_replays_and_commits_nothing_twice(make, fault_free,
 
 
 @slow
+@pytest.mark.parametrize("records", [2**31 + 1, 2**32 - 1, 2**33 + 1])
+def test_ids_past_32_bits_survive_a_replay(make, fault_free, records):
+    job = make(machines=2, program={"records": records})
+    job.hold("computing", 5, 0)
+    job.restart(*job.agents)
+    assert job.result() == fault_free(job)
+
+
+@slow
 def test_a_stateless_job_needs_no_replay(make, fault_free):
     job = make(machines=2, program={"stateless": True})
     job.hold("computing", 5, 0)

@@ -19,7 +19,7 @@ from samestep.core.errors import Exit
 from ..faults.cluster import Cluster, stat
 from .storm import DEADLINE_S, ELDERS, MACHINE_TIMEOUT_S, POOL, Storm
 
-PROGRAM = {"slots": 12, "steps": 10**9, "records": 1009, "batch": 100, "floats": 50_021}
+PROGRAM = {"slots": 12, "steps": 10**9, "records": 1009, "batch": 100}
 SLACK = {"MiB": 8, "descriptors": 16, "threads": 6, "processes": 6}  # For a burst's leftovers.
 
 
@@ -52,16 +52,16 @@ def outcome(job):
     return status.committed_steps, status.digest, state
 
 
-def cluster(folder, **options):
-    job = Cluster(folder, program=PROGRAM, **options)
+def cluster(folder, floats, **options):
+    job = Cluster(folder, program=PROGRAM | {"floats": floats}, **options)
     (folder / "traps").rmdir()
     return closing(job)
 
 
-def soak(folder, faults, seed):
+def soak(folder, faults, seed, floats):
     began, samples = time.monotonic(), []
-    timeouts = {"machine_timeout": MACHINE_TIMEOUT_S, "deadline": DEADLINE_S}
-    with cluster(folder / "struck", machines=4, workers=2, checkpoint_every=1, **timeouts) as job:
+    times = {"machine_timeout": MACHINE_TIMEOUT_S, "deadline": DEADLINE_S, "checkpoint_every": 1}
+    with cluster(folder / "struck", floats, machines=4, workers=2, **times) as job:
         job.start().status(lambda status: status.committed_steps)
         job.start(POOL[-1])
         storm, elders = Storm(job, seed), [job.processes[name] for name in ELDERS]
@@ -81,9 +81,9 @@ def soak(folder, faults, seed):
     print(", ".join(f"{fault} {count}" for fault, count in storm.fired.most_common()))
     print(f"medians by quarter; never restarted: {', '.join(lived)}")
     flat = stays_flat(samples)
-    with cluster(folder / "calm", machines=1, workers=4, coordinators=1, until=steps) as job:
+    with cluster(folder / "calm", floats, workers=4, coordinators=1, until=steps) as job:
         job.start()
-        for step in range(0, steps, 1000):  # Patience is for a hang, not for a whole run.
+        for step in range(0, steps, 100):  # Patience is for a hang, not for a whole run.
             job.status(lambda status, step=step: status.committed_steps >= step)
         _, calm_digest, calm_state = outcome(job)
     print(f"after {steps} steps: digest {digest}, and {calm_digest} without faults")
@@ -96,10 +96,11 @@ def main():
     parser = argparse.ArgumentParser(prog="python -m tests.soak", description=__doc__)
     parser.add_argument("--faults", type=int, default=1000)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--floats", type=int, default=50_021, help="in each vector")
     args = parser.parse_args()
     folder = Path(tempfile.mkdtemp(prefix="samestep-soak-"))
     print(f"seed {args.seed}, in {folder}", flush=True)
-    if not soak(folder, args.faults, args.seed):
+    if not soak(folder, args.faults, args.seed, args.floats):
         sys.exit("the soak FAILED")
     shutil.rmtree(folder)
 
