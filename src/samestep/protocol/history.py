@@ -40,6 +40,7 @@ class History:
         self.farewells: dict[int, Farewell] = {}  # By agent id.
         self.recent_commits: deque[Commit] = deque(maxlen=100)
         self.recent_views: deque[View] = deque(maxlen=10)
+        self._served: set[int] = set()  # The agents of every view since the last halt.
 
     @property
     def cursor(self) -> int:
@@ -83,6 +84,7 @@ class History:
             case View():
                 self.view, self.step_in_view, self.halt = entry, entry.start, None
                 self.recent_views.append(entry)
+                self._served.update(machine.id for machine in entry.machines)
                 goodbye = Farewell(Exit.FINISHED, "the job was resized, and this machine left it")
                 self.farewells.update(dict.fromkeys(entry.dismissed, goodbye))
                 if entry.source is Source.FRESH and not self.cursor:
@@ -100,7 +102,10 @@ class History:
             case Halt():
                 self.halt, self.last_halt, self.resize = entry, entry, None
                 farewell = Farewell(entry.code, entry.reason)
-                self.farewells.update(dict.fromkeys(entry.agents, farewell))
+                # A machine that was replaced may wake later, and must not resume the job.
+                told = (self._served - self.farewells.keys()).union(entry.agents)
+                self.farewells.update(dict.fromkeys(told, farewell))
+                self._served.clear()
             case Resize():
                 self.resize = entry
             case Fork():
