@@ -11,6 +11,7 @@ from samestep.core.entries import Machine
 from samestep.core.messages import Beat, Policy
 
 _QUIET_S = 2.0  # With no arrival for this long, stop expecting more.
+_BENCH_TIMEOUTS = 30  # Trying a bad link again costs two time-outs, so it must be rare.
 
 
 class Roster:
@@ -22,6 +23,7 @@ class Roster:
         self._began_at = self._arrival_at = self._now = now
         self._bad_links: Counter[frozenset[int]] = Counter()
         self._failed_attempts = 0
+        self._benched_at: dict[int, float] = {}  # Agents that were dropped for their bad links.
 
     def hear(self, beat: Beat, now: float) -> bool:
         """Returns False for a beat that a newer one has overtaken."""
@@ -45,6 +47,8 @@ class Roster:
         oldest = now - self.policy.machine_timeout_s
         for agent in [agent for agent, heard in self._heard_at.items() if heard < oldest]:
             self.forget(agent)
+        oldest = now - _BENCH_TIMEOUTS * self.policy.machine_timeout_s
+        self._benched_at = {agent: at for agent, at in self._benched_at.items() if at >= oldest}
 
     def lost(self, machine: Machine) -> bool:
         """A new leader gives each machine one time-out to be heard."""
@@ -56,14 +60,15 @@ class Roster:
     def spares(self, members: Sequence[Machine]) -> list[Machine]:
         """The live agents that are not members, those with no bad link first."""
         taken = {machine.id for machine in members}
-        blame = self._blame()
+        blame = self._blame() + Counter(self._benched_at.keys())
         free = (beat.machine for agent, beat in self.beats.items() if agent not in taken)
         return sorted(free, key=lambda each: (blame[each.id], len(each.home), each.home))
 
     def should_resize(self, members: Sequence[Machine], wanted: int) -> bool:
         if wanted <= len(members):
             return wanted < len(members)
-        available = len(self.beats)
+        benched = self._benched_at.keys() - {machine.id for machine in members}
+        available = len(self.beats.keys() - benched)
         elastic = self.policy.min_machines is not None and self._quiet
         return available >= wanted or (elastic and available > len(members))
 
@@ -78,6 +83,7 @@ class Roster:
         if suspect is not None:
             without = self._fill(members, wanted, resize, suspect)
             if not isinstance(without, str):
+                self._benched_at[suspect] = self._now
                 return without
         return self._fill(members, wanted, resize, None)
 
