@@ -102,6 +102,20 @@ def test_a_silent_parent_in_the_tree_of_votes_does_not_condemn_its_children(make
 
 
 @slow
+@pytest.mark.parametrize("until", [8, None])
+def test_a_replaced_machine_that_wakes_after_the_end_does_not_resume_the_job(make, until):
+    job = make(machines=1, machine_timeout=2, until=until)
+    job.hold("between", 5, 0)
+    job.pause("agent-0")
+    job.start("agent-1").until(lambda: not job.alive("agent-1"))
+    halt = job.status().last_halt
+    job.resume("agent-0")
+    job.until(lambda: not job.agents)
+    assert job.processes["agent-0"].returncode == halt.code
+    assert job.status().last_halt == halt
+
+
+@slow
 def test_machines_that_were_all_paused_lose_nothing(make, fault_free):
     job = make(machine_timeout=1)
     trap = job.hold("between", 5, 0)

@@ -63,6 +63,18 @@ def test_with_no_spare_the_job_names_the_link(job, fault_free, cut):
     assert not job.passed("replayed")
 
 
+def test_a_job_that_shrank_around_a_bad_link_does_not_grow_straight_back(make, fault_free):
+    job = make(Network, machine_timeout=3, min_machines=2, program={"slots": 3})
+    job.now, job.later = job.hold("between", 3, 0), job.trap("computing", 8, 0)
+    job.status(lambda status: status.world_size == 3)
+    job.cut([job.agent_of(1)], [job.agent_of(2)])
+    job.now.release()
+    job.caught(job.later)
+    job.reviewed()
+    assert heal_and_finish(job) == fault_free(job)
+    assert job.status().world_size == 2
+
+
 @each_cut
 def test_a_machine_cut_off_from_all_is_replaced_and_returns_as_a_spare(job, fault_free, cut):
     add_spare(job)
