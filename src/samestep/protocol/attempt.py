@@ -38,15 +38,18 @@ class Attempt:
         self._port, self._crew, self._earlier, self._fail = port, crew, earlier, fail
         self._results: dict[Name, tuple[Outcome, Bytes]] = {}
         self._undelivered: list[list[Name]] = [[] for _ in layout.ranks]
-        self._pending = {old.spec for old in earlier.values() if old.spec.reaches(layout.own_slots)}
+        self._pending: set[Spec] = set()
         self._recomputed: list[int] = []
         self._contributed_at = self._completed_at = 0.0
         self._team = vote_team(layout.place, len(layout.view.machines))
         self._tally = Tally(layout.view.number, step)
         self._sent_up = False
 
-    def resume(self) -> None:
-        """Takes over whatever the workers contributed in earlier attempts."""
+    def resume(self, *, reduces: bool) -> None:
+        """Takes over from earlier attempts. Unless the task `reduces`, no result is awaited."""
+        if reduces:
+            specs = (old.spec for old in self._earlier.values())
+            self._pending.update(spec for spec in specs if spec.reaches(self.layout.own_slots))
         runs = [seat.run for seat in self._crew.seats if seat.run is not None]
         kept = [each for run in runs for each in run.contributions]
         self._pending.update(contribution.spec for contribution, _ in kept)

@@ -271,8 +271,7 @@ class Member:
             self._layout = Layout(view, place, standing.slots)
         layout, attempt = self._layout, self._attempt
         if attempt is None:
-            earlier = self._earlier if standing.task is Task.RUN else {}  # No other task reduces.
-            attempt = Attempt(self._port, self.crew, layout, self.step, earlier, self.fail)
+            attempt = Attempt(self._port, self.crew, layout, self.step, self._earlier, self.fail)
         check_all = standing.save or self.step - view.start < FULLY_CHECKED_STEPS
         for seat in self.crew.seats:
             if seat.step != self.step or seat.exited or seat.finished:
@@ -292,7 +291,7 @@ class Member:
                 self._port.workers.send(seat.index, Go(self._runs, assignment, check_all))
         if self._attempt is None:
             self._attempt = attempt
-            attempt.resume()
+            attempt.resume(reduces=standing.task is Task.RUN)
 
     def _abort(self, trouble: str) -> None:
         if not self._trouble:
