@@ -8,7 +8,10 @@ of a millisecond that chance alone would seldom hit.
 class Faults:
     """Each method in `KINDS` takes the address of a victim."""
 
-    KINDS = ("crash", "reboot", "damage", "pause", "isolate", "cut", "split", "slow_disk", "outage")
+    KINDS = (
+        *("crash", "reboot", "damage", "outage", "pause"),
+        *("isolate", "cut", "split", "slow_disk", "challenge"),
+    )
     TRIGGERS = ("Prepare", "Promise", "Confirm", "Confirmed", "Append", "Stored", "Fetched")
 
     def __init__(self, world, ledger, budget):
@@ -73,6 +76,12 @@ class Faults:
         if seat := self.ledger.seats.get(victim):
             self.world.note("slow disk", victim)
             seat.sync_s = self.world.duration()
+
+    def challenge(self, victim):
+        if victim in self.ledger.seats:
+            self.world.note("challenge", victim)
+            coordinator = self.world.processes[victim]
+            coordinator.after(0, coordinator.node.challenge)
 
     def long(self):
         """Often long enough for a time-out."""
