@@ -121,6 +121,9 @@ class Cluster:
     def hold(self, point, step, who):
         """Starts the job, and returns the trap once it has caught a process."""
         trap = self.trap(point, step, who)
+        if "min_machines" in self.options:  # Or it may begin without a slow starter.
+            names = [f"agent-{number}" for number in range(self.machines)]
+            self.start(*names).until(lambda: all((self.folder / n).exists() for n in names))
         self.start().caught(trap)
         return trap
 

@@ -6,6 +6,7 @@ so none outlives a test, and the machine's own network is never touched.
 
 import ctypes
 import os
+import re
 import shutil
 import subprocess
 from contextlib import contextmanager
@@ -51,6 +52,10 @@ class Network(Cluster):
             self._run(receiver, "nft", f"{rule} {verdict}")
         if not one_way:
             self.cut(receivers, senders, one_way=True, verdict=verdict)
+
+    def delivered_bytes(self, sender, receiver):
+        sockets = self._run(sender, "ss", "-Htni", "dst", self._hosts[receiver])
+        return sum(map(int, re.findall(r"bytes_acked:(\d+)", sockets)))
 
     def heal(self):
         """Checks that the cuts did stop some packet."""

@@ -4,8 +4,6 @@ import asyncio
 import select
 import socket
 
-import uvloop
-
 from samestep.transport.frames import encode
 from samestep.transport.link import Link
 
@@ -34,4 +32,4 @@ def test_a_reset_behind_unread_frames_still_closes_the_link():
         assert link.closed
         return heard
 
-    assert uvloop.run(main()) == frames
+    assert asyncio.run(main()) == frames

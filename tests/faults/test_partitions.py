@@ -122,6 +122,23 @@ def test_agents_that_reach_only_followers(job, fault_free, cut, agents):
     assert heal_and_finish(job) == fault_free(job)
 
 
+def test_frames_from_an_old_attempt_never_enter_a_later_step(make, fault_free):
+    """A machine that never heard of its replacement sends step 5's sums while step 8 wants some."""
+    job = make(Network, machines=2, machine_timeout=3, program={"floats": 300_007})
+    now, later = job.hold("between", 5, 1), job.trap("between", 8, 1)
+    survivor, stale = job.agent_of(0), job.agent_of(1)
+    job.start("agent-2").status(lambda status: len(status.agents) == 3)
+    job.cut([stale], job.coordinators)
+    job.caught(later)
+    job.until(lambda: job.passed("contributed", 8, 0))
+    before = job.delivered_bytes(stale, survivor)
+    now.release()
+    job.until(lambda: job.delivered_bytes(stale, survivor) > before + 300_000, "the old frames")
+    later.release()
+    job.kill(stale)
+    assert job.result() == fault_free(job)
+
+
 class ByName(Network):
     """Coordinators go by their host names, and each host resolves its own name to loopback."""
 

@@ -7,6 +7,7 @@ real processes do not repeat their timing, so a failed run keeps its folder.
 import argparse
 import os
 import shutil
+import subprocess
 import sys
 import tempfile
 import time
@@ -16,7 +17,7 @@ from statistics import median
 
 from samestep.core.errors import Exit
 
-from ..faults.cluster import Cluster, stat
+from ..faults.cluster import SAMESTEP, Cluster, stat
 from .storm import DEADLINE_S, ELDERS, MACHINE_TIMEOUT_S, POOL, Storm
 
 PROGRAM = {"slots": 12, "steps": 10**9, "records": 1009, "batch": 100}
@@ -81,6 +82,7 @@ def soak(folder, faults, seed, floats):
     print(", ".join(f"{fault} {count}" for fault, count in storm.fired.most_common()))
     print(f"medians by quarter; never restarted: {', '.join(lived)}")
     flat = stays_flat(samples)
+    verified = subprocess.run([*SAMESTEP, "verify", "--dir", job.folder]).returncode == 0
     with cluster(folder / "calm", floats, workers=4, coordinators=1, until=steps) as job:
         job.start()
         for step in range(0, steps, 100):  # Patience is for a hang, not for a whole run.
@@ -89,7 +91,7 @@ def soak(folder, faults, seed, floats):
     print(f"after {steps} steps: digest {digest}, and {calm_digest} without faults")
     print(f"the states are {'equal' if state == calm_state else 'DIFFERENT'}")
     print(f"{time.monotonic() - began:.0f} s in all")
-    return flat and (digest, state) == (calm_digest, calm_state)
+    return flat and verified and (digest, state) == (calm_digest, calm_state)
 
 
 def main():
