@@ -47,3 +47,16 @@ def test_ranks_that_disagree_on_a_setting_are_refused(shell):
     done = shell.run("run", "--workers", 4, "--dir", "run", PROGRAM, "seed", code=2)
     assert "the ranks disagree on seed" in done.err
     assert shell.committed_steps() == 0
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("mistake", "words"),
+    [
+        ("reshaped", "shape of key 'layer 4': (5, 13) on ranks 0, 2-4, but (13, 5) on rank 1"),
+        ("extra", "key 'extra' came from rank 1, but not from every slot of ranks 0, 2-4"),
+    ],
+)
+def test_a_mistake_inside_a_pack_is_named_by_its_own_key(shell, mistake, words):
+    program = PROGRAM.with_name("layers.py")
+    assert words in shell.run("run", "--workers", 5, "--dir", "run", program, mistake, code=3).err

@@ -52,6 +52,11 @@ def test_every_collective_gives_the_reference_bits(shell, machines, workers):
     assert digest_of_run(shell, machines, workers, "collectives.py") == "e76906fde80f7aac"
 
 
+def test_packing_small_keys_changes_no_digest(shell):
+    packed = digest_of_run(shell, 2, 1, "layers.py", "map_reduce")
+    assert digest_of_run(shell, 1, 1, "layers.py", "explicit") == packed
+
+
 def test_nothing_that_a_program_does_to_its_arrays_reaches_a_result(shell):
     assert digest_of_run(shell, 2, 2, "meddling.py") == digest_of_run(shell, 1, 1, "meddling.py")
 

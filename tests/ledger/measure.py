@@ -14,7 +14,6 @@ import tempfile
 import time
 from pathlib import Path
 
-import uvloop
 from replicas import Served, free_addresses, until
 
 from samestep.storage.mark import remove_mark
@@ -71,7 +70,7 @@ def serve(pipe, *arguments):
         loop.add_reader(pipe.fileno(), lambda: loop.create_task(answer(timed, *pipe.recv())))
         await asyncio.Event().wait()
 
-    uvloop.run(main())
+    asyncio.run(main())
 
 
 class Coordinator:

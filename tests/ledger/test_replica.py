@@ -6,7 +6,6 @@ import shutil
 import sqlite3
 
 import pytest
-import uvloop
 from replicas import Served, free_addresses, until
 
 from samestep.core.errors import UsageError
@@ -60,7 +59,7 @@ def on_a_loop(test):
             finally:
                 cluster.stop()
 
-        uvloop.run(main())
+        asyncio.run(main())
 
     return run
 

@@ -26,7 +26,8 @@ from samestep.transport.loop import SteadyClock, run
 from samestep.transport.memory import Bytes
 
 log = logging.getLogger(__name__)
-_INLINE_BYTES = 256 << 10  # Smaller sums take less time than waking a thread does.
+_INLINE_BYTES = 2 << 20  # Smaller sums take less time than waking a thread does.
+_MAX_THREADS = 16  # These use up the memory's bandwidth.
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 
@@ -85,7 +86,7 @@ class Agent:
         self.network, self.workers, self.disk = network, workers, disk
         self.now = SteadyClock()
         self._loop = loop
-        self._threads = Threads(loop, len(os.sched_getaffinity(0)))
+        self._threads = Threads(loop, min(len(os.sched_getaffinity(0)), _MAX_THREADS))
         self._pool, self._pool_step = memory.Pool(), 0
         self._farewell: asyncio.Future[Farewell] = loop.create_future()
 

@@ -97,6 +97,7 @@ class Stall(Record, frozen=True):
 
     contributed: tuple[tuple[Spec, dict[int, bool]], ...]  # By rank: whether all its slots did.
     awaited: tuple[tuple[Name, tuple[int, ...]], ...]  # With the ranks that do.
+    returned: tuple[int, ...]  # Ranks whose body has returned.
     exited: tuple[int, ...]
     healing: bool
 

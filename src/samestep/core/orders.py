@@ -64,6 +64,7 @@ class Contribution(Record, frozen=True, tag=True):
     run: int
     spec: Spec
     span: tuple[int, int]
+    fields: bytes = b""  # If it is a pack of keys: see `packing`.
 
 
 class Waiting(Record, frozen=True, tag=True):

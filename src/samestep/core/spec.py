@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from functools import cache
 from typing import Literal
 
 import numpy as np
@@ -39,8 +40,7 @@ class Spec(Record, frozen=True, cache_hash=True):
 
     @property
     def result_dtype(self) -> np.dtype[np.generic]:
-        dtype = arithmetic.DTYPES[self.dtype]
-        return dtype if self.copies else arithmetic.result_dtype(dtype, self.op)
+        return _result_dtype(self.dtype, self.op)
 
     @property
     def result_bytes(self) -> int:
@@ -49,7 +49,7 @@ class Spec(Record, frozen=True, cache_hash=True):
     @property
     def copies(self) -> bool:
         """Whether the result is the contributions end to end, with no arithmetic."""
-        return self.op in ("broadcast", "gather")
+        return self.op not in arithmetic.OPS
 
     def members_below(self, slot: int) -> int:
         if not self.members:
@@ -64,6 +64,12 @@ class Spec(Record, frozen=True, cache_hash=True):
     def reaches(self, slots: range) -> bool:
         """Whether whoever holds these slots gets the result."""
         return not self.members or self.members_below(slots.stop) > self.members_below(slots.start)
+
+
+@cache
+def _result_dtype(name: str, op: Op) -> np.dtype[np.generic]:
+    dtype = arithmetic.DTYPES[name]
+    return arithmetic.result_dtype(dtype, op) if op in arithmetic.OPS else dtype
 
 
 def label(name: Name) -> str:

@@ -7,6 +7,7 @@ or that it delivered in an earlier attempt at this step. Those must come out the
 from collections import Counter
 from collections.abc import Callable
 
+from samestep.core import arithmetic, packing
 from samestep.core.combine import Bytes
 from samestep.core.entries import Timing
 from samestep.core.errors import Exit
@@ -36,7 +37,9 @@ class Attempt:
         self.vote: Vote | None = None
         self.exchange = Exchange(port, layout, step, self._completed)
         self._port, self._crew, self._earlier, self._fail = port, crew, earlier, fail
-        self._results: dict[Name, tuple[Outcome, Bytes]] = {}
+        self._results: dict[Name, tuple[Spec, Bytes]] = {}
+        self._outcomes: dict[Spec, Outcome] = {}
+        self._packs: dict[Spec, list[packing.Packed]] = {}
         self._undelivered: list[list[Name]] = [[] for _ in layout.ranks]
         self._pending: set[Spec] = set()
         self._recomputed: list[int] = []
@@ -63,6 +66,10 @@ class Attempt:
     def contribute(self, contribution: Contribution, data: Bytes) -> None:
         self._contributed_at = self._port.now()
         self._pending.add(contribution.spec)
+        if contribution.fields:
+            self._packs[contribution.spec] = packing.contents(
+                contribution.spec, contribution.fields
+            )
         self.exchange.contribute(contribution.spec, contribution.span, data)
 
     def deliver_if_awaited(self, seat: Seat) -> None:
@@ -80,8 +87,8 @@ class Attempt:
         for name in names:
             if name not in seat.run.delivered:
                 seat.run.delivered.add(name)
-                outcome, data = self._results[name]
-                self._port.workers.send(seat.index, Result(outcome.spec), data)
+                spec, data = self._results[name]
+                self._port.workers.send(seat.index, Result(spec), data)
 
     def try_vote(self) -> None:
         if self.vote is not None or self._pending:
@@ -91,7 +98,7 @@ class Attempt:
             return
         own = Tally(self._tally.view, self.step)
         own.machines.add(self.layout.place)
-        own.outcomes = {outcome.spec: outcome for outcome, _ in self._results.values()}
+        own.outcomes = self._outcomes
         reduce_us = max(0, round((self._completed_at - self._contributed_at) * 1e6))
         try:
             for rank, done in zip(self.layout.ranks, dones, strict=True):
@@ -106,6 +113,8 @@ class Attempt:
             self.collect(self.vote)
         else:
             self._port.network.to_peer(self.layout.view.machines[self._team[0]], self.vote)
+        for seat in self._crew.seats:  # They can unpack the results while the ledger syncs.
+            self.deliver(seat)
 
     def collect(self, vote: Vote) -> None:
         """Merges a vote of this machine's team, and tells the leader when it has them all."""
@@ -119,13 +128,17 @@ class Attempt:
 
     def stall(self) -> Stall:
         contributed: dict[Spec, dict[int, bool]] = {}
-        awaited: dict[Name, set[int]] = {spec.name: set() for spec in self._pending}
+        packed = [each.spec for spec in self._pending for each in self._packs.get(spec, ())]
+        awaited: dict[Name, set[int]] = {spec.name: set() for spec in (*packed, *self._pending)}
         seats = self._crew.seats
         for rank, run in ((seat.rank, seat.run) for seat in seats if seat.run is not None):
             slots = self.layout.slots_by_seat[rank - self.layout.ranks.start]
             sent: Counter[Spec] = Counter()
             for contribution, _ in run.contributions:
-                sent[contribution.spec] += len(range(*contribution.span))
+                packed = [each.spec for each in self._packs.get(contribution.spec, ())]
+                sent.update(
+                    dict.fromkeys([contribution.spec, *packed], len(range(*contribution.span)))
+                )
             for spec, leaves in sent.items():
                 contributed.setdefault(spec, {})[rank] = leaves == len(
                     range(*spec.leaves_of(slots))
@@ -135,6 +148,7 @@ class Attempt:
         return Stall(
             tuple(contributed.items()),
             tuple((name, tuple(ranks)) for name, ranks in awaited.items()),
+            returned=tuple(seat.rank for seat in seats if seat.run and seat.run.done),
             exited=tuple(seat.rank for seat in seats if seat.exited),
             healing=any(seat.run is None and not seat.exited for seat in seats),
         )
@@ -144,16 +158,18 @@ class Attempt:
         if name in self._results:
             self._pending.add(spec)  # Two specs under one name: never vote, and let the leader ask.
             return
-        scalar = None
-        if len(data) <= 8 and not spec.result_shape:
-            value = data.view(spec.result_dtype)[0]
-            scalar = int(value) if spec.result_dtype.kind in "iub" else float(value)
-        outcome = Outcome(spec, checksum, scalar)
-        if name != KEY_LIST and self._earlier.setdefault(name, outcome).checksum != checksum:
-            self._fail(self._not_reproducible(name))
-            return
+        outcomes = [_outcome(spec, data, checksum)]
+        if spec in self._packs:
+            pieces = ((each.spec, data[each.start : each.stop]) for each in self._packs[spec])
+            outcomes = [_outcome(each, piece, arithmetic.checksum(piece)) for each, piece in pieces]
+        for outcome in outcomes if name != KEY_LIST else ():
+            if self._earlier.setdefault(outcome.spec.name, outcome).checksum != outcome.checksum:
+                self._fail(self._not_reproducible(outcome.spec.name))
+                return
+            self._outcomes[outcome.spec] = outcome
+            self._pending.discard(outcome.spec)
         self._completed_at = self._port.now()
-        self._results[name] = outcome, data
+        self._results[name] = spec, data
         self._pending.discard(spec)
         for seat, slots in zip(self._crew.seats, self.layout.slots_by_seat, strict=True):
             if spec.reaches(slots):
@@ -169,3 +185,10 @@ class Attempt:
             f"step {self.step}: a retry gave other bits for key {label(name)!r}, so the "
             f"program's compute is not deterministic.{where}",
         )
+
+
+def _outcome(spec: Spec, data: Bytes, checksum: int) -> Outcome:
+    if len(data) > 8 or spec.result_shape:
+        return Outcome(spec, checksum, None)
+    value = data.view(spec.result_dtype)[0]
+    return Outcome(spec, checksum, int(value) if spec.result_dtype.kind in "iub" else float(value))

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from samestep.core.entries import MAX_MARKS, MAX_SCALARS, Commit, Timing, chained, digest_of
-from samestep.core.spec import KEY_LIST, label
+from samestep.core.spec import label
 from samestep.protocol.history import History
 from samestep.protocol.tally import Tally
 
@@ -14,8 +14,7 @@ def make_commit(
     tally: Tally, history: History, *, slots: int, next_slots: int, commit_us: int, time: float
 ) -> Commit:
     """A step's digest covers its results' names, types and bits, and nothing about placement."""
-    outcomes = [each for each in tally.outcomes.values() if each.spec.name != KEY_LIST]
-    outcomes.sort(key=lambda each: each.spec.name)
+    outcomes = sorted(tally.outcomes.values(), key=lambda each: each.spec.name)
     digests = [
         digest_of((each.spec.name, each.spec.dtype, each.spec.result_shape, each.checksum))
         for each in outcomes

@@ -2,6 +2,7 @@
 
 The accounts were given at different times, but contributions only grow. So if none of the awaited
 reductions has all its contributions, no rank can ever wake, and stopping is safe.
+The same goes for a reduction that lacks a rank whose body has returned.
 """
 
 from collections import defaultdict
@@ -36,24 +37,26 @@ def diagnose(stalls: Sequence[Stall], *, step: int, slots: int, world_size: int)
     for name, variants in sorted(specs.items()):
         if len(variants) > 1:
             raise Verdict(Exit.MISMATCH, f"step {step}: {_disagreement(name, variants)}")
-    complaints = []
-    for name, waiting in sorted(awaited.items()):
+    held = {rank: cut(slots, world_size, rank) for rank in range(world_size)}
+    returned = {rank for stall in stalls for rank in stall.returned}
+    complaints, hopeless, coming = [], False, False
+    for name, waiting in awaited.items():
         key = repr(label(name)) if name != KEY_LIST else "the keys of `map_reduce`"
         if name not in specs:
             complaints.append(f"{_ranks(waiting)} wait for key {key}, which no rank contributed")
             continue
         ((spec, ranks),) = specs[name].items()
-        held = {rank: cut(slots, world_size, rank) for rank in range(world_size)}
         owing = [r for r in held if not ranks.get(r) and range(*spec.leaves_of(held[r]))]
         if owing:
+            hopeless |= not returned.isdisjoint(owing)
             complaints.append(
                 f"key {key} came from {_ranks(ranks)}, but not from every slot of {_ranks(owing)}"
             )
         elif outside := [rank for rank in waiting if not spec.reaches(held[rank])]:
             complaints.append(f"{_ranks(outside)} wait for key {key}, but are not in its group")
         else:
-            return  # It is on its way.
-    if complaints:
+            coming = True
+    if complaints and (hopeless or not coming):
         more = len(complaints) - _MAX_NAMED
         listed = "; ".join(complaints[:_MAX_NAMED]) + (f"; and {more} more" if more > 0 else "")
         raise Verdict(Exit.MISMATCH, f"step {step}: every rank waits, and none can go on: {listed}")

@@ -5,7 +5,7 @@ from collections import deque
 from typing import Any
 
 from samestep.transport.frames import Parser, encode
-from samestep.transport.link import MAX_DESCRIPTORS, File
+from samestep.transport.link import File, receive_with_files
 
 
 class Channel:
@@ -34,9 +34,8 @@ class Channel:
     def receive(self) -> Any:
         self.flush()
         while not self._inbox:
-            data, descriptors, _, _ = socket.recv_fds(self._socket, 1 << 16, MAX_DESCRIPTORS)
+            data = receive_with_files(self._socket, self.descriptors)
             if not data:
                 raise SystemExit("samestep: this worker's agent is gone")
-            self.descriptors += descriptors
             self._inbox += self._parser.feed(data)
         return self._inbox.popleft()[0]

@@ -14,15 +14,23 @@ from typing import Any, Protocol
 
 from samestep.transport.frames import BadFrame, Parser, Place, encode
 from samestep.transport.handshake import Handshake
-from samestep.transport.memory import Lease
 
-_READ_BYTES = 32 << 10
+_READ_BYTES = 32 << 10  # Small, since a payload that is read along with its header is copied.
+_LOCAL_READ_BYTES = 120 << 10
 _MAX_BUFFERS = 512  # Per system call. Linux allows 1024 buffers and 253 descriptors.
-MAX_DESCRIPTORS = 250
+_MAX_DESCRIPTORS = 250
+_RIGHTS_BYTES = socket.CMSG_SPACE(_MAX_DESCRIPTORS * 4)
 
 
 class File(Protocol):
     def fileno(self) -> int: ...
+
+
+def receive_with_files(sock: socket.socket, descriptors: deque[int]) -> bytes:
+    data, rights, _, _ = sock.recvmsg(_LOCAL_READ_BYTES, _RIGHTS_BYTES, socket.MSG_CMSG_CLOEXEC)
+    for _, _, numbers in rights:
+        descriptors += array("i", numbers)
+    return data
 
 
 class Link:
@@ -60,8 +68,7 @@ class Link:
         self._files: deque[File] = deque()
         self._flush_due = self._blocked = False
         sock.setblocking(False)
-        # After a reset uvloop calls a reader once more and then drops it, even with data unread.
-        loop.add_reader(self._fd, self._read, Lease(self._unwatched))
+        loop.add_reader(self._fd, self._read)
         self._wait_for_room(bool(self._greeting))
 
     @property
@@ -130,13 +137,7 @@ class Link:
 
     def _write(self) -> None:
         buffers = list(islice(self._queue, _MAX_BUFFERS))
-        files = array("i", [file.fileno() for file in islice(self._files, MAX_DESCRIPTORS)])
-        if len(files) < len(self._files):
-            buffers = [buffers[0][:1]]  # A descriptor must not arrive after its message.
-        rights = [(socket.SOL_SOCKET, socket.SCM_RIGHTS, files)] if files else []
-        sent = self.socket.sendmsg(buffers, rights)
-        for _ in files:
-            self._files.popleft()
+        sent = self._write_with_files(buffers) if self._files else self.socket.sendmsg(buffers)
         self.queued_bytes -= sent
         while sent:
             first = self._queue.popleft()
@@ -144,6 +145,15 @@ class Link:
                 self._queue.appendleft(memoryview(first)[sent:])
                 return
             sent -= len(first)
+
+    def _write_with_files(self, buffers: list[bytes | memoryview]) -> int:
+        numbers = [file.fileno() for file in islice(self._files, _MAX_DESCRIPTORS)]
+        if len(numbers) < len(self._files):
+            buffers = [buffers[0][:1]]  # A descriptor must not arrive after its message.
+        sent = socket.send_fds(self.socket, buffers, numbers)
+        for _ in numbers:
+            self._files.popleft()
+        return sent
 
     def _wait_for_room(self, blocked: bool) -> None:
         if blocked != self._blocked:
@@ -153,12 +163,7 @@ class Link:
             else:
                 self._loop.remove_writer(self._fd)
 
-    def _unwatched(self) -> None:
-        if not self.closed and not self._loop.is_closed():
-            self._loop.call_soon(self.drain)
-            self._loop.call_soon(self.fail, "the connection was reset")
-
-    def _read(self, _watch: Lease | None = None) -> None:
+    def _read(self) -> None:
         try:
             frames = self._receive()
         except BlockingIOError:
@@ -182,8 +187,7 @@ class Link:
         if self._parser.hole is not None:
             return self._parser.filled(self._count(self.socket.recv_into(self._parser.hole)))
         if self._local:
-            data, descriptors, _, _ = socket.recv_fds(self.socket, _READ_BYTES, MAX_DESCRIPTORS)
-            self.descriptors += descriptors
+            data = receive_with_files(self.socket, self.descriptors)
         else:
             data = self.socket.recv(_READ_BYTES)
         self._count(len(data))

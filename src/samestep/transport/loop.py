@@ -6,8 +6,6 @@ import time
 from collections.abc import Coroutine
 from typing import Any, TypeVar
 
-import uvloop
-
 Result = TypeVar("Result")
 _LONGEST_GAP_S = 0.25
 
@@ -32,7 +30,7 @@ def run(main: Coroutine[Any, Any, Result]) -> Result:
             raise
 
     gc.freeze()  # A full collection of all the imported modules would show in the slowest steps.
-    return uvloop.run(guarded())
+    return asyncio.run(guarded())
 
 
 class SteadyClock:

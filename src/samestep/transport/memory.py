@@ -11,6 +11,7 @@ import resource
 import weakref
 from collections import deque
 from collections.abc import Callable
+from functools import cache
 from itertools import count
 
 import numpy as np
@@ -18,7 +19,7 @@ from numpy.typing import NDArray
 
 Bytes = NDArray[np.uint8]
 
-MIN_SHARED_BYTES = 32 << 10
+MIN_SHARED_BYTES = 8 << 10
 """Anything smaller is cheaper to copy through a socket."""
 
 _MAP_FIXED = 0x10
@@ -26,6 +27,8 @@ _MREMAP_MAYMOVE_FIXED_DONTUNMAP = 1 | 2 | 4
 _TABLE_BYTES = 2 << 20  # One page table maps this much, and an aligned one moves whole.
 _FAILED = ctypes.c_void_p(-1).value
 _IDLE_STEPS = 4
+# The top bits of a page's entry are: present, swapped, and backed by the file.
+_UNWRITTEN_FLAGS = bytes(flags for flags in range(256) if flags >> 5 not in (0b100, 0b010))
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _pointer, _size, _int = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
@@ -40,6 +43,11 @@ def raise_descriptor_limit() -> None:
     """Each region and link holds a descriptor, and the usual soft limit is only 1024."""
     hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+
+
+@cache
+def _page_map() -> int:
+    return os.open("/proc/self/pagemap", os.O_RDONLY)
 
 
 def _mmap(address: int | None, size: int, flags: int, descriptor: int) -> int:
@@ -125,12 +133,9 @@ class Region:
 
     def forget_writes(self) -> None:
         """Makes a private mapping show the shared contents again, if it was written to."""
-        pages = self.size // mmap.PAGESIZE
-        with open("/proc/self/pagemap", "rb", buffering=0) as file:
-            first = self.addresses.start // mmap.PAGESIZE
-            entries = np.frombuffer(os.pread(file.fileno(), pages * 8, first * 8), np.uint64)
-        top_bits = entries >> 61  # present, swapped, backed by the file
-        if ((top_bits == 0b100) | (top_bits == 0b010)).any():
+        first, pages = self.addresses.start // mmap.PAGESIZE, self.size // mmap.PAGESIZE
+        flags = os.pread(_page_map(), pages * 8, first * 8)[7::8]
+        if flags.translate(None, _UNWRITTEN_FLAGS):
             self._map(self.addresses, mmap.MAP_PRIVATE)
 
     def _map(self, addresses: _Addresses, flags: int) -> None:

@@ -4,7 +4,6 @@ The runtime owns retries. The body may run more than once for a step, but the lo
 once, and only after it is committed, so an aborted attempt can never reach the model.
 """
 
-import json
 import os
 import sys
 import time
@@ -21,18 +20,17 @@ from samestep.core.messages import Task
 from samestep.core.order import ORDER_VERSION, Order
 from samestep.core.order_steps import GlobalBatch, whole_number
 from samestep.core.orders import Admit, Crashing, Go, Joined, Unhurried
-from samestep.core.spec import KEY_LIST
-from samestep.core.tree import cut
 from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
 from samestep.worker.environment import describe
 from samestep.worker.evaluation import Evaluator, Function
+from samestep.worker.mapping import map_slots
 from samestep.worker.run import Run
 from samestep.worker.seeding import loop_seed, seed_generators
 from samestep.worker.session import Abandoned, Session, record_imports, session
 from samestep.worker.state import State
 from samestep.worker.state_guard import watch_optimizers
-from samestep.worker.step import BEFORE_PARTS, Part, Step, name_of
+from samestep.worker.step import BEFORE_PARTS, Part, Step
 
 Value = TypeVar("Value")
 MAX_SLOTS = 1 << 20
@@ -115,7 +113,7 @@ class Job:
         It is called once for each slot that has records.
         """
         return self._loop(
-            partial(self._map, function),
+            partial(map_slots, function, self._order),
             lambda keys, run: {key: run.result(("", key)) for key in keys},
         )
 
@@ -206,10 +204,10 @@ class Job:
 
     def _finish(self, run: Run, before: dict[str, int] | None) -> None:
         number, link = run.assignment.step, self._session
-        link.flush()
         digests = self._state.digests(number, whole=False)
         sample = digest_of(digests)
         if before is not None:
+            link.flush()
             after = self._state.digests(number, whole=True)
             changed = [key for key in before | after if before.get(key) != after.get(key)]
             if changed:
@@ -222,36 +220,6 @@ class Job:
             digests |= after
         run.finish(digests, sample, time.perf_counter() - self._resumed_at - link.waited_s)
         self._resumed_at, link.waited_s = time.perf_counter(), 0.0
-
-    def _map(
-        self, function: Callable[[Part], Mapping[str, Any]], step: Step, run: Run
-    ) -> list[str]:
-        """Empty slots come last, so leaving them out of the tree is the same as adding nothing."""
-        filled = range(min(step.slots, self._order.size(step.number)))
-        some_rank_is_idle = (
-            cut(step.slots, step.world_size, step.world_size - 1).start not in filled
-        )
-        keys: list[str] | None = None
-        for index, slot in enumerate(range(run.held.start, min(run.held.stop, filled.stop))):
-            values = function(step.parts[index])
-            if not isinstance(values, Mapping):
-                raise UsageError(
-                    "the function given to map_reduce must return a dict of arrays, "
-                    f"not a {type(values).__name__}"
-                )
-            for key, value in values.items():
-                run.contribute(slot, name_of(key, None), value, "sum", (), filled)
-            keys = sorted(values)
-            del values
-            if slot == 0 and some_rank_is_idle:
-                listing = np.frombuffer(json.dumps(keys).encode(), np.uint8)
-                run.contribute(0, KEY_LIST, listing, "broadcast", (), range(1))
-        if keys is None:
-            run.wait_for(KEY_LIST)
-            keys = list(json.loads(run.result(KEY_LIST).tobytes()))
-            for key in keys:
-                run.wait_for(("", key))
-        return keys
 
     def _take_place(self, rank: int, world_size: int) -> None:
         if (rank, world_size) != (self.rank, self.world_size):

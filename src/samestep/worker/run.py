@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from samestep.core import packing
 from samestep.core.arithmetic import DTYPES
 from samestep.core.errors import UsageError
 from samestep.core.orders import Committed, Contribution, Done, Go, Result, Waiting
@@ -19,6 +20,8 @@ from samestep.worker.tensors import as_array, is_tensor, tensor_copy
 
 MAX_BYTES = 64 << 30
 MAX_KEY_LENGTH = 1000
+_FLUSH_BYTES = 512 << 10  # Smaller contributions wait for company, or until the rank blocks.
+_OWN_COPY_BYTES = 16 << 10  # Keeping such a result must not keep the whole of its pack.
 _DTYPE_NAMES = {dtype: name for name, dtype in DTYPES.items()}
 
 
@@ -39,6 +42,8 @@ class Run:
         self.read_s = 0.0
         self._session, self._number = session, go.run
         self._abandoned = False
+        self._unsent_bytes = 0
+        self._packs: dict[Name, list[packing.Packed]] = {}
         self._sums: dict[Spec, Subtrees] = {}
         self._given: set[tuple[int, Name]] = set()
         self._buffers: dict[tuple[int, int], Bytes] = {}  # By address and size.
@@ -61,6 +66,7 @@ class Run:
         op: Op,
         members: tuple[tuple[int, int], ...],
         leaves: range,
+        fields: bytes = b"",
     ) -> None:
         """Queues the value of one of `leaves`, which count the group's slots from 0."""
         self._check_open()
@@ -77,16 +83,20 @@ class Run:
         sums = self._sums.get(spec)
         if sums is None:
             session, number = self._session, self._number
+            if fields:
+                self._packs[name] = packing.contents(spec, fields)
 
             def send(span: Span, data: Bytes) -> None:
-                session.queue(Contribution(number, spec, span), data)
+                session.queue(Contribution(number, spec, span, fields), data)
 
             sums = self._sums[spec] = Subtrees(spec, spec.leaves_of(self.held), session.pool, send)
         sums.add(spec.members_below(slot) - leaves.start, array, self._frozen(array))
-        if array.nbytes >= memory.MIN_SHARED_BYTES:
-            self._session.flush()
+        self._unsent_bytes += array.nbytes
+        if self._unsent_bytes >= _FLUSH_BYTES:
+            self.flush()
 
     def flush(self) -> None:
+        self._unsent_bytes = 0
         self._session.flush()
 
     def wait_for(self, name: Name) -> None:
@@ -131,6 +141,11 @@ class Run:
             raise
         if isinstance(message, Result) and data is not None:
             self._results[message.spec.name] = message.spec, data
+            for spec, start, stop in self._packs.get(message.spec.name, ()):
+                piece = data[start:stop]
+                if stop - start < _OWN_COPY_BYTES:
+                    piece = np.frombuffer(piece.tobytes(), np.uint8)
+                self._results[spec.name] = spec, piece
         return message
 
     def _check_open(self) -> None:

@@ -20,6 +20,7 @@ from samestep.worker.state_tree import (
 
 KEYS = "(the set of keys)"
 _SLICE_BYTES = 128 * 1024
+_SMALL_STATE_NODES = 32
 _MAX_NAMES_PER_KEY = 2048  # Further arrays share their key's digest, so that votes stay small.
 _CONTAINERS = frozenset([*MAPPINGS.values(), *SEQUENCES.values()])
 
@@ -43,11 +44,41 @@ def whole_digests(value: Any, name: str) -> dict[str, int]:
     return digests
 
 
+def _all_if_small(values: dict[Any, Any]) -> dict[str, int] | None:
+    todo: list[tuple[str, Any]] = [("", values)]
+    leaves, size = [], 0
+    for name, value in todo:
+        value = value.state_dict() if is_stateful(value) else value
+        if type(value) in _CONTAINERS and value:
+            if len(todo) + len(value) > _SMALL_STATE_NODES:
+                return None
+            items = value.items() if isinstance(value, dict) else enumerate(value)
+            todo += [(child_name(name, key), item) for key, item in items]
+        else:
+            size += value.nbytes if is_array(value) else 0
+            leaves.append((name, value))
+    if size > _SLICE_BYTES:
+        return None
+    digests = {f"{name}[0]": _leaf_digest(value, name) for name, value in leaves}
+    return digests | {"(layout)": _digest(ascii(list(digests)).encode())}
+
+
+def _leaf_digest(value: Any, name: str) -> int:
+    if is_array(value):
+        return array_digest(array_of(value, name))
+    if type(value) in (int, float, bool):  # Counters are common, and worth a short cut.
+        return _digest(b"%a" % (value if type(value) is float else hex(value)))
+    return whole_digests(value, name)[name]
+
+
 def slice_digests(values: dict[Any, Any], turn: int) -> dict[str, int]:
     """Digest one slice of one leaf, at a cost that follows the state's depth and not its size.
 
+    A state that is no larger than a slice is digested whole.
     `turn` is read as a number in mixed radix, whose digits choose a child at each level.
     """
+    if (everything := _all_if_small(values)) is not None:
+        return everything
     value: Any = values
     path: list[str] = []
     sizes = []
@@ -71,7 +102,7 @@ def slice_digests(values: dict[Any, Any], turn: int) -> dict[str, int]:
         digest = array_digest(flat[index * length : (index + 1) * length])
         sizes.extend(array.shape)
     else:
-        index, digest = 0, whole_digests(value, name)[name]
+        index, digest = 0, _leaf_digest(value, name)
     # Ranks whose containers differ pick different leaves, which only the route can reveal.
     route = _digest(ascii((path, sizes)).encode())
     return {f"{name}[{index}]": digest, child_name(path[0], "(layout)"): route}

@@ -159,7 +159,8 @@ class Part:
             )
         leaves = leaves or range(slots if group is None else len(group.slots))
         self._run.contribute(self.slot, name, array, op, group.runs if group else (), leaves)
-        self._run.flush()
+        if op not in OPS or array is _NO_VALUES:  # Others may be waiting for just this.
+            self._run.flush()
 
     def _begin(self) -> None:
         """A program may list its parts first and use them later, and must draw the same numbers."""
