@@ -127,7 +127,7 @@ class Exchange:
         self.computing += 1
         self._port.compute(
             lambda: plan.combiner.combine(out, route, reduction.own, received),
-            len(out) * (len(reduction.own) + len(received)),
+            plan.result_bytes * (len(reduction.own) + 1),  # All its chunks may come at once.
             computed,
         )
 

@@ -97,6 +97,7 @@ class Region:
         self.id = next(_ids)
         self.size = os.fstat(descriptor).st_size
         self._descriptor = descriptor
+        self._faults = -1
         weakref.finalize(self, os.close, descriptor).atexit = False
         self.addresses = _Addresses(self.size)
         self._map(self.addresses, mmap.MAP_PRIVATE if private else mmap.MAP_SHARED)
@@ -133,6 +134,10 @@ class Region:
 
     def forget_writes(self) -> None:
         """Makes a private mapping show the shared contents again, if it was written to."""
+        usage = resource.getrusage(resource.RUSAGE_SELF)
+        faults, self._faults = self._faults, usage.ru_minflt + usage.ru_majflt
+        if faults == self._faults:  # The first write to a page would have been one.
+            return
         first, pages = self.addresses.start // mmap.PAGESIZE, self.size // mmap.PAGESIZE
         flags = os.pread(_page_map(), pages * 8, first * 8)[7::8]
         if flags.translate(None, _UNWRITTEN_FLAGS):
