@@ -59,7 +59,7 @@ def check_complete(history, finished):
 
 
 def check_against_reference(history, steps):
-    for who, event in history.of(Began, Read, Sent, Got, Yielded, Ended):
+    for who, event in history.of(Began, Read, Sent, Got, Yielded, records.Evaluated, Ended):
         number = event.steps - 1 if isinstance(event, Ended) else event.step
         if number >= len(steps):
             continue  # Never committed, which check_complete judges.
@@ -87,6 +87,8 @@ def comparisons(event, step):
         case Yielded():
             yield "sums", "the yielded value", event.value, step.value
             yield "model", "the state before the update", event.state, step.state_before
+        case records.Evaluated():
+            yield "sums", "the evaluation", event.value, step.evaluation
         case Ended():
             yield "model", "the final state", event.state, step.state_after
 

@@ -79,6 +79,11 @@ class Yielded(Event):
     draws: list[float]
 
 
+class Evaluated(Event):
+    step: int
+    value: str
+
+
 class Ended(Event):
     steps: int
     state: str
@@ -105,9 +110,8 @@ class Fault(Event):
     detail: str
 
 
-_decoder = msgspec.json.Decoder(
-    Joining | Began | Read | Sent | Got | Returning | Yielded | Ended | Answered | Twin | Fault
-)
+_WorkerEvent = Joining | Began | Read | Sent | Got | Returning | Yielded | Evaluated | Ended
+_decoder = msgspec.json.Decoder(_WorkerEvent | Answered | Twin | Fault)
 
 
 class Recorder:

@@ -23,6 +23,7 @@ class Step(NamedTuple):
     results: dict[str, str]
     value: str
     state_after: str
+    evaluation: str | None
 
 
 def cut(items, pieces):
@@ -58,6 +59,12 @@ def reduce(reduction, values):
     return np.where(np.isnan(total), wide(np.nan), total).astype(reduction.dtype)
 
 
+def evaluate(state):
+    ids, batch = list(range(workload.HELD_OUT)), workload.HELD_OUT_BATCH
+    parts = [workload.measure(state, ids[start : start + batch]) for start in ids[::batch]]
+    return fingerprint({key: pairwise([part[key] for part in parts], np.add) for key in parts[0]})
+
+
 def run(spec, slot_counts):
     """Yields a Step for each of the given slot counts, from step 0."""
     ramp = workload.batch_ramp(spec)
@@ -88,4 +95,5 @@ def run(spec, slot_counts):
                 shared[name] = result
         before, value = fingerprint(state), fingerprint(shared)
         workload.update(state, shared, value)
-        yield Step(epoch, size, ids, before, sent, results, value, fingerprint(state))
+        evaluation = None if step % workload.EVALUATE_EVERY else evaluate(state)
+        yield Step(epoch, size, ids, before, sent, results, value, fingerprint(state), evaluation)

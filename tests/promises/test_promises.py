@@ -57,6 +57,7 @@ def test_an_honest_record_passes(honest):
         ("sums", Got, lambda e: replace(e, value="0")),
         ("sums", Got, lambda e: replace(e, step=e.step + 1, name="all/grad")),
         ("sums", Yielded, lambda e: replace(e, value="0")),
+        ("sums", records.Evaluated, lambda e: replace(e, value="0")),
         ("model", Sent, lambda e: replace(e, value="0")),
         ("model", Began, lambda e: replace(e, state="0")),
         ("model", Ended, lambda e: replace(e, state="0")),

@@ -117,6 +117,18 @@ class Program:
             number, name, old = self.kept.popleft()
             self.record(records.Got(number, name, fingerprint(old)))
 
+    def evaluate(self, job, step):
+        """By all ranks or, every other time, by whichever feel like it."""
+        turn, rest = divmod(step.number, workload.EVALUATE_EVERY)
+        if rest or (turn % 2 and self.whim.random() < 0.5):
+            return
+        sums = job.evaluate(
+            samestep.Manifest.from_counts([workload.HELD_OUT]),
+            lambda part: workload.measure(self.state, part.ids.tolist()),
+            batch=workload.HELD_OUT_BATCH,
+        )
+        self.record(records.Evaluated(step.number, fingerprint(dict(sums))))
+
 
 def group_of(reduction):
     return samestep.Group(reduction.group, reduction.members) if reduction.group else None
@@ -173,6 +185,7 @@ def main():
     ) as job:
         for step, results in job.steps(program.body):
             program.apply(step, results)
+            program.evaluate(job, step)
         record(records.Ended(args.steps, fingerprint(program.state)))
 
 

@@ -15,6 +15,7 @@ import xxhash
 
 RECORDS = 4999  # A prime, so that every epoch ends in a short step.
 WEIGHTS = 1021
+HELD_OUT, HELD_OUT_BATCH, EVALUATE_EVERY = 211, 10, 6
 _SPECIALS = [np.nan, -np.nan, np.inf, -np.inf, -0.0, 0.0, -0.0, 1e-40, -3e-45, 6e-8, 3e38]
 
 
@@ -118,6 +119,12 @@ def update(state, results, results_fingerprint):
     state["weights"] -= np.float32(1e-3) * results["all/grad"]
     state["records"] += int(results["all/count"])
     state["chain"] = _hash(f"{state['chain']} {results_fingerprint}")
+
+
+def measure(state, ids):
+    """One part's share of an evaluation."""
+    key = slot_key(state, "held out", 0, ids)
+    return {"loss": _noise(key, 50).copy(), "count": np.array(len(ids))}
 
 
 def _hash(text):
