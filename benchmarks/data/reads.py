@@ -61,6 +61,7 @@ def main():
     parser = peers.options(__doc__)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--files", type=int, nargs="+", default=[16, corpora.TARGET_FILES])
+    parser.add_argument("--threads", type=int, nargs="+", default=[0], help="Grain's")
     args = parser.parse_args()
     for files in args.files:
         for kind in ("tokens", "jsonl"):
@@ -75,7 +76,7 @@ def main():
             theirs = args.folder / f"arrayrecord-{files}"
             if not theirs.exists():
                 peers.grain(args.grain, "convert", data, theirs)
-            for threads in (0, 16):
+            for threads in args.threads:
                 corpora.evict(theirs)
                 cold = peers.grain(args.grain, "read", theirs, COLD_READS, threads)
                 corpora.warm(theirs)

@@ -27,15 +27,21 @@ mapped_table = np.memmap(files.table, ENTRY, "r", len(HEADER))
 
 
 def python_pread(ids):
+    records = []
     for record, file in zip(ids.tolist(), holding(firsts, ids).tolist(), strict=True):
         offset, length, crc = np.frombuffer(os.pread(table, 16, 16 + 16 * record), ENTRY).item()
-        assert checksum(os.pread(descriptors[file], length, offset)) == crc
+        records.append(os.pread(descriptors[file], length, offset))
+        assert checksum(records[-1]) == crc
+    return records
 
 
 def mapped(ids):
+    records = []
     pairs = zip(holding(firsts, ids).tolist(), mapped_table[ids].tolist(), strict=True)
     for file, (offset, length, crc) in pairs:
-        assert checksum(maps[file][offset : offset + length]) == crc
+        records.append(maps[file][offset : offset + length])
+        assert checksum(records[-1]) == crc
+    return records
 
 
 def resident_megabytes():
@@ -46,7 +52,7 @@ batches = np.random.default_rng(0).permutation(manifest.records)[:200_000].resha
 for way in (python_pread, Reader(manifest).fetch, mapped):
     before, start = resident_megabytes(), time.process_time()
     for batch in batches:
-        way(batch)
+        kept = way(batch)
     rate = batches.size / (time.process_time() - start)
     print(f"{way.__name__}: {rate:,.0f} records/s, {resident_megabytes() - before:,.0f} MB more")
 
@@ -61,4 +67,6 @@ def beside_python(way, batch):
 
 
 for way in (python_pread, Reader(manifest).fetch):
-    print(f"{way.__name__}, beside a busy thread: {beside_python(way, batches[0]):,.0f} records/s")
+    print(
+        f"{way.__name__}, beside a busy thread: {beside_python(way, batches[:5].ravel()):,.0f} records/s"
+    )

@@ -26,6 +26,12 @@ def write_lines(folder, counts):
         (folder / f"{file:05}.txt").write_text("".join(f"{next(ids):06}\n" for _ in range(count)))
 
 
+@pytest.fixture(params=["table in memory", "table on disk"])
+def either_table(request, monkeypatch):
+    if request.param == "table on disk":
+        monkeypatch.setattr(reader, "MAX_TABLE_BYTES", 0)
+
+
 @pytest.fixture
 def feed_of():
     made = []
@@ -45,6 +51,7 @@ def read_alone(feed, step):
     return feed.records(step, 0, 1)
 
 
+@pytest.mark.usefixtures("either_table")
 def test_working_ahead_never_changes_what_a_step_sees(corpus, indexed, feed_of, tmp_path):
     write_lines(corpus, [300, 0, 7, 200])
     pq.write_table(pa.table({"id": range(507, 900)}), tmp_path / "a.parquet", row_group_size=20)
@@ -126,6 +133,7 @@ def edit_keeping_size_and_time(path):
         (lambda path: path.unlink(), "No such file"),
     ],
 )
+@pytest.mark.usefixtures("either_table")
 def test_a_changed_file_fails_exactly_its_own_step(corpus, indexed, feed_of, mishap, cause):
     write_lines(corpus, [1] * 100)
     feed, order = feed_of(indexed())
@@ -140,6 +148,7 @@ def test_a_changed_file_fails_exactly_its_own_step(corpus, indexed, feed_of, mis
 
 
 @pytest.mark.parametrize("damage", [b"", b"\xff" * 336, b"samestep table 1" + b"\xff" * 320])
+@pytest.mark.usefixtures("either_table")
 def test_a_damaged_table_is_named(corpus, indexed, feed_of, damage):
     write_lines(corpus, [20])
     manifest = indexed()
@@ -151,6 +160,7 @@ def test_a_damaged_table_is_named(corpus, indexed, feed_of, damage):
 
 def test_open_files_are_bounded_and_given_back(corpus, indexed, feed_of, monkeypatch):
     monkeypatch.setattr(reader, "MAX_DESCRIPTORS", 20)
+    monkeypatch.setattr(reader, "MAX_TABLE_BYTES", 0)
     write_lines(corpus, [1 + n % 7 for n in range(400)])
     feed, order = feed_of(indexed(), 200)
     before = set(os.listdir("/proc/self/fd"))

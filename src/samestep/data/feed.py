@@ -23,8 +23,8 @@ from samestep.data.manifest import Manifest, holding
 from samestep.data.reader import Reader
 
 STRETCH_IDS = 16384
-STRETCH_RECORDS, STRETCH_BYTES = 2048, 4 << 20
-"""Limits on a stretch, unless one step is more. Two stretches are in memory at a time."""
+STRETCH_RECORDS, STRETCH_BYTES = 2048, 512 << 10
+"""Limits on a stretch, unless one step is more. Two of them should fit the core's own cache."""
 
 
 @dataclass(slots=True)

@@ -22,16 +22,19 @@ OTHER_SIZE, OTHER_BYTES = -1, -2
 class RangeStore:
     """For one thread at a time."""
 
-    def __init__(self, files: Files, descriptors: int) -> None:
+    def __init__(self, files: Files, descriptors: int, table_bytes: int) -> None:
         self._files = files
         self._firsts = starts(files.entries)
-        table.read_entries(files, 0, 0)  # Refuses a table of another version.
+        records = int(self._firsts[-1])
+        # A table that fits is held whole, which saves one of each record's two reads.
+        fits = table.table_bytes(records) <= table_bytes
+        self._table = table.read_entries(files, 0, records if fits else 0)
         names = [os.fsencode(files.stored(file)) + b"\0" for file in range(len(files.paths))]
         names.append(os.fsencode(files.table) + b"\0")
         self._names = b"".join(names)
         self._known = np.empty(len(names), FILE)  # The table is read like any file, and is last.
         self._known["name"] = starts(map(len, names))[:-1]
-        self._known["size"] = [*files.sizes, table.table_bytes(int(self._firsts[-1]))]
+        self._known["size"] = [*files.sizes, table.table_bytes(records)]
         self._known["descriptor"] = BORROW
         self._known["descriptor"][np.argsort(files.entries)[::-1][:descriptors]] = KEEP
         self._known["descriptor"][-1] = KEEP
@@ -58,6 +61,8 @@ class RangeStore:
         descriptors[:] = BORROW
 
     def _entries(self, ids: Ids) -> table.Entries:
+        if len(self._table):
+            return self._table.take(ids)
         wanted = np.empty(len(ids), table.ENTRY)
         wanted["offset"] = len(table.HEADER) + ids * table.ENTRY.itemsize
         wanted["length"] = table.ENTRY.itemsize

@@ -17,7 +17,8 @@ from samestep.data import formats
 from samestep.data.manifest import Files, Manifest, Source, holding
 from samestep.data.ranges import RangeStore
 
-MAX_DESCRIPTORS = 4096
+MAX_DESCRIPTORS, MAX_TABLE_BYTES = 4096, 32 << 20
+"""For all sources together."""
 
 
 class Store(Protocol):
@@ -93,7 +94,8 @@ class Reader:
 
             return BlockStore(files, source.counts, source.blocks)
         allowed = min(resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4, MAX_DESCRIPTORS)
-        return RangeStore(files, allowed // len(self._decoders))
+        sources = len(self._decoders)
+        return RangeStore(files, allowed // sources, MAX_TABLE_BYTES // sources)
 
 
 def _just_ids(stored: Sequence[int]) -> Sequence[Any]:
