@@ -94,10 +94,11 @@ def test_a_damaged_disk_cannot_outvote_the_only_copy_of_a_commit(make, fault_fre
     job.caught(second)
     job.kill(keeper, victim)
     damage(job.folder / victim, old)
+    (job.folder / f"{victim}.log").unlink()
     job.start(behind, victim)
     second.release()
-    job.logs("waits", victim)
     if damage is not flipped:  # That bit may be one that nothing reads.
+        job.logs("no leader can be elected", victim)
         assert job.poll() is None
     assert job.start(keeper).status().committed_steps >= 8
     assert job.result() == fault_free(job)

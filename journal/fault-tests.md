@@ -1,0 +1,95 @@
+# Fault tests on real processes
+
+## Hitting a phase without a switch in the product
+
+A step of the test job takes about ten milliseconds, so a signal sent after a sleep lands anywhere,
+and a test cannot say that it hit "between two reductions". Fault switches in the source would aim
+well, but they ship, and they test code that users never run.
+
+The test program holds itself instead. A trap is a file: the first process to pass its point
+renames it and waits. The test then knows the pid and the phase, and may strike anything. Four
+phases are not in the program's own code, and needed a way in:
+
+| Phase | How it is held, and known |
+| --- | --- |
+| Giving or taking the state | The optimizer's `state_dict` and `load_state_dict` are the program's |
+| Writing a checkpoint | The agent runs under a Python audit hook that stops before the draft's rename |
+| Mid-transfer | One agent is paused, and `ss` shows the other's chunks unread in its sockets |
+| Voted | Both ranks of one machine have returned, and `status` waits only for a rank on the other |
+
+The reference is the same program on one worker that holds every slot. So each comparison also
+shows that placement changes no bit.
+
+## What was found
+
+The guess was that recovery code which had never run would fail on a plain kill. It did not: the
+first 70 pairs of phase and victim all passed. No test or soak has given a wrong bit. Every bug was
+one of liveness or cost, in a fault that is partial or that comes at the end of a job.
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| A coordinator crashed on `accept` with "the handler is closed" | The soak, once in its first 2,000 faults or so | See below |
+| Agents that reached only followers waited for ever, since the leader kept its majority | A partition written to ask that question | A follower that a needed machine keeps calling stands for election |
+| A machine that died after its ranks had exited made the finished job wait for a replacement | A test of the finish. The leader knew not to wait, but a peer reported the closed link | Ranks that have left the loop report no links |
+| One hung checkpoint disk stopped all later checkpoints, and the finish | Reading `Saving.review`, then a trap that is never released | One synced copy counts after a deadline. A queued save is displaced by the next, or states would pile up in memory |
+| A replaced machine that woke after a stop or a finish was taken for a request to resume, and ran the job again | Reading who gets a farewell, then a test | A halt also applies to every agent that served since the last |
+| With `--min-machines` and a bad link, the job shrank, then grew straight back onto that link | Reading `forgive`, then a test | The dropped machine sits out 30 time-outs, so retrying costs at most a fifteenth of the time |
+
+**The crash on accept.** When a socket is reset with data still unread, uvloop calls its reader once
+and then closes the watcher, but leaves it in its table. Our reader got data and no error, so the
+link never learned of its end. It was collected, its descriptor was reused, and the new link met the
+dead watcher. The first fix noticed the reader being dropped. The roles have since moved to
+asyncio's own loop, which keeps calling, and `tests/faults/test_links.py` stays as the guard.
+
+**Agents that reach only followers.** Followers could relay for them, which covers every pattern of
+links and interrupts nothing. But an agent greets every coordinator, so it would need rules against
+sticking to a relay, in the path of every heartbeat. An election needs no new message and is always
+safe, so that was built; the relay was not. It took three tries:
+
+1. A follower stands. The old leader hears of the higher promise, elects itself again, and wins.
+   Two of six cases passed.
+2. A leader yields to a candidate in a higher term. But both followers hear the same calls and
+   stand together, each refuses the other, and the old leader wins the next round. Cases took from
+   7 s to over 60.
+3. Each coordinator waits its own multiple of the time-out. All six pass, in under 9 s.
+
+## False alarms
+
+- An agent died of SIGSEGV under a memory limit equal to its size. The kernel's log put the address
+  next to the stack pointer: the stack could not grow, which no process survives. The test now
+  leaves 1 MiB, far less than one vector.
+- Two soaks lost a process that logged nothing. The second time its code was kept: SIGHUP. The shell
+  that began the soak had exited while a process in its group was paused. Each role now has its own
+  session.
+- After a cut between one machine and two others, a sound machine was sometimes replaced first. Only
+  one link had failed by then, so the blame was tied. The bad machine still ends up outside.
+
+## Can the tests fail?
+
+Bugs were planted, one at a time, in a copy of the source.
+
+| Planted | Result |
+| --- | --- |
+| A checkpoint is loaded without its checksum | Caught |
+| A restarted coordinator votes at once | Caught |
+| A retry's bits are not compared | Caught |
+| A dead worker's pidfd is not closed | Caught by a soak of 300 faults: 50, 66, 72, 85 descriptors by quarter |
+| Frames of an old attempt are accepted | **Missed** by 15 tests, then caught by a new one |
+| A worker is kept although its state is of another step | **Missed** by the 12 tests that were tried |
+
+The missing fence hid well. A stale frame of the same step has the right bits, and an agent that
+wakes hears the new view and drops its old frames before they leave. The new test cuts a machine off
+from the coordinators alone, so that it sends step 5's sums while step 8 waits for that very key. The
+last bug seems to need a machine that misses a whole view and is then used again, which is a case
+for the simulator.
+
+## Sizing the soak
+
+Starting a process takes about half a second here, so a thousand faults one after another, each with
+its recovery, would not fit in ten minutes. They come in bursts of one to ten, some 40 ms apart, and
+the next burst waits only for one new commit. That is also harsher, since most faults land in
+another's recovery. The price is few steps, about 1.4 for each fault. The job's length is not known
+beforehand, so it is stopped, and the run without faults goes to the same step.
+
+A leak cannot show in a process that is killed every few seconds, so one agent and one coordinator
+are spared. Five other soaks, of 700 to 1,503 faults and one with 4 MB vectors, were flat too.
