@@ -1,8 +1,10 @@
 """Time a GPT of 16 million parameters under samestep and under DDP on Gloo, on this machine.
 
 Time not spent computing is a step's time less that of the same step in as many processes that
-run side by side and exchange nothing. Both systems see the same records and the same dropout,
-and the benchmark fails unless they reach the same model, up to the rounding of their sums.
+run side by side and exchange nothing ("alone"). With a barrier added, they show how much of it
+is waiting for the slowest rank, which no system can avoid. "ddp-views" is DDP with
+gradient_as_bucket_view. All see the same records and the same dropout, and the benchmark fails
+unless samestep and DDP reach the same model, up to the rounding of their sums.
 """
 
 import argparse
@@ -28,7 +30,7 @@ from samestep.worker.seeding import part_seed, seed_generators
 sys.path.insert(0, str(Path(__file__).parents[1] / "examples"))
 from gpt import GPT
 
-SYSTEMS = ["alone", "ddp", "ddp-views", "samestep"]
+SYSTEMS = ["alone", "barrier", "ddp", "ddp-views", "samestep"]
 SEED, WARM_UP_STEPS = 7, 4
 MANIFEST = samestep.Manifest.from_counts([1_000_000])
 
@@ -48,7 +50,7 @@ def samestep_steps(args, model, optimizer):
 def torchrun_steps(args, model, optimizer):
     distributed.init_process_group("gloo")
     rank, world_size = distributed.get_rank(), distributed.get_world_size()
-    if args.system != "alone":
+    if args.system.startswith("ddp"):
         model = DistributedDataParallel(model, gradient_as_bucket_view=args.system == "ddp-views")
     order = samestep.Order(MANIFEST, seed=SEED, global_batch=world_size)
     batches = [order.ids(step, rank, world_size) for step in range(args.steps)]
@@ -57,6 +59,8 @@ def torchrun_steps(args, model, optimizer):
         seed_generators(part_seed(SEED, step, rank))
         optimizer.zero_grad()
         model(windows(ids, args.tokens)).backward()
+        if args.system == "barrier":
+            distributed.barrier()
         yield rank
     distributed.barrier()
     distributed.destroy_process_group()

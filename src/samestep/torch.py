@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass
 from functools import partial
+from itertools import compress
 from typing import Any
 
 import numpy as np
@@ -24,7 +25,8 @@ from samestep.worker.tensors import as_array, as_dtype, empty_tensor, tensor_vie
 LossFunction = Callable[[Part], Tensor | tuple[Tensor, float | Tensor]]
 
 _BUCKET_BYTES = 8 << 20
-_TALLY = "torch.tally"  # Per slot: its weight, its weighted loss, and 1 for each used parameter.
+_TALLY = "torch.tally"  # A slot's weight, and its loss times that weight.
+_USED = "torch.used"  # For each parameter, 1 if the slot gave it a gradient.
 _BUFFERS = "torch.buffers"
 
 
@@ -187,29 +189,28 @@ def _run_step(model: nn.Module, loss: LossFunction, step: Step) -> _Outcome:
         model.zero_grad()
         try:
             mean, weight = _weighted_loss(loss, part)
+            # Sent first, so that early buckets can be divided while the last is being summed.
+            weighted = 0.0 if mean is None else weight * mean.item()
+            part.contribute(_TALLY, np.array([weight, weighted]))
             if old_buffers.size:
                 part.broadcast(_BUFFERS, buffers.save() if part.slot == 0 else None, root=0)
             sender = _Sender(part, buckets, weight)
             sender.run(mean)
         finally:
             buffers.load(old_buffers)  # For the next slot, a retry, or a copy of the state.
-        weighted = 0.0 if mean is None else weight * mean.item()
-        used = [parameter in sender.used for parameter in parameters]
-        part.contribute(_TALLY, np.array([weight, weighted, *used], np.float64))
+        part.contribute(_USED, np.array([p in sender.used for p in parameters], np.int64))
 
-    total_weight, total_loss, *uses = step.result(_TALLY).tolist()
-    used_anywhere = {parameter for parameter, count in zip(parameters, uses, strict=True) if count}
+    total_weight, total_loss = step.result(_TALLY).tolist()
     gradients = []
     for bucket in buckets:
         vector = _divided(step.result(bucket.key), total_weight or 1.0)
         gradients += [
             (parameter, bucket.view(vector, parameter).to(parameter.dtype))
             for parameter in bucket.offsets
-            if parameter in used_anywhere
         ]
     return _Outcome(
         loss=total_loss / total_weight if total_weight else float("nan"),
-        gradients=gradients,
+        gradients=list(compress(gradients, step.result(_USED))),
         buffers=buffers,
         new_buffers=np.array(step.result(_BUFFERS)) if old_buffers.size else old_buffers,
     )
