@@ -12,11 +12,13 @@ from pathlib import Path
 
 import numpy as np
 
+from samestep.data import reader
 from samestep.data._records import checksum
 from samestep.data.manifest import Manifest, holding, starts
 from samestep.data.reader import Reader
 from samestep.data.table import ENTRY, HEADER
 
+reader.MAX_TABLE_BYTES = 0  # As at full size, where the table stays on disk.
 manifest = Manifest.load(sys.argv[1])
 files = manifest.sources[0].files
 firsts = starts(files.entries)
@@ -67,6 +69,5 @@ def beside_python(way, batch):
 
 
 for way in (python_pread, Reader(manifest).fetch):
-    print(
-        f"{way.__name__}, beside a busy thread: {beside_python(way, batches[:5].ravel()):,.0f} records/s"
-    )
+    rate = beside_python(way, batches[:5].ravel())
+    print(f"{way.__name__}, beside a busy thread: {rate:,.0f} records/s")
