@@ -28,7 +28,7 @@ one of liveness or cost, in a fault that is partial or that comes at the end of 
 
 | Bug | Found by | Fix |
 | --- | --- | --- |
-| A coordinator crashed on `accept` with "the handler is closed" | The soak, once in its first 2,000 faults or so | See below |
+| A coordinator crashed on `accept` with "the handler is closed" | A soak, once, after some 650 faults | See below |
 | Agents that reached only followers waited for ever, since the leader kept its majority | A partition written to ask that question | A follower that a needed machine keeps calling stands for election |
 | A machine that died after its ranks had exited made the finished job wait for a replacement | A test of the finish. The leader knew not to wait, but a peer reported the closed link | Ranks that have left the loop report no links |
 | One hung checkpoint disk stopped all later checkpoints, and the finish | Reading `Saving.review`, then a trap that is never released | One synced copy counts after a deadline. A queued save is displaced by the next, or states would pile up in memory |
@@ -92,4 +92,4 @@ another's recovery. The price is few steps, about 1.4 for each fault. The job's 
 beforehand, so it is stopped, and the run without faults goes to the same step.
 
 A leak cannot show in a process that is killed every few seconds, so one agent and one coordinator
-are spared. Five other soaks, of 700 to 1,503 faults and one with 4 MB vectors, were flat too.
+are spared. Six other soaks, of 700 to 1,503 faults and one with 4 MB vectors, were flat too.
