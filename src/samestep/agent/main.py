@@ -27,7 +27,6 @@ from samestep.transport.memory import Bytes
 
 log = logging.getLogger(__name__)
 _INLINE_BYTES = 2 << 20  # Smaller sums take less time than waking a thread does.
-_MAX_THREADS = 16  # These use up the memory's bandwidth.
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 
@@ -86,7 +85,7 @@ class Agent:
         self.network, self.workers, self.disk = network, workers, disk
         self.now = SteadyClock()
         self._loop = loop
-        self._threads = Threads(loop, min(len(os.sched_getaffinity(0)), _MAX_THREADS))
+        self._threads = Threads(loop)
         self._pool, self._pool_step = memory.Pool(), 0
         self._farewell: asyncio.Future[Farewell] = loop.create_future()
 

@@ -6,6 +6,10 @@ from collections import deque
 from collections.abc import Callable
 from queue import SimpleQueue
 
+from samestep.agent.cores import CORES, confine
+
+_MAX_THREADS = 16  # These use up the memory's bandwidth.
+
 Work = Callable[[], int]
 Then = Callable[[int], None]
 
@@ -13,8 +17,8 @@ Then = Callable[[int], None]
 class Threads:
     """Lighter than an executor's futures, which cost as much as a chunk's sum."""
 
-    def __init__(self, loop: AbstractEventLoop, most: int) -> None:
-        self._loop, self._most = loop, most
+    def __init__(self, loop: AbstractEventLoop) -> None:
+        self._loop, self._most = loop, min(len(CORES), _MAX_THREADS)
         self._queue: SimpleQueue[tuple[Work, Then]] = SimpleQueue()
         self._finished: deque[tuple[Then, int | BaseException]] = deque()
         self._started = self._outstanding = 0
@@ -24,11 +28,12 @@ class Threads:
         """`then` runs on the loop. By that time no thread refers to `work`, or to its memory."""
         self._outstanding += 1
         if self._started < min(self._outstanding, self._most):
+            threading.Thread(target=self._serve, args=[self._started], daemon=True).start()
             self._started += 1
-            threading.Thread(target=self._serve, name="sum", daemon=True).start()
         self._queue.put((work, then))
 
-    def _serve(self) -> None:
+    def _serve(self, index: int) -> None:
+        confine(0, index, self._most)
         while True:
             self._finished.append(_attempt(*self._queue.get()))
             if not self._called:

@@ -6,6 +6,7 @@ import time
 from functools import partial
 from pathlib import Path
 
+from samestep.agent.cores import confine
 from samestep.agent.process import Process
 from samestep.core.errors import Exit
 from samestep.core.messages import Farewell
@@ -34,7 +35,7 @@ class WorkerProcesses:
         seats: int,
         threads: int,
     ) -> None:
-        self._loop, self._seats = loop, seats
+        self._loop, self._seats, self._threads = loop, seats, threads
         self._imports = folder / "imports.json"
         self._imports.unlink(missing_ok=True)  # It may be another program's.
         self._spawn = partial(Process, loop, command, imports=self._imports, threads=threads)
@@ -54,6 +55,7 @@ class WorkerProcesses:
     def start(self, seat: int, rank: int, world_size: int) -> None:
         self._drop_dead_standbys()
         process = self._standbys.pop() if self._standbys else self._spawn(standby=False)
+        confine(process.pid, seat, self._seats, threads=self._threads)
         self._spawned_at = time.monotonic()
         link = Link(
             self._loop,

@@ -15,16 +15,16 @@ from samestep.core.entries import (
     Machine,
     Resize,
     View,
-    difference,
 )
 from samestep.core.errors import Exit
 from samestep.core.messages import Beat, Briefing, Evict, Farewell, Standing, Task, Vote
+from samestep.protocol.agreement import start_to_record
 from samestep.protocol.commits import make_commit, replay_mismatch
 from samestep.protocol.diagnosis import diagnose
 from samestep.protocol.history import History
 from samestep.protocol.layout import vote_heads
 from samestep.protocol.ports import LeaderPort
-from samestep.protocol.recovery import plan_recovery
+from samestep.protocol.recovery import latest_start, newest_checkpoint, plan_recovery
 from samestep.protocol.roster import Roster
 from samestep.protocol.saving import Saving
 from samestep.protocol.tally import Tally, Verdict
@@ -228,10 +228,14 @@ class Leader:
         # A late beat may be a dead agent's, from before the program was changed.
         beats = [beat for beat in self._member_beats() if beat.view == view.number]
         self._resizing = self.roster.should_resize(view.machines, self.wanted_machines)
-        if entry := self._new_start(beats) or self._saving.review(
-            view, self.roster.beats, self._port.date()
+        if start := start_to_record(self._history, beats, len(self._members)):
+            return start
+        if checkpoint := self._saving.review(view, self.roster.beats, self._port.date()):
+            return checkpoint
+        if standing.replayed and newest_checkpoint(
+            self._history, self.roster.beats, standing.step + 1, latest_start(self._history, policy)
         ):
-            return entry
+            self._abort = self._abort or "a machine came with a later checkpoint"
         if self._abort or (self._complete and self._saving.step is not None and standing.save):
             return None
         beats = [beat for beat in beats if self._current(beat)]
@@ -244,30 +248,6 @@ class Leader:
                 if not set(beat.busy).isdisjoint(miss.evict):
                     self._port.send(beat.machine.id, Evict(view.number, miss.evict))
         return None
-
-    def _new_start(self, beats: list[Beat]) -> Entry | None:
-        """Checks what the members passed to `join` against each other and the ledger."""
-        starts = [(beat.start, beat.machine) for beat in beats if beat.start is not None]
-        if not starts:
-            return None
-        (start, machine), recorded = starts[0], self._history.start
-        for other, elsewhere in starts:
-            if (other.settings, other.limit) != (start.settings, start.limit):
-                found = difference(start, other)
-                assert found is not None
-                raise Verdict(
-                    Exit.USAGE,
-                    f"the ranks disagree on {found.name}: {found.first!r} on {machine.home}, "
-                    f"but {found.second!r} on {elsewhere.home}",
-                )
-        found = difference(recorded, start) if recorded else None
-        if recorded and found and not self._history.may_become(start):
-            raise Verdict(
-                Exit.USAGE,
-                f"{found.name} was {found.first!r} when this job last ran, and is now "
-                f"{found.second!r}. Change it back, or start a new job in another folder.",
-            )
-        return start if start != recorded and len(starts) == len(self._members) else None
 
     def _inquire(self, beats: list[Beat]) -> None:
         standing = self.standing
@@ -300,11 +280,12 @@ class Leader:
             if self._stopping:
                 raise Verdict(Exit.STOPPED, f"stopped while waiting for {machines}")
             return None
-        policy = roster.policy
-        latest = policy.until if policy.replay_from is None else policy.replay_from
-        recovery = plan_recovery(history, machines, roster.beats, latest)
+        recovery = plan_recovery(history, machines, roster.beats, roster.policy)
         leavers = set(old) - set(machines) if self._resizing and len(machines) < len(old) else ()
         reason = self._reason or ("the job resumed" if history.view else "the job started")
+        lost = [each.address for each in old if each.id not in roster.beats]
+        if lost and not any(address in reason for address in lost):
+            reason += f"; lost {', '.join(lost[:3])}" + (" and others" if lost[3:] else "")
         return View(
             self.standing.view + 1,
             machines,

@@ -3,9 +3,9 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from samestep.core.entries import Machine, Source
+from samestep.core.entries import Checkpoint, Machine, Source
 from samestep.core.errors import Exit
-from samestep.core.messages import Beat
+from samestep.core.messages import Beat, Policy
 from samestep.protocol.history import History
 from samestep.protocol.tally import Verdict
 
@@ -20,29 +20,43 @@ class Recovery(NamedTuple):
     needy: tuple[int, ...]
 
 
+def latest_start(history: History, policy: Policy) -> int:
+    bound = policy.until if policy.replay_from is None else policy.replay_from
+    return history.cursor if bound is None else min(bound, history.cursor)
+
+
+def newest_checkpoint(
+    history: History, beats: Mapping[int, Beat], first: int, last: int
+) -> tuple[Checkpoint, list[Machine]] | None:
+    """The newest from step `first` to step `last` that a live machine has, and who has it."""
+    for step in sorted(
+        (each for each in history.checkpoints if first <= each <= last), reverse=True
+    ):
+        file = step, history.checkpoints[step].digest
+        if keepers := [beat.machine for beat in beats.values() if file in beat.files]:
+            return history.checkpoints[step], keepers
+    return None
+
+
 def plan_recovery(
-    history: History, machines: Sequence[Machine], beats: Mapping[int, Beat], until: int | None
+    history: History, machines: Sequence[Machine], beats: Mapping[int, Beat], policy: Policy
 ) -> Recovery:
-    """`beats` must hold the old view's answers to the roll call. No start lies past `until`."""
+    """`beats` must hold the old view's answers to the roll call."""
 
     def plan(start: int, source: Source, digest: int | None, have: list[Machine]) -> Recovery:
         ids = {machine.id for machine in have}
         needy = tuple(machine.id for machine in machines if machine.id not in ids)
         return Recovery(start, source, digest, tuple(have[:_MAX_DONORS]), needy)
 
-    last = history.cursor if until is None else min(until, history.cursor)
+    last = latest_start(history, policy)
     # Until the initial state is in the ledger, nobody can tell whose it is.
     old = {each.id for each in history.view.machines} if history.view and history.begun else set()
     held = {each: beats[each.id].holds for each in machines if each.id in old}
     live = max((step for step in held.values() if step is not None and step <= last), default=-1)
     stateless = history.start is not None and history.start.settings.stateless
-    oldest_useful = max(live + 1, last if stateless else 0)
-    for step in sorted(history.checkpoints, reverse=True):
-        if oldest_useful <= step <= last:
-            digest = history.checkpoints[step].digest
-            keepers = [beat.machine for beat in beats.values() if (step, digest) in beat.files]
-            if keepers:
-                return plan(step, Source.CHECKPOINT, digest, keepers)
+    if found := newest_checkpoint(history, beats, max(live + 1, last if stateless else 0), last):
+        checkpoint, keepers = found
+        return plan(checkpoint.step, Source.CHECKPOINT, checkpoint.digest, keepers)
     initial = history.checkpoints.get(0) if history.cursor else None
     if live >= 0:
         # A live state of step 0 may be a fresh one that nobody has compared with the ledger yet.

@@ -1,11 +1,16 @@
 """A worker's end of the link to its agent. It blocks, since a worker has no event loop."""
 
+import os
+import select
 import socket
+import time
 from collections import deque
 from typing import Any
 
 from samestep.transport.frames import Parser, encode
 from samestep.transport.link import File, receive_with_files
+
+_SPIN_S = 0.003
 
 
 class Channel:
@@ -14,6 +19,9 @@ class Channel:
         self._socket = socket.socket(fileno=descriptor)
         self._socket.set_inheritable(False)
         self._socket.setblocking(True)
+        self._poll = select.poll()
+        self._poll.register(descriptor, select.POLLIN)
+        self._answers_are_quick = False
         self._parser = Parser(message_type)
         self._inbox: deque[tuple[Any, Any]] = deque()
         self._outbox: list[bytes] = []
@@ -34,8 +42,17 @@ class Channel:
     def receive(self) -> Any:
         self.flush()
         while not self._inbox:
-            data = receive_with_files(self._socket, self.descriptors)
+            data = self._read()
             if not data:
                 raise SystemExit("samestep: this worker's agent is gone")
             self._inbox += self._parser.feed(data)
         return self._inbox.popleft()[0]
+
+    def _read(self) -> bytes:
+        """While answers come quickly, stay awake: waking up costs a fifth of a small step."""
+        give_up = time.monotonic() + _SPIN_S
+        while self._answers_are_quick and not self._poll.poll(0) and time.monotonic() < give_up:
+            os.sched_yield()
+        data = receive_with_files(self._socket, self.descriptors)
+        self._answers_are_quick = time.monotonic() < give_up
+        return data
