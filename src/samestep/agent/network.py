@@ -1,7 +1,8 @@
 """An agent's connections: one line to each coordinator, and links to the peers that it sends to.
 
 Large payloads have links of their own, so a vote or a small key never waits behind them, and a
-heartbeat shares a connection with neither.
+heartbeat shares a connection with neither. The links for chunks share one budget of unacknowledged
+bytes, so that many senders cannot flood one receiver.
 """
 
 from asyncio import AbstractEventLoop
@@ -16,6 +17,7 @@ from samestep.core.messages import (
     Beat,
     BetweenAgents,
     Briefing,
+    Chunk,
     FromLeader,
     Greeting,
     OfAttempt,
@@ -23,13 +25,16 @@ from samestep.core.messages import (
     Standing,
     ToLeader,
 )
+from samestep.core.schedule import team_size
 from samestep.protocol.member import NOTHING, Member
 from samestep.transport.frames import BadFrame
 from samestep.transport.link import Link
 from samestep.transport.memory import Bytes
-from samestep.transport.tcp import Endpoint, Line, own_host, split_address
+from samestep.transport.tcp import Endpoint, Line, limit_in_flight, own_host, split_address
 
 _BULK_BYTES = 32 << 10
+_IN_FLIGHT_BYTES = 4 << 20  # Enough for 4 GB/s at a round trip of a millisecond.
+_LEAST_SHARE_BYTES = 128 << 10
 _MISSED_REPLIES = 3
 
 
@@ -47,7 +52,8 @@ class TcpNetwork:
         self._lines: list[Line] = []
         self._leader = 0
         self._unanswered = 0
-        self._links: dict[tuple[int, bool], Link] = {}  # By agent id, and whether it is for bulk.
+        self._share_bytes = _IN_FLIGHT_BYTES
+        self._links: dict[tuple[int, type | None], Link] = {}  # By agent id, and kind of bulk.
         self._peers: dict[Link, Machine] = {}
         self._greeted: set[Link] = set()
         self._endpoint = Endpoint(
@@ -100,18 +106,24 @@ class TcpNetwork:
     def to_peer(
         self, machine: Machine, message: OfAttempt | Standing, payload: Bytes | None = None
     ) -> None:
-        bulk = payload is not None and len(payload) >= _BULK_BYTES
+        bulk = type(message) if payload is not None and len(payload) >= _BULK_BYTES else None
         link = self._links.get((machine.id, bulk))
         if link is None:
             link = self._links[machine.id, bulk] = self._endpoint.dial(machine.address)
             self._peers[link] = machine
             link.send(Greeting(machine.id))
+            if bulk is Chunk:
+                limit_in_flight(link, self._share_bytes)
         link.send(message, None if payload is None else payload.data)
 
     def enter(self, view: View) -> None:
         wanted = {machine.id for machine in view.machines + view.donors}
+        peers = max(team_size(len(view.machines)) - 1, 1)
+        share = max(_IN_FLIGHT_BYTES // peers, _LEAST_SHARE_BYTES)
+        resized, self._share_bytes = share != self._share_bytes, share
         for key, link in list(self._links.items()):
-            if link.closed or link.queued_bytes or key[0] not in wanted:
+            stale = key[0] not in wanted or (resized and key[1] is Chunk)
+            if stale or link.closed or link.queued_bytes:
                 link.close()
                 del self._links[key], self._peers[link]
 

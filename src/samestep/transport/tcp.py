@@ -57,6 +57,16 @@ def own_host(peers: Sequence[str]) -> str:
     return str(min(hosts, key=lambda host: host.startswith("127.")))
 
 
+def limit_in_flight(link: Link, size: int) -> None:
+    """Lets at most `size` bytes be unacknowledged, unless the system allows no buffer so large."""
+    asked = size // 2  # Linux doubles it.
+    with socket.socket() as probe:
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, asked)
+        allowed = probe.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) >= 2 * asked
+    if allowed and not link.closed:
+        link.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, asked)
+
+
 class Endpoint:
     """One kind of conversation: its messages, and who hears them. Makes the links that carry it."""
 
