@@ -1,0 +1,58 @@
+# Doing DDP's job
+
+The aim was DDP's result in a few lines, the same bits at any world size and after any restart,
+and at most half of DDP's time not computing.
+
+## A loop, not a wrapper
+
+A wrapper like DDP's would reduce inside the user's own `loss.backward()`. But a step may be
+abandoned and run again with other slots, so the runtime must be able to call the forward pass.
+Hence `backward(job, model, loss)`, which sets `.grad` and the buffers only after the commit.
+
+The price is that `if step % k == 0: optimizer.step()` would silently drop data, so the first two
+steps check that gradients were applied or cleared. Parameters' version counters looked enough for
+that, but fused optimizers do not raise them, so an optimizer hook is used as well.
+
+## Weights
+
+Each slot sends its gradient times its count of records or tokens, and the sum is divided by the
+total. Both ride on copies that are needed anyway. Scaling the loss instead would allow a copy that
+bypasses the cache, 4.8 ms against 7.3 for 64 MiB, but a count of thousands can overflow float16
+inside the backward pass. We kept the safe one.
+
+The copy out cannot be dropped in favour of a copy-on-write mapping: clipping writes to every
+gradient, and faulting in 64 MiB costs about 40 ms against 8 for the copy.
+
+## Buffers come from slot 0
+
+Averaging suits BatchNorm's statistics, but not a queue of samples, a unit vector or a running
+maximum, and we cannot tell which a buffer is. Slot 0's values are valid for all of them, are what
+DDP keeps, and do not depend on the world size. Every slot starts from the step's old buffers.
+
+## Buckets
+
+They are a function of the model alone. Reductions match by key, so each is sent as soon as it is
+full, and an unused parameter delays only its own bucket. We timed the stretch from the last rank's
+last gradient until the optimizer may start, on 8 workers with 16.4 million parameters:
+
+| | Median | Tenth percentile |
+| --- | --- | --- |
+| DDP on Gloo, with bucket views | 123 ms | 88 ms |
+| 2 MiB buckets | 30 ms | 26 ms |
+| 8 MiB, chosen | 25 ms | 21 ms |
+| 25 MiB | 24 ms | 20 ms |
+
+The commit is 5 ms of ours. We had expected small buckets to shorten this stretch, and they did
+not. Of the two that tie, 8 MiB leaves less to send after the backward pass on a slow network.
+
+The total weight first travelled with the flags of used parameters, after the last bucket, so no
+bucket could be copied out until all were summed. It is now sent before the backward pass.
+
+## Measuring on a busy machine
+
+All of this ran on a 32-core AMD EPYC at a load of 30 to 60. The first run of
+`benchmarks/gpt_vs_ddp.py` on 8 workers, before that last change, gave 1.01 of DDP's time not
+computing, and the next gave 0.60. The change cannot explain more than 10 ms of that. A control
+with only a barrier showed the rest: waiting for the slowest rank cost about 200 ms a step, as much
+as all of samestep's figure. On 32 workers one round gave 0.44. So the aim is not shown on 8
+workers, and both figures want a quiet machine. The table is in `docs/pytorch.md`.
