@@ -126,9 +126,7 @@ class JobFaults(Faults):
 
     def kill_worker(self, victim):
         if worker := self._worker(victim):
-            self.world.note("worker crash", worker.address)
-            worker.die()
-            worker.agent.after(0.001, worker.agent.exited, worker, "was killed")
+            worker.crash()
 
     def stall_worker(self, victim):
         if worker := self._worker(victim):
@@ -137,11 +135,12 @@ class JobFaults(Faults):
 
     def misbehave(self, victim):
         """One worker's compute gives other bits from now on, or its state drifts."""
-        if (worker := self._worker(victim)) and self.random.random() < 0.2:
+        if (worker := self._worker(victim)) and self.random.random() < 0.3:
             self.world.note("nondeterminism", worker.address)
             self.job.referee.excused.add(Exit.NOT_REPRODUCIBLE)
             if self.random.random() < 0.5 or self.job.start.settings.stateless:
                 worker.noise = self.random.uniform(1, 2)
+                worker.dies_when_done = self.random.random() < 0.7  # So that a retry differs.
             else:
                 worker.state = worker.state + 1
 

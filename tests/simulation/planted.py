@@ -57,7 +57,7 @@ JOB_BUGS = {
         "self._recorded(step).slots",
         "history.slots",
     ),
-    "an unchecked retry": (Attempt._completed, ".checksum != checksum", ".checksum is None"),
+    "an unchecked retry": (Attempt._completed, ".checksum != outcome.checksum", " is None"),
     "unchecked drift": (Tally.add, "known != digest", "False"),
 }
 

@@ -31,6 +31,7 @@ class Worker(Process):
         self.state = program.initial_state(self.job.unseeded * self.world.random.getrandbits(8))
         self.step = self.go = self._body = None
         self.noise = 0  # Set by a fault, to make it compute other bits.
+        self.dies_when_done = False
         self._results = {}
         self._inbox = deque()
         self._busy = False
@@ -39,6 +40,11 @@ class Worker(Process):
     def hear(self, message, data):
         self._inbox.append((message, data))
         self._listen()
+
+    def crash(self):
+        self.world.note("worker crash", self.address)
+        self.die()
+        self.agent.after(0.001, self.agent.exited, self, "was killed")
 
     def _work(self, duration_s, then, *arguments):
         def finish():
@@ -108,6 +114,9 @@ class Worker(Process):
                 yield from self._wait("back")
                 yield from self._wait("seen")
         self._body = None
+        if self.dies_when_done:
+            self.crash()
+            return
         self.job.referee.done(self)
         digest = checksum(self.state)
         self._say(Done(go.run, {"weights": digest}, digest, 0, 0))

@@ -1,0 +1,75 @@
+# The simulator, and what it found
+
+## The problem
+
+The faults that matter land in windows of a millisecond, and need two or three others before them.
+A test on real processes takes seconds and cannot be repeated exactly. So `tests/simulation` runs the
+production `protocol` classes in one process, on simulated time. A seed costs about 15 ms for the
+ledger alone and 55 ms for a whole job.
+
+## Choices
+
+- **A few kinds of fault per seed**, so that a run goes deep into one mix. Some faults are set off
+  by a kind of message: "crash the sender of a promise".
+- **Shrunken limits.** With 5 entries a block, 512-byte chunks and a fan-in of 2, six machines
+  take the paths of a thousand.
+- **The referee has its own serial sum**, and looks at what workers receive, not at what agents
+  claim. A false halt is a failure too, and so is not finishing once the faults end.
+- **Check the cause, not the loss.** At first the ledger's referee waited for an entry to be lost.
+  Now it checks after every sync that a majority of sound disks hold the last reported entry and the
+  last won term. In 1,500 seeds that took "a promise makes a voter" from 19 catches to 197, and
+  "no roster" from none to 2.
+- **Bugs are planted from the tests**, by recompiling one method with a phrase changed. The source
+  has no switches. If the phrase goes, the test says so.
+
+## How sharp it is
+
+Seeds that caught each planted bug, per thousand. `tests/simulation/planted.py` has all 21.
+
+| Ledger (3,000 seeds) | | Job (1,000 seeds) | |
+| --- | --- | --- | --- |
+| An acknowledgement counted twice | 862 | A vote counted twice | 450 |
+| Early rejoin | 163 | No fence on votes | 147 |
+| The longest log wins | 15 | No fence on frames | 123 |
+| No fence on terms | 8 | A replay with today's slots | 14 |
+| No roster | 0.7 | Unchecked drift | 9 |
+| No confirm round | 0 | An unchecked retry | 1, and now 10 |
+
+Random seeds never found the missing confirm round. It needs five coordinators and five things in
+order, so `test_ledger_stories.py` scripts it. A clean run says little about bugs of that depth.
+
+## Bugs found
+
+All were in the job's logic. None broke safety or progress in the consensus code.
+
+| What went wrong | Fix |
+| --- | --- |
+| If the ledger was slow just after the finish, the votes that had closed the job committed an empty step past the limit | No commit while finishing |
+| A stop after an aborted attempt waited for that attempt's reductions, and halted with a false mismatch | Only a task that reduces awaits earlier results |
+| An older checkpoint that ended last overwrote the report of the newer, and the job waited for ever | Only the newest save reports |
+| With every checkpoint lost, a different initial state went unchecked, and could replace the initial checkpoint's digest in the ledger | The state is always checked, and a recorded checkpoint's digest cannot change |
+| The same unchecked state passed as a live one in the next view | A live state of step 0 is checked too |
+| A view after the finish renumbered workers that had left the loop, so some rank never ran the rest of its program | Such a worker is replaced |
+| A dead agent's late heartbeat, with the old limit, halted an extended job | Settings are compared only among agents that have seen the view |
+| A machine whose workers had exited died while it owed another the final state, and the job waited for ever | It counts as lost while it owes the state |
+| The first step after a raised limit kept no record of its results, so ranks could apply different bits of a flaky program | The record is always kept |
+
+The last was made by the first fix for the second, and it survived 100,000 seeds. It showed only
+when a new kind of fault reshuffled them. The table above had the warning: an unchecked retry was
+the job's dullest spot. Now a flaky worker usually dies before it votes, which forces the retry.
+
+A trace also showed a follower copying one entry per round trip, when it was just behind a busy
+leader. A fetch now spans several of the leader's recent blocks.
+
+## The long runs
+
+With all nine fixed, 100,000 seeds of the job passed in 8 minutes on 12 cores: 772,000 commits,
+481,000 views, 414,000 agent crashes, 213,000 partitions, 58,000 rolled-back disks and 77,000 changes of
+world size. Another 20,000 passed with the sharper flaky worker. 100,000 seeds of the ledger alone passed.
+
+## Not simulated
+
+The worker library, sockets, SQLite and the mark's file are models here, and have tests on real
+processes. The model program uses sums only, with one group, and never packs keys together. Forks,
+`until`, evaluation and agents' petitions to followers are not driven, though the challenge that a
+petition ends in is.
