@@ -38,7 +38,7 @@ def private_mib(processes):
 def measure(cluster):
     """The time of 2% of the epoch without faults, and each role's memory after it."""
     start = cluster.wait_for_progress()["committed_steps"]
-    end = start + cluster.steps // 50
+    end = min(start + cluster.steps // 50, cluster.steps)
     cluster.wait("calm steps", lambda s: s["committed_steps"] >= end, moving=True)
     coordinators = [node.family()[0] for node in cluster.coordinators]
     families = [node.family() for node in cluster.agents]
@@ -124,6 +124,8 @@ def print_measurements(measurements, parts):
     step_ms = np.diff(parts["time"][parts["slot"] == 0]) * 1000
     print("| Steps | p50 ms | p99 ms | Coordinator MiB | Agent MiB | Worker MiB | Load |")
     for start, end, memory, load in measurements:
+        if not len(step_ms[start:end]):
+            continue  # A short epoch can end during the faults.
         p50, p99 = np.percentile(step_ms[start:end], [50, 99])
         sizes = " | ".join(f"{size:.0f}" for size in memory)
         print(f"| {start:,} to {end:,} | {p50:.2f} | {p99:.1f} | {sizes} | {load:.0f} |")

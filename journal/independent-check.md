@@ -1,0 +1,85 @@
+# An independent check of the promises
+
+## The problem
+
+The simulator and the fault tests were written with the implementation in view, so they share its
+blind spots. [tests/promises](../tests/promises/README.md) was written from the design, the docs and
+`--help` alone. It records what workers send and get back while nodes fail, and judges the record.
+
+## Choices
+
+**A serial reference, not only a twin run.** A twin runs the same code, so a wrong tree would be
+wrong in both, and with default slots a resize leaves no twin to compare with. The reference takes
+one thing from the record, each step's slot count, and recomputes every contribution, result and
+state. The twin remains for the digest, whose formula is not public.
+
+**A right model does not show that nothing was lost.** A deterministic job that forgets commits
+runs them again and ends in the same bits. With every coordinator's disk rolled back, which is
+outside the fault assumption, the sums, the ids and the final model all still passed. Only the rule
+on real-time order failed ("heard 13 steps after 80"), 1,693 times in 10 s of faults. That run is
+now a test. It is why `status` is polled from every host, and why events carry times.
+
+**The damage must be known to have healed before the next is done.** Otherwise the nemesis itself
+breaks the assumption of a damaged minority. `status` saying so would be the product vouching for
+itself, so the nemesis pauses enough sound coordinators that an answer needs the damaged one.
+
+**Legs, not one long job.** The job is extended by 1, 100 or 600 steps whenever it ends, so a run
+meets several finishes and resumes. The third finding below came from this.
+
+**A byte for each id, not a bit or a counter.** Eight processes setting bits would race, and a
+counter would count retries. Storing 1 is idempotent. Exactly once then follows by counting: each
+(step, slot) saw the same ids every time, the distinct ones saw N ids, and all N are marked.
+
+## What it found
+
+Forty seeds of 40 to 150 s, counting each one's last run: 1,602 faults, 61,438 steps, 2.5 million
+results and 7,791 `status` answers. No run, on any commit, had a wrong bit, a repeated or skipped
+id, a lost commit or a hang. The product changed during these runs, so few are on its last commit.
+
+| Finding | Seen | After the fix |
+| --- | --- | --- |
+| A drift in a 128-byte state was caught a step late, so one step was committed from states that differed. The docs allowed that only for a large state | Every time | `test_refusals.py` passes |
+| An agent exited 70 on accepting a connection, as a paused peer was evicted: uvloop's handle for that descriptor was already closed | Once, seed 12 | The seed passes, as did three runs of pauses and cuts aimed at it. One sighting makes that weak evidence |
+| A resume replayed all 900 steps from step 0, in 37 s, while two spares held the final checkpoint. The ranks went to other agents | Seed 27. Seeds 30 and 39 were slow at the same point | Those three seeds have no recovery over 8 s. It depends on timing too |
+
+The last broke no rule, since the bits were right and a replay counts as progress. It showed only
+once slow recoveries were printed. At 120,000 steps it would have cost the whole run.
+
+Wrong guess: that old and empty ledger disks would be where it broke. They never did, even with
+the leader's disk wiped and only laggards left to talk to. The defects were in ordinary places.
+
+## A whole epoch
+
+`python -m tests.promises.epoch`, once, at commit e7379b3, on a 32-core AMD EPYC that other work
+kept overloaded. 3,200,031,111 ids in 48,000 files of log-normal sizes, 120,000 steps, 8 slots, 4 KiB
+vectors. Four machines of two workers, a spare, three coordinators and a shared checkpoint folder.
+
+It took 1,344 s and 46 views, through 24 resize requests and 39 other faults, two of which killed
+every process. Workers saw 970,123 parts. The 960,000 distinct ones held 3,200,031,111 ids and
+marked as many, so each id was consumed exactly once. The final model had the serial one's bits.
+
+Each row is a stretch without faults. Memory is the largest process's, less what it shares.
+
+| Steps | p50 ms | p99 ms | Coordinator MiB | Agent MiB | Worker MiB | Load average |
+| --- | --- | --- | --- | --- | --- | --- |
+| 52 to 2,452 | 7.11 | 21.4 | 32 | 31 | 26 | 37 |
+| 11,839 to 14,239 | 4.79 | 17.0 | 35 | 31 | 26 | 30 |
+| 23,276 to 25,676 | 6.65 | 21.3 | 36 | 31 | 25 | 38 |
+| 34,736 to 37,136 | 15.48 | 37.9 | 40 | 31 | 26 | 70 |
+| 46,201 to 48,601 | 13.29 | 36.0 | 40 | 31 | 26 | 66 |
+| 57,771 to 60,171 | 6.89 | 14.3 | 40 | 31 | 26 | 41 |
+| 69,316 to 71,716 | 7.99 | 32.7 | 44 | 31 | 26 | 32 |
+| 80,879 to 83,279 | 5.46 | 13.1 | 42 | 31 | 26 | 31 |
+| 92,434 to 94,834 | 8.09 | 20.6 | 43 | 31 | 26 | 31 |
+| 103,964 to 106,364 | 7.65 | 21.7 | 44 | 31 | 26 | 34 |
+| 115,359 to 117,759 | 9.78 | 28.7 | 46 | 31 | 26 | 59 |
+
+- Step time follows the machine's load, and shows no trend with the step number that this much
+  noise would let through. It includes marking 26,667 ids at random places in 3.2 GB.
+- Agents and workers are flat, but faults and resizes kept replacing them, so this says that a
+  process's size does not depend on the step number, and less about slow leaks.
+- A coordinator is not flat. It grew by 14 MiB, about 120 bytes a step, and restarts did not undo that.
+- The ledger is 11,982,848 bytes, or 100 a step, with 0.7 MB more in its write-ahead log.
+- An empty coordinator had caught up 3.2 s after its process was started, and by 3.8 s a majority
+  that needed it had answered. Both include starting Python and polling `status`. At 12,000 steps
+  the first figure was 1.2 s. Ten times the length was not run.
