@@ -113,7 +113,8 @@ def test_promises_hold_under_random_faults(seed):
 
 @pytest.mark.slow
 @pytest.mark.usefixtures("namespaces")
-def test_commits_that_are_really_lost_are_noticed():
-    done = run_module("tests.promises", "--seconds", 10, "--faults", "roll_back_every_disk")
+def test_commits_that_are_really_lost_are_noticed(tmp_path):
+    faults = ["--faults", "roll_back_every_disk"]
+    done = run_module("tests.promises", "--seconds", 10, *faults, "--dir", tmp_path / "run")
     assert done.returncode == 1
     assert "BROKEN: not lost" in done.stdout
