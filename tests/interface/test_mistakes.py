@@ -60,3 +60,10 @@ def test_ranks_that_disagree_on_a_setting_are_refused(shell):
 def test_a_mistake_inside_a_pack_is_named_by_its_own_key(shell, mistake, words):
     program = PROGRAM.with_name("layers.py")
     assert words in shell.run("run", "--workers", 5, "--dir", "run", program, mistake, code=3).err
+
+
+@pytest.mark.slow
+def test_setting_the_state_after_join_is_refused_although_all_ranks_do_it(shell):
+    done = shell.run("run", "--workers", 4, "--dir", "run", PROGRAM, "late", code=4)
+    assert "between `join` and the loop changed the state's key 'weights'" in done.err
+    assert shell.committed_steps() == 0

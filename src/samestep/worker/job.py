@@ -82,6 +82,7 @@ class Job:
         assert isinstance(admit, Admit)
         if snapshot is not None:
             state.restore(snapshot)
+        self._joined_with: dict[str, int] | None = state.digests(admit.step, whole=True)
         self.rank, self.world_size = admit.rank, admit.world_size
         self._evaluator = Evaluator(link, state, order.seed)
         self._evaluator.reached(admit.step)
@@ -162,6 +163,10 @@ class Job:
         """Carries out one order from the agent. Returns the step, if it ran and was committed."""
         if self._in_step:
             raise UsageError("a loop over steps cannot begin inside a body, or after one raised")
+        if self._joined_with is not None:
+            now, why = self._state.digests(0, whole=True), "Every restart runs it again"
+            self._refuse_change(self._joined_with, now, "the code between `join` and the loop", why)
+            self._joined_with = None
         if self._steps_run == 1 and os.environ.get("LOCAL_RANK") == "0":
             record_imports()
         while not isinstance(go := self._session.receive()[0], Go):
@@ -209,17 +214,19 @@ class Job:
         if before is not None:
             link.flush()
             after = self._state.digests(number, whole=True)
-            changed = [key for key in before | after if before.get(key) != after.get(key)]
-            if changed:
-                reason = (
-                    f"the body changed the state's key {changed[-1]!r}. A body may run twice, so "
-                    "change the state only in the loop, after the commit"
-                )
-                self._tell(Crashing(reason, Exit.NOT_REPRODUCIBLE))
-                raise SystemExit(Exit.NOT_REPRODUCIBLE.value)
+            self._refuse_change(before, after, "the body", "A body may run twice")
             digests |= after
         run.finish(digests, sample, time.perf_counter() - self._resumed_at - link.waited_s)
         self._resumed_at, link.waited_s = time.perf_counter(), 0.0
+
+    def _refuse_change(self, old: dict[str, int], new: dict[str, int], who: str, why: str) -> None:
+        if changed := [key for key in old | new if old.get(key) != new.get(key)]:
+            reason = (
+                f"{who} changed the state's key {changed[-1]!r}. {why}, so change the state only "
+                "before `join` or in the loop, after a commit"
+            )
+            self._tell(Crashing(reason, Exit.NOT_REPRODUCIBLE))
+            raise SystemExit(Exit.NOT_REPRODUCIBLE.value)
 
     def _take_place(self, rank: int, world_size: int) -> None:
         if (rank, world_size) != (self.rank, self.world_size):

@@ -32,6 +32,8 @@ def body(step):
 manifest = samestep.Manifest.from_counts([100])
 try:
     with samestep.join(manifest, seed=1 + (mistake == "seed"), global_batch=8, state=state) as job:
+        if sys.argv[1] == "late":
+            state["weights"][:] = 5
         for step, _ in job.steps(body):
             if mistake == "leaves":
                 break
