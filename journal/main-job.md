@@ -1,0 +1,57 @@
+# The main job, its target, and the first version
+
+## The problem
+
+A data-parallel job is usually three systems that know nothing of each other: a loader with a
+cursor, a collective library, and a checkpoint script. After a crash, each goes back to a different
+point. None of the loaders that we read commits its cursor together with a reduction, so a restart
+repeats or skips records, and a run cannot be repeated bit for bit.
+
+## What we chose to measure
+
+Committed steps an hour, faults included, for 512 workers on 64 four-core machines with 64 MiB
+each. Three other measures were on the table:
+
+| Measure | Why not |
+| --- | --- |
+| The time of a bare all-reduce | It leaves out the checksum, the state check and the commit, which are the product |
+| Steps an hour of a real model | On four cores the model's compute would hide every change to the runtime |
+| The time to recover | With hourly crashes, even 10 s is 0.3% of the rate. It matters only once it is minutes |
+
+So `benchmarks/main_job.py` times from one committed result to the next, with nothing taken off,
+and the peers get a bare all-reduce. Its inputs are touched only at samples on timed steps. That
+flatters nobody in particular, but it hides the cost of writing and reading the vector, so the
+benchmarks page also gives a row where both are paid.
+
+## The first version
+
+Commit `1d03edf`, tagged `first-version`. The plan was for it to stop at any failure. We wrote
+recovery with it instead, because a first start is a recovery from nothing (see
+`one-recovery-path.md`), and a separate start-up path would have been thrown away. None of that
+recovery had been exercised at the tag.
+
+Eight four-core virtual machines, 8 workers each, 64 MiB:
+
+| | p50 | p99 | Steps an hour |
+| --- | --- | --- | --- |
+| samestep, 30 steps | 428 ms | 637 ms | 7,971 |
+| Gloo, 4 steps | 2,398 ms | 2,420 ms | 1,505 |
+| Gloo in two levels | 2,410 ms | 2,534 ms | 1,485 |
+| Gloo in two levels, each local rank taking a share across | 1,584 ms | 1,681 ms | 2,244 |
+| samestep, 4 KiB, 300 steps | 15.5 ms | 101 ms | 203,647 |
+
+Flooding that network from all to all gave each machine 361 to 435 MB/s, so a step could not take
+less than about 325 ms.
+
+One machine with 32 virtual cores, p50 of three runs:
+
+| Work | ms |
+| --- | --- |
+| 8 workers, 64 MiB, `part.buffer` | 22.4 to 24.9 |
+| The same through `map_reduce` | 34.8 to 41.8 |
+| 32 workers, `part.buffer` | 49.5 to 56.9 |
+| 8 workers, 4 KiB, `map_reduce` | 2.6 to 3.3 |
+| 8 workers, 300 uneven keys, `map_reduce` | 154 to 183 |
+
+We had expected about 1.2 ms for 4 KiB and about 30 ms for 300 keys. `small-steps.md` and
+`many-keys.md` say where those guesses went wrong.
