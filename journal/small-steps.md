@@ -36,8 +36,9 @@ Larger chunks, our first guess, changed nothing.
 
 - Sum threads and workers each get a share of the cores, but only where a share is at least two
   cores for each thread. On the target's four-core machines nothing is pinned.
-- A worker spins for up to 3 ms, and only while its last answer came that quickly. So it stops by
-  itself on real steps and on a loaded machine.
+- A worker spins for up to 4 ms, and only if its last step was that short. So it stops by itself on
+  real steps and on a loaded machine. Going by the last answer, as we first did, made workers spin
+  between a step's buckets, on the cores that the sums needed.
 - Agents and coordinators do not spin. That would gain a tenth on toy steps, and cost a core each.
 - uvloop went, although it was 0.2 ms faster. After a connection reset it dropped a reader with
   data unread, and left a dead handle that crashed the next `accept` on that descriptor. The fault

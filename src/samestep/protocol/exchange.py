@@ -7,6 +7,7 @@ never written to, so that a later attempt can use them again.
 
 from collections import defaultdict
 from collections.abc import Callable
+from functools import cached_property
 
 import numpy as np
 
@@ -25,14 +26,19 @@ class Garbled(Exception):
 
 
 class _Reduction:
-    def __init__(self, spec: Spec, plan: Plan, result: Bytes) -> None:
-        self.spec, self.plan, self.result = spec, plan, result
+    def __init__(self, spec: Spec, plan: Plan, port: MemberPort) -> None:
+        self.spec, self.plan, self._port = spec, plan, port
         self.own: dict[Span, Bytes] = {}
         self.missing_leaves = plan.own_leaves
         self.received: defaultdict[int, dict[Span, Bytes]] = defaultdict(dict)
         self.started: set[int] = set()
         self.finished: set[int] = set()
         self.checksum = 0
+
+    @cached_property
+    def result(self) -> Bytes:
+        """Made late, since workers give back an older result's memory as they contribute."""
+        return self._port.allocate(self.plan.result_bytes, reused=True)
 
     def result_of(self, route: Route) -> Bytes:
         itemsize = self.plan.combiner.itemsize
@@ -97,9 +103,8 @@ class Exchange:
     def _reduction(self, spec: Spec) -> _Reduction:
         reduction = self._reductions.get(spec)
         if reduction is None:
-            plan = self._layout.plan(spec)
-            result = self._port.allocate(plan.result_bytes, reused=True)
-            reduction = self._reductions[spec] = _Reduction(spec, plan, result)
+            reduction = _Reduction(spec, self._layout.plan(spec), self._port)
+            self._reductions[spec] = reduction
         return reduction
 
     def _try(self, reduction: _Reduction, index: int) -> None:

@@ -10,18 +10,16 @@ from typing import Any
 from samestep.transport.frames import Parser, encode
 from samestep.transport.link import File, receive_with_files
 
-_SPIN_S = 0.003
-
 
 class Channel:
     def __init__(self, descriptor: int, message_type: Any) -> None:
         self.descriptors: deque[int] = deque()
+        self.spin_s = 0.0  # How long to stay awake for an answer, before sleeping.
         self._socket = socket.socket(fileno=descriptor)
         self._socket.set_inheritable(False)
         self._socket.setblocking(True)
         self._poll = select.poll()
         self._poll.register(descriptor, select.POLLIN)
-        self._answers_are_quick = False
         self._parser = Parser(message_type)
         self._inbox: deque[tuple[Any, Any]] = deque()
         self._outbox: list[bytes] = []
@@ -49,10 +47,7 @@ class Channel:
         return self._inbox.popleft()[0]
 
     def _read(self) -> bytes:
-        """While answers come quickly, stay awake: waking up costs a fifth of a small step."""
-        give_up = time.monotonic() + _SPIN_S
-        while self._answers_are_quick and not self._poll.poll(0) and time.monotonic() < give_up:
+        give_up = time.monotonic() + self.spin_s
+        while time.monotonic() < give_up and not self._poll.poll(0):
             os.sched_yield()
-        data = receive_with_files(self._socket, self.descriptors)
-        self._answers_are_quick = time.monotonic() < give_up
-        return data
+        return receive_with_files(self._socket, self.descriptors)

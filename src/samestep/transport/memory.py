@@ -26,7 +26,7 @@ _MAP_FIXED = 0x10
 _MREMAP_MAYMOVE_FIXED_DONTUNMAP = 1 | 2 | 4
 _TABLE_BYTES = 2 << 20  # One page table maps this much, and an aligned one moves whole.
 _FAILED = ctypes.c_void_p(-1).value
-_IDLE_STEPS = 4
+_IDLE_STEPS = 16
 # The top bits of a page's entry are: present, swapped, and backed by the file.
 _UNWRITTEN_FLAGS = bytes(flags for flags in range(256) if flags >> 5 not in (0b100, 0b010))
 

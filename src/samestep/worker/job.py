@@ -217,6 +217,7 @@ class Job:
             self._refuse_change(before, after, "the body", "A body may run twice")
             digests |= after
         run.finish(digests, sample, time.perf_counter() - self._resumed_at - link.waited_s)
+        link.step_took(time.perf_counter() - self._resumed_at)
         self._resumed_at, link.waited_s = time.perf_counter(), 0.0
 
     def _refuse_change(self, old: dict[str, int], new: dict[str, int], who: str, why: str) -> None:

@@ -26,6 +26,7 @@ from samestep.transport.post import Envelope, Post
 from samestep.worker.state import State
 
 _PLACE_VARIABLES = "RANK", "LOCAL_RANK", "WORLD_SIZE"
+_SHORT_STEP_S = 0.004
 
 
 class Abandoned(BaseException):
@@ -43,6 +44,10 @@ class Session:
 
     def queue(self, message: FromWorker, data: Bytes | None = None) -> None:
         self._channel.queue(*self._post.wrap(message, data))
+
+    def step_took(self, seconds: float) -> None:
+        """Waking up costs a fifth of a very short step, so after one, wait awake."""
+        self._channel.spin_s = _SHORT_STEP_S if seconds < _SHORT_STEP_S else 0.0
 
     def flush(self) -> None:
         self._channel.flush()
