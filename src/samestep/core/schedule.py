@@ -39,7 +39,7 @@ def routes(spans: Sequence[Span], me: int, elements: int, itemsize: int, salt: i
     slices = min(max(size // MIN_SLICE_BYTES, 1), machines)
     chunk_bytes = CHUNK_BYTES
     if machines == 1:
-        chunk_bytes = min(max(size // 16, LOCAL_CHUNK_BYTES // 4), LOCAL_CHUNK_BYTES)
+        chunk_bytes = min(max(size // 16, LOCAL_CHUNK_BYTES // 2), LOCAL_CHUNK_BYTES)
     waves = max(1, -(-size // (slices * chunk_bytes)))
     roles = [_role(spans, me, (salt + i * machines // slices) % machines) for i in range(slices)]
     found = []
