@@ -50,9 +50,10 @@ bucket could be copied out until all were summed. It is now sent before the back
 
 ## Measuring on a busy machine
 
-All of this ran on a 32-core AMD EPYC at a load of 30 to 60. The first run of
+Most of this ran on a 32-core AMD EPYC at a load of 30 to 60. The first run of
 `benchmarks/gpt_vs_ddp.py` on 8 workers, before that last change, gave 1.01 of DDP's time not
 computing, and the next gave 0.60. The change cannot explain more than 10 ms of that. A control
 with only a barrier showed the rest: waiting for the slowest rank cost about 200 ms a step, as much
-as all of samestep's figure. On 32 workers one round gave 0.44. So the aim is not shown on 8
-workers, and both figures want a quiet machine. The table is in `docs/pytorch.md`.
+as all of samestep's figure. A third run, at a load of 5 to 17, gave 0.25. On 32 workers two runs
+gave 0.44 and 0.55. So each size has met the aim once and missed it once, and both want a quiet
+machine. The table is in `docs/pytorch.md`.
