@@ -46,14 +46,14 @@ class Past:
             raise UsageError(
                 f"step {step} is not committed: the job has {self.history.cursor} steps, from 0"
             )
-        commit = self.entries[self.history.commit_indexes[step]]
+        commit = self.entries[self.history.commit_index(step)]
         assert isinstance(commit, Commit)
         return commit
 
     def before(self, step: int) -> list[Entry]:
         """The entries that precede this step's commit, or all if it has none."""
-        indexes = self.history.commit_indexes
-        return self.entries[: indexes[step] if step < len(indexes) else None]
+        history = self.history
+        return self.entries[: history.commit_index(step) if step < history.cursor else None]
 
     def in_force(self, kind: type[Kind], step: int) -> Kind:
         return next(each for each in reversed(self.before(step)) if isinstance(each, kind))

@@ -2,12 +2,14 @@
 
 Either may be ahead, and is then copied to the other. If neither is a prefix of the other, nothing
 is written. The disk is only touched from a thread, and the ledger only read a page at a time.
+A file holds one volume of entries at most, so memory does not grow with the history.
 """
 
 import asyncio
 import logging
 from array import array
 from collections.abc import Callable
+from functools import reduce
 from pathlib import Path
 
 from samestep.core.errors import DataError, UsageError
@@ -15,6 +17,7 @@ from samestep.storage.archive import Archive, Segment, extended
 
 log = logging.getLogger(__name__)
 _PAGE = 512
+_VOLUME = 16 * _PAGE
 
 
 class Archivist:
@@ -23,16 +26,15 @@ class Archivist:
     ) -> None:
         self.checkpoint_dir = checkpoint_dir
         self._archive, self._read_range = Archive(checkpoint_dir), read_range
-        self._digests = array("Q", [0])  # Of the ledger's first 0, 1, 2, ... entries.
+        self.learned = self._digest = 0
+        self._page_digests = array("Q", [0])  # Of the ledger's first 0, 1, 2, ... pages.
         self._turn = asyncio.Lock()
         self._audited = False
 
-    @property
-    def learned(self) -> int:
-        return len(self._digests) - 1
-
     def add(self, payload: bytes) -> None:
-        self._digests.append(extended(self._digests[-1], payload))
+        self.learned, self._digest = self.learned + 1, extended(self._digest, payload)
+        if not self.learned % _PAGE:
+            self._page_digests.append(self._digest)
 
     async def missing(self) -> list[bytes]:
         """The entries that only the copy has. Raises `UsageError` if this ledger may not lead."""
@@ -61,20 +63,28 @@ class Archivist:
             return  # A later leader wrote it.
         if not await self._sound():
             start = 0
-        # Swallowing every smaller neighbour keeps the files to the logarithm of the length.
+        volume_start = start - start % _VOLUME
+        if stop >= volume_start + _VOLUME:
+            start = volume_start
+        # Swallowing every smaller neighbour keeps the last volume's files to a logarithm.
         for segment in reversed(segments):
-            if segment.stop == start and segment.stop - segment.start <= stop - start:
+            smaller = segment.stop - segment.start <= stop - start
+            if segment.stop == start and smaller and segment.start >= volume_start:
                 start = segment.start
-        if start < stop:
-            segment = Segment(start, stop, self._digests[stop])
-            await asyncio.to_thread(self._archive.write, segment, await self._own(start, stop))
+        for first in range(start, stop, _VOLUME):
+            last = min(first + _VOLUME, stop)
+            segment = Segment(first, last, await self._digest_of_first(last))
+            await asyncio.to_thread(self._archive.write, segment, await self._own(first, last))
+        # No one volume covers the long file that a fork begins with, which may be the damaged one.
+        long = [old for old in segments if old.start >= start and _spans_volumes(old)]
+        await asyncio.to_thread(self._archive.remove, long)
         self._audited = True
 
     async def _sound(self) -> bool:
         """Reads the copy back once, while there is still a ledger to repair it from."""
         try:
             if not self._audited:
-                await asyncio.to_thread(self._archive.read)
+                await asyncio.to_thread(self._archive.read, keep=False)
         except DataError as error:
             log.warning("%s; writing it again", error)
             return False
@@ -83,15 +93,22 @@ class Archivist:
     async def _segments(self) -> list[Segment]:
         segments = await asyncio.to_thread(self._archive.segments)
         for segment in segments:
-            if segment.stop <= self.learned and segment.digest != self._digests[segment.stop]:
+            stop = segment.stop
+            if stop <= self.learned and segment.digest != await self._digest_of_first(stop):
                 raise self._diverged()
         return segments
+
+    async def _digest_of_first(self, count: int) -> int:
+        pages, rest = divmod(count, _PAGE)
+        return reduce(extended, await self._own(count - rest, count), self._page_digests[pages])
 
     async def _own(self, start: int, stop: int) -> list[bytes]:
         payloads: list[bytes] = []
         for at in range(start, stop, _PAGE):
-            payloads += (payload for _, payload in self._read_range(at, min(at + _PAGE, stop)))
-            await asyncio.sleep(0)
+            try:
+                payloads += (payload for _, payload in self._read_range(at, min(at + _PAGE, stop)))
+            finally:
+                await asyncio.sleep(0)  # A corrupt ledger now costs the lead, which cancels this.
         if len(payloads) != stop - start:
             raise DataError("this coordinator's own ledger is being repaired")
         return payloads
@@ -102,3 +119,7 @@ class Archivist:
             "it is another job's, or this job also ran elsewhere. Neither was changed. Give a new "
             "--dir to continue the shared history, or a new --checkpoint-dir to continue this one"
         )
+
+
+def _spans_volumes(segment: Segment) -> bool:
+    return segment.start // _VOLUME != (segment.stop - 1) // _VOLUME

@@ -1,6 +1,6 @@
 """The job as its ledger tells it: a fold over the entries, the same on every coordinator."""
 
-from array import array
+from bisect import bisect_right
 from collections import deque
 
 from samestep.core.entries import (
@@ -29,7 +29,7 @@ class History:
         self.slots = 0  # Of the step at the cursor.
         self.chain = 0
         self.keys: tuple[str, ...] = ()
-        self.commit_indexes = array("Q")  # Where in the ledger each step's commit is.
+        self.cursor = 0  # The number of committed steps, which is also the next step's number.
         self.key_lists: list[tuple[int, tuple[str, ...]]] = []  # Each with its first step.
         self.checkpoints: dict[int, Checkpoint] = {}
         self.finished = False
@@ -41,16 +41,12 @@ class History:
         self.recent_commits: deque[Commit] = deque(maxlen=100)
         self.recent_views: deque[View] = deque(maxlen=10)
         self._served: set[int] = set()  # The agents of every view since the last halt.
-
-    @property
-    def cursor(self) -> int:
-        """The number of committed steps, which is also the next step's number."""
-        return len(self.commit_indexes)
+        self._streaks: list[tuple[int, int]] = []  # The first step and index of adjacent commits.
 
     @property
     def begun(self) -> bool:
         """Whether the initial state is settled."""
-        return bool(self.commit_indexes or self.checkpoints)
+        return bool(self.cursor or self.checkpoints)
 
     @property
     def origin(self) -> int:
@@ -68,13 +64,21 @@ class History:
     def skips(self, step: int) -> bool:
         return any(start <= step < stop for fork in self.forks for start, stop in fork.skips)
 
+    def commit_index(self, step: int) -> int:
+        """Where in the ledger a committed step is."""
+        place = bisect_right(self._streaks, step, key=lambda streak: streak[0]) - 1
+        first, index = self._streaks[place]
+        return index + step - first
+
     def keys_at(self, step: int) -> tuple[str, ...]:
         return next((keys for first, keys in reversed(self.key_lists) if first <= step), ())
 
     def apply(self, index: int, entry: Entry) -> None:
         match entry:
             case Commit():
-                self.commit_indexes.append(index)
+                if not self._streaks or self.commit_index(self.cursor) != index:
+                    self._streaks.append((self.cursor, index))
+                self.cursor += 1
                 self.step_in_view = self.cursor
                 self.slots, self.chain = entry.next_slots, entry.chain
                 self.recent_commits.append(entry)

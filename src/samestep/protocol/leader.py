@@ -389,6 +389,6 @@ class Leader:
         return [beat.start.environment for beat in self._member_beats() if beat.start]
 
     def _recorded(self, step: int) -> Commit:
-        commit = self._port.read(self._history.commit_indexes[step])
+        commit = self._port.read(self._history.commit_index(step))
         assert isinstance(commit, Commit)
         return commit

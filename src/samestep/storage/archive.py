@@ -1,13 +1,14 @@
 """The ledger's copy in a shared checkpoint folder, from which new machines continue a job.
 
-It is a few immutable files. Each holds a run of entries that a majority had, and its name ends with
+Its files are immutable. Each holds a run of entries that a majority had, and its name ends with
 the digest of all entries up to its last. So a listing tells whether a ledger agrees with the copy,
 and a deposed leader that is still writing can spoil nothing.
 """
 
 import os
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from functools import reduce
 from pathlib import Path
 from typing import NamedTuple
 
@@ -58,12 +59,15 @@ class Archive:
     def length(self) -> int:
         return max((segment.stop for segment in self.segments()), default=0)
 
-    def read(self) -> list[bytes]:
-        """All the entries. Raises `DataError` unless they are whole, and one history."""
+    def read(self, *, keep: bool = True) -> list[bytes]:
+        """All the entries. Raises `DataError` unless they are whole, and one history.
+
+        Without `keep` it only checks them, and holds one segment at a time.
+        """
         while True:
             segments = self.segments()
             try:
-                return self._joined(segments)
+                return [payload for payload in self._joined(segments) if keep]
             except DataError:
                 if segments == self.segments():  # Or else a leader has just merged some.
                     raise
@@ -72,31 +76,35 @@ class Archive:
         """Durably adds a segment, and removes those that it covers."""
         try:
             write_whole(self._file(segment), msgspec.msgpack.encode(payloads))
-            for old in self.segments():
-                if old != segment and segment.start <= old.start and old.stop <= segment.stop:
-                    self._file(old).unlink(missing_ok=True)
+        except OSError as error:
+            raise DataError(f"cannot write to {self.path}: {error.strerror}") from error
+        others = (old for old in self.segments() if old != segment)
+        self.remove(old for old in others if segment.start <= old.start <= old.stop <= segment.stop)
+
+    def remove(self, segments: Iterable[Segment]) -> None:
+        try:
+            for segment in segments:
+                self._file(segment).unlink(missing_ok=True)
         except OSError as error:
             raise DataError(f"cannot write to {self.path}: {error.strerror}") from error
 
     def create(self, payloads: Sequence[bytes]) -> None:
-        digest = 0
-        for payload in payloads:
-            digest = extended(digest, payload)
-        self.write(Segment(0, len(payloads), digest), payloads)
+        self.write(Segment(0, len(payloads), reduce(extended, payloads, 0)), payloads)
 
-    def _joined(self, segments: list[Segment]) -> list[bytes]:
-        payloads: list[bytes] = []
-        digests = [0]
+    def _joined(self, segments: list[Segment]) -> Iterator[bytes]:
+        length = digest = 0
+        stops, digests = {segment.stop for segment in segments}, {0: 0}
         for segment in segments:
-            if segment.start > len(payloads):
-                raise DataError(f"{self.path} lacks entries {len(payloads)} to {segment.start - 1}")
-            if segment.stop > len(payloads):
-                for payload in self._load(segment)[len(payloads) - segment.start :]:
-                    payloads.append(payload)
-                    digests.append(extended(digests[-1], payload))
-            if segment.stop > len(payloads) or digests[segment.stop] != segment.digest:
+            if segment.start > length:
+                raise DataError(f"{self.path} lacks entries {length} to {segment.start - 1}")
+            if segment.stop > length:
+                for payload in self._load(segment)[length - segment.start :]:
+                    length, digest = length + 1, extended(digest, payload)
+                    if length in stops:
+                        digests[length] = digest
+                    yield payload
+            if digests.get(segment.stop) != segment.digest:
                 raise DataError(f"{self._file(segment)} is damaged, or belongs to another job")
-        return payloads
 
     def _load(self, segment: Segment) -> list[bytes]:
         path = self._file(segment)
