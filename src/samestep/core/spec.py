@@ -1,8 +1,10 @@
 """What a reduction is. Contributions meet only if their whole specs are equal."""
 
 import math
+from bisect import bisect_left
 from collections.abc import Iterable
-from functools import cache
+from functools import cache, cached_property
+from itertools import accumulate
 from typing import Literal
 
 import numpy as np
@@ -19,7 +21,7 @@ KEY_LIST: Name = ("", "")
 """Where `map_reduce` lists its keys for ranks that have no records. No digest includes it."""
 
 
-class Spec(Record, frozen=True, cache_hash=True):
+class Spec(Record, frozen=True, cache_hash=True, dict=True):
     group: str
     key: str
     op: Op
@@ -54,7 +56,13 @@ class Spec(Record, frozen=True, cache_hash=True):
     def members_below(self, slot: int) -> int:
         if not self.members:
             return slot
-        return sum(min(stop, slot) - start for start, stop in self.members if start < slot)
+        begun = bisect_left(self.members, (slot,))  # How many runs start below the slot.
+        overshoot = max(self.members[begun - 1][1] - slot, 0) if begun else 0
+        return self._members_in_first_runs[begun] - overshoot
+
+    @cached_property
+    def _members_in_first_runs(self) -> list[int]:
+        return [0, *accumulate(stop - start for start, stop in self.members)]
 
     def leaves_of(self, slots: range) -> tuple[int, int]:
         """The run of leaves that these slots contribute."""
