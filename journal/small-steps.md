@@ -40,6 +40,8 @@ Larger chunks, our first guess, changed nothing.
   real steps and on a loaded machine. Going by the last answer, as we first did, made workers spin
   between a step's buckets, on the cores that the sums needed.
 - Agents and coordinators do not spin. That would gain a tenth on toy steps, and cost a core each.
+- Workers' `malloc` keeps freed memory. The NumPy example spent a quarter of its CPU time faulting
+  its temporaries in again: 300 steps took 7.4 and 7.2 s before, and 6.0 s twice after.
 - uvloop went, although it was 0.2 ms faster. After a connection reset it dropped a reader with
   data unread, and left a dead handle that crashed the next `accept` on that descriptor. The fault
   tests and the outside check each found this.

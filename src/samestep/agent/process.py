@@ -38,6 +38,9 @@ class Process:
         self._loop = loop
         environment = {
             "PYTHONHASHSEED": "0",  # Or a set of strings has another order in each process.
+            # Each step frees and allocates the same arrays. Keep their memory mapped.
+            "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+            "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
             **os.environ,
             **dict.fromkeys(_THREAD_VARIABLES, str(threads)),
             "SAMESTEP_AGENT_FD": str(theirs.fileno()),
