@@ -34,6 +34,14 @@ SYSTEMS = ["alone", "barrier", "ddp", "ddp-views", "samestep"]
 SEED, WARM_UP_STEPS = 7, 4
 MANIFEST = samestep.Manifest.from_counts([1_000_000])
 
+# samestep gives its workers these, so the others get them too.
+SAME_FOR_ALL = {
+    "OMP_NUM_THREADS": "1",
+    "GLOO_SOCKET_IFNAME": "lo",
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
+}
+
 
 def windows(ids, tokens):
     return torch.from_numpy((ids[:, None] + np.arange(tokens + 1) ** 2) % 256)
@@ -95,7 +103,7 @@ def measure(args, system, workers):
         options += ["--steps", args.steps, "--tokens", args.tokens]
         done = subprocess.run(
             [str(word) for word in (*launcher, __file__, *options)],
-            env=os.environ | {"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo"},
+            env=os.environ | SAME_FOR_ALL,
             capture_output=True,
             text=True,
         )
