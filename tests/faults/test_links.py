@@ -1,11 +1,13 @@
-"""A fault that is too narrow to aim at a whole job, so it is aimed at one link."""
+"""Faults that are too narrow to aim at a whole job, so they are aimed at one link."""
 
 import asyncio
 import select
 import socket
+import threading
 
 from samestep.transport.frames import encode
 from samestep.transport.link import Link
+from samestep.transport.tcp import Endpoint, Line
 
 
 def test_a_reset_behind_unread_frames_still_closes_the_link():
@@ -33,3 +35,30 @@ def test_a_reset_behind_unread_frames_still_closes_the_link():
         return heard
 
     assert asyncio.run(main()) == frames
+
+
+def test_a_peer_is_redialled_by_name_off_the_loop_and_found_when_it_appears(monkeypatch):
+    askers = []
+
+    def name_server(host):
+        if host != "peer.invalid":
+            return host
+        askers.append(threading.current_thread())
+        if len(askers) < 3:
+            raise socket.gaierror(socket.EAI_NONAME, "Name or service not known")
+        return "127.0.0.1"
+
+    async def main():
+        loop = asyncio.get_running_loop()
+        heard = loop.create_future()
+        peer = Endpoint(loop, b"secret", str, lambda _, text, __: heard.set_result(text), print)
+        with peer.listen("127.0.0.1:0") as server:
+            address = f"peer.invalid:{server.getsockname()[1]}"
+            line = Line(loop, address, b"secret", str, print, hello=lambda: "hello")
+            assert await asyncio.wait_for(heard, 20) == "hello"
+            assert line.problem == "Name or service not known"
+            line.close()
+
+    monkeypatch.setattr(socket, "gethostbyname", name_server)
+    asyncio.run(main())
+    assert threading.current_thread() not in askers[1:]

@@ -9,13 +9,13 @@ import logging
 import socket
 from asyncio import AbstractEventLoop
 from collections.abc import Callable, Sequence
-from functools import lru_cache
 from typing import Any
 
 from samestep.core.errors import UsageError
 from samestep.transport.frames import Place
 from samestep.transport.handshake import Handshake
 from samestep.transport.link import Link
+from samestep.transport.names import ip_address_of
 
 log = logging.getLogger(__name__)
 _REDIAL_S = 0.05
@@ -29,11 +29,9 @@ def split_address(address: str) -> tuple[str, int]:
     return host, int(port)
 
 
-@lru_cache(maxsize=4096)
 def _resolve(address: str) -> tuple[str, int]:
-    """Cached, because a look-up blocks the loop. A failed dial clears the cache."""
     host, port = split_address(address)
-    return socket.gethostbyname(host), port
+    return ip_address_of(host), port
 
 
 def _interface(address: str) -> tuple[str, int]:
@@ -197,6 +195,4 @@ class Line:
     def _closed(self, link: Link, reason: str) -> None:
         self.problem = reason
         self._pause_s = _REDIAL_S if link.proven else min(self._pause_s * 1.5, _SLOWEST_REDIAL_S)
-        if not link.proven:
-            _resolve.cache_clear()
         self._endpoint.loop.call_later(self._pause_s, self._dial)
