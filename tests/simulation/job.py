@@ -30,6 +30,7 @@ class Home:
     workers: int
     files: dict = field(default_factory=dict)
     full_until: float = 0.0
+    reads_hang: bool = False
 
 
 class Job:
@@ -51,6 +52,7 @@ class Job:
         self.homes = {f"a{n}": Home(f"a{n}", each) for n, each in enumerate(workers)}
         self.ids, self.addresses_by_id = count(1), {}
         self.unseeded = False  # If so, each process draws another initial state.
+        self.splits_grad = False  # If so, `grad` travels as two keys, which may be packed.
         self.referee = Referee(self)
         self.ledger = Ledger(world, coordinators, partial(JobCoordinator, self))
         self.ledger.start()
@@ -216,6 +218,7 @@ def simulate(world):
             stateless=random.random() < 0.15,
         )
         job.unseeded = random.random() < 0.3 and not job.start.settings.stateless
+        job.splits_grad = random.random() < 0.3
         run_to_the_end(job)
         if job.referee.ending.code is Exit.FINISHED and random.random() < 0.2:
             job.extend(steps=3, machines=random.randint(1, len(job.homes)))

@@ -10,6 +10,7 @@ from samestep.protocol.consensus.election import Candidate
 from samestep.protocol.consensus.log import Log
 from samestep.protocol.consensus.node import Node
 from samestep.protocol.consensus.replication import Follower, Leader
+from samestep.protocol.crew import Crew
 from samestep.protocol.leader import Leader as JobLeader
 from samestep.protocol.member import Member
 from samestep.protocol.tally import Tally
@@ -58,6 +59,12 @@ JOB_BUGS = {
         "history.slots",
     ),
     "an unchecked retry": (Attempt._completed, ".checksum != outcome.checksum", " is None"),
+    "a worker of another step is kept": (Crew.arrange, "and seat.step == view.start", ""),
+    "a retry waits for a pack's keys for ever": (
+        Attempt._completed,
+        "self._pending.discard(outcome.spec)",
+        "pass",
+    ),
     "unchecked drift": (Tally.add, "known != digest", "False"),
 }
 

@@ -12,7 +12,7 @@ from samestep.protocol.member import Member
 
 from .ledger import Coordinator
 from .worker import Worker
-from .world import Process
+from .world import Process, require
 
 _TICK_S = 0.05
 
@@ -85,6 +85,9 @@ class Agent(Process):
     # Network.
 
     def to_leader(self, message):
+        if isinstance(message, Beat) and not message.failure:
+            kept = {seat.step for seat in self.member.crew.seats if seat.can_donate}
+            require(kept <= {self.member.step}, f"{self.address} kept a worker of another step")
         for coordinator in self.job.ledger.running():
             if coordinator.leader:  # Deposed ones too, until they know it.
                 self.world.send(self.address, coordinator.address, message)
@@ -129,7 +132,8 @@ class Agent(Process):
                 self.home.files.pop((step, digest), None)
             then(state)
 
-        self.after(self.world.duration(0.3), finish)
+        if not self.home.reads_hang:
+            self.after(self.world.duration(0.3), finish)
 
     def save(self, step, state, then):
         def finish():

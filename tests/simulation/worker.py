@@ -74,13 +74,25 @@ class Worker(Process):
                 case Go():
                     self._begin(message)
                 case Result():
-                    self._results[message.spec.key] = data.view(message.spec.result_dtype)
+                    self._take(message.spec, data)
                     self._resume()
                 case Committed():
                     require(self.go and not self._body, f"{self.address} was committed mid-step")
                     self.job.referee.applied(self, self._results)
                     self.state = program.updated(self.state, self._results, self.job.start.settings)
                     self.step, self.go = self.step + 1, None
+
+    def _take(self, spec, data):
+        results = self._results
+        self.world.events["packed keys"] += spec.key == "pack"
+        results |= program.unpack(spec, data)
+        if "head" in results and "tail" in results:
+            results["grad"] = np.concatenate([results["head"], results["tail"]])
+
+    @property
+    def _packs(self):
+        """As in `map_reduce`, only if no rank is idle. So a retry may pack otherwise."""
+        return self.go.assignment.slots >= self.go.assignment.world_size
 
     def _begin(self, go):
         require(go.assignment.step == self.step, f"{self.address} was told to run another step")
@@ -105,10 +117,13 @@ class Worker(Process):
             for key in random.sample(["seen", "grad"], 2):
                 yield self.job.compute_s * random.random()
                 self._contribute(key, held)
+            if self.job.splits_grad:
+                yield from self._wait("head", sent_as="pack" if self._packs else None)
+                yield from self._wait("tail")
             yield from self._wait("grad")
             if odd:
                 self._contribute("mix", odd)
-                yield from self._wait("mix")
+                yield from self._wait("mix", group="odd")
             self._contribute("back", held)
             if not held or random.random() < 0.5:  # Otherwise the results come with the commit.
                 yield from self._wait("back")
@@ -129,10 +144,14 @@ class Worker(Process):
             if self.noise and key == "grad":
                 value = value + np.float32(self.noise)
             leaf = spec.members_below(slot)
-            self._say(Contribution(self.go.run, spec, (leaf, leaf + 1)), value)
+            parts = [(spec, value, b"")]
+            if self.job.splits_grad and key == "grad":
+                parts = program.in_two_keys(spec, value, packed=self._packs)
+            for sent, vector, fields in parts:
+                self._say(Contribution(self.go.run, sent, (leaf, leaf + 1), fields), vector)
 
-    def _wait(self, key):
+    def _wait(self, key, *, group="", sent_as=None):
         if key not in self._results:
-            self._say(Waiting(self.go.run, program.specs(self.go.assignment.slots)[key].name))
+            self._say(Waiting(self.go.run, (group, sent_as or key)))
         while key not in self._results:
             yield None

@@ -38,6 +38,7 @@ from samestep.transport.tcp import Endpoint
 log = logging.getLogger(__name__)
 _TICK_S = 0.05
 _LINGER_S = 30.0
+_FAREWELL_S = 5.0  # A live agent has left by then. A dead machine's link stays open for longer.
 _PAGE_ENTRIES = 512  # Few enough that commits and heartbeats pass between two pages.
 _Inbound = Message | ToLeader | StatusRequest | PageRequest | StopRequest | ResizeRequest
 
@@ -64,7 +65,7 @@ def serve(
         loop.add_signal_handler(signal.SIGINT, leave, 0.0)
         loop.add_signal_handler(signal.SIGTERM, leave, _LINGER_S)
         try:
-            while loop.time() < leave_at and (leave_at == float("inf") or coordinator.agents):
+            while loop.time() < leave_at and (leave_at == float("inf") or coordinator.needed):
                 await asyncio.sleep(_TICK_S)
                 coordinator.tick()
         finally:
@@ -100,9 +101,17 @@ class Coordinator:
             loop, me=address, coordinators=coordinators, folder=folder, secret=secret, listener=self
         )
         self._learned = 0
+        self._halted_at = 0.0
         self._archivist = checkpoint_dir and Archivist(checkpoint_dir, self.replica.read_range)
         self._chores: set[asyncio.Task[None]] = set()  # They end when the lead does.
         self._server = Endpoint(loop, secret, _Inbound, self._receive, self._closed).listen(address)
+
+    @property
+    def needed(self) -> bool:
+        """Whether an agent is connected that is still at work, or may have yet to hear the end."""
+        if self.agents.keys() - self._history.farewells.keys():
+            return True
+        return bool(self.agents) and self.now() - self._halted_at < _FAREWELL_S
 
     def tick(self) -> None:
         self.now()
@@ -120,6 +129,7 @@ class Coordinator:
         self._history.apply(index, entry)
         self._learned = index + 1
         if isinstance(entry, Halt):
+            self._halted_at = self.now()
             self._farm = Farm(self.send)  # The program may be changed before it runs again.
         if self._archivist:
             self._archivist.add(payload)

@@ -135,6 +135,7 @@ class Beat(Record, frozen=True, tag=True):
     pid: int = 0
     worker_pids: tuple[int, ...] = ()
     unhurried: bool = False  # Some rank is at work that no deadline applies to.
+    slow_disk: bool = False  # Reading a checkpoint has taken it longer than a deadline.
 
 
 class Greeting(Record, frozen=True, tag=True):

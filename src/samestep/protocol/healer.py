@@ -45,6 +45,7 @@ class Healer:
         changed: Callable[[str], None],
     ) -> None:
         self.loading = False
+        self._reading_since: float | None = None
         self._port, self._crew, self._me, self._view, self._step = port, crew, me, view, step
         self._changed = changed
         self._state: Bytes | None = None
@@ -53,6 +54,11 @@ class Healer:
         self._takers: list[Callable[[Bytes], None]] = []
         self._arriving: Bytes | None = None
         self._pieces: dict[int, int] = {}
+
+    @property
+    def reading_s(self) -> float:
+        """For how long it has been waiting for a checkpoint file."""
+        return 0.0 if self._reading_since is None else self._port.now() - self._reading_since
 
     def give(self, taker: Callable[[Bytes], None]) -> None:
         """Hands the state to `taker` now, or once `advance` has obtained it."""
@@ -132,14 +138,14 @@ class Healer:
                 fetch = Fetch(view.number, self._step, self._me, share, len(machines))
                 self._port.network.to_peer(machine, fetch)
         elif at_start and view.source is Source.CHECKPOINT and view.state_digest is not None:
-            self.loading = True
+            self.loading, self._reading_since = True, self._port.now()
             self._port.disk.load(self._step, view.state_digest, self._loaded)
         else:
             self._changed("a machine lost its last copy of the state")
         return True
 
     def _loaded(self, state: Bytes | None) -> None:
-        self.loading = False
+        self.loading, self._reading_since = False, None
         if state is None:
             self._changed(f"a copy of the checkpoint of step {self._step} is damaged or missing")
         else:

@@ -7,15 +7,7 @@ that each member says which state it holds, then append a view.
 
 from msgspec.structs import replace
 
-from samestep.core.entries import (
-    Commit,
-    Entry,
-    Finish,
-    Halt,
-    Machine,
-    Resize,
-    View,
-)
+from samestep.core.entries import Commit, Entry, Finish, Halt, Machine, Resize, View
 from samestep.core.errors import Exit
 from samestep.core.messages import Beat, Briefing, Evict, Farewell, Standing, Task, Vote
 from samestep.protocol.agreement import start_to_record
@@ -24,7 +16,8 @@ from samestep.protocol.diagnosis import diagnose
 from samestep.protocol.history import History
 from samestep.protocol.layout import vote_heads
 from samestep.protocol.ports import LeaderPort
-from samestep.protocol.recovery import latest_start, newest_checkpoint, plan_recovery
+from samestep.protocol.recovery import latest_start, newest_checkpoint, slow_donor
+from samestep.protocol.roll_call import RollCall
 from samestep.protocol.roster import Roster
 from samestep.protocol.saving import Saving
 from samestep.protocol.tally import Tally, Verdict
@@ -42,13 +35,13 @@ class Leader:
         self._members: dict[int, Machine] = {}
         self._exited: set[int] = set()
         self._seat()
-        self._unanswered = set(self._members)
-        self._since = 1  # The first serial of the current roll call, or attempt.
-        self._since_at = self._appended_at = port.now()
+        reason = "a new leader took over" if self._members else ""
+        self._roll = RollCall(port, history, self.roster, self._members, self.standing, reason)
+        self._opened_serial = 1  # Of the standing that opened the current attempt.
+        self._opened_at = self._appended_at = port.now()
         self._commit_us = 0
-        self._appending = self._stopping = self._closing = self._resizing = self._struck = False
-        self._reason = "a new leader took over" if self._members else ""
-        self._abort = self._missing = ""
+        self._appending = self._stopping = self._closing = self._resizing = False
+        self._abort = ""
         self._ending: Farewell | None = None
         self._resize: Resize | None = None
 
@@ -60,7 +53,7 @@ class Leader:
     @property
     def waiting_for(self) -> str:
         if self.standing.task is Task.WAIT:
-            return self._missing
+            return self._roll.waiting_for
         if links := self.roster.bad_links():
             return f"the link between {links}"
         if self._saving.step is not None and self._complete:
@@ -85,10 +78,7 @@ class Leader:
                 self._exited.add(agent)
         if beat.trouble and beat.view == standing.view and standing.task is not Task.WAIT:
             self._abort = self._abort or beat.trouble
-        roll_done = False
-        if agent in self._unanswered and self._current(beat):
-            self._unanswered.remove(agent)
-            roll_done = not self._unanswered
+        roll_done = self._roll.hear(beat)
         if beat.vote is not None:
             self.vote(beat.vote)
         if self._abort or self._ending or roll_done:
@@ -143,7 +133,9 @@ class Leader:
         try:
             entry = self._next_entry(review)
         except Verdict as verdict:
-            agents = tuple(self._members.keys() | self.roster.beats.keys())
+            # A spare that is silent now must not take the job up again when it wakes.
+            known = self.roster.known - self._history.farewells.keys()
+            agents = tuple(self._members.keys() | self.roster.beats.keys() | known)
             entry = Halt(verdict.farewell.code, verdict.farewell.reason, agents, self._port.date())
         if entry is not None:
             self._appending, self._appended_at = True, self._port.now()
@@ -157,7 +149,10 @@ class Leader:
             return resize
         view = self._history.view
         if self.standing.task is Task.WAIT or view is None:
-            return self._next_view() if review or not self._unanswered else None
+            if self._roll.unanswered and not review:
+                return None
+            wanted = self.wanted_machines
+            return self._roll.next_view(wanted, resize=self._resizing, stopping=self._stopping)
         entry = self._review(view) if review else None
         if entry is None and self._complete:
             entry = self._close_step(view)
@@ -236,9 +231,11 @@ class Leader:
             self._history, self.roster.beats, standing.step + 1, latest_start(self._history, policy)
         ):
             self._abort = self._abort or "a machine came with a later checkpoint"
+        if standing.step == view.start and (slow := slow_donor(view, self.roster.beats)):
+            self._abort = self._abort or f"the disk of {slow.address} is slow to read a checkpoint"
         if self._abort or (self._complete and self._saving.step is not None and standing.save):
             return None
-        beats = [beat for beat in beats if self._current(beat)]
+        beats = [beat for beat in beats if beat.heard >= (standing.term, self._opened_serial)]
         everyone = len(beats) == len(self._members)
         if everyone and all(beat.idle for beat in beats):
             self._inquire(beats)
@@ -258,48 +255,11 @@ class Leader:
         elif len(stalls) == len(beats):
             diagnose(stalls, step=standing.step, slots=standing.slots, world_size=self._world)
 
-    def _next_view(self) -> View | None:
-        history, roster = self._history, self.roster
-        self._unanswered = {a for a in self._unanswered if not roster.lost(self._members[a])}
-        if self._unanswered or not roster.beats:
-            silent = ", ".join(self._members[agent].address for agent in list(self._unanswered)[:5])
-            self._missing = f"an answer from {silent}" if silent else "agents"
-            return None
-        if not self._struck:
-            self._struck = True
-            roster.strike()
-        if self._port.now() - self._since_at < roster.retry_pause_s:
-            return None
-        old = tuple(self._members.values())
-        # A member that fell silent and came back has not answered this roll call.
-        if any(a in roster.beats and not self._current(roster.beats[a]) for a in self._members):
-            return None
-        machines = roster.staff(old, self.wanted_machines, resize=self._resizing)
-        if isinstance(machines, str):
-            self._missing = machines
-            if self._stopping:
-                raise Verdict(Exit.STOPPED, f"stopped while waiting for {machines}")
-            return None
-        recovery = plan_recovery(history, machines, roster.beats, roster.policy)
-        leavers = set(old) - set(machines) if self._resizing and len(machines) < len(old) else ()
-        reason = self._reason or ("the job resumed" if history.view else "the job started")
-        lost = [each.address for each in old if each.id not in roster.beats]
-        if lost and not any(address in reason for address in lost):
-            reason += f"; lost {', '.join(lost[:3])}" + (" and others" if lost[3:] else "")
-        return View(
-            self.standing.view + 1,
-            machines,
-            *recovery,
-            dismissed=tuple(machine.id for machine in leavers),
-            reason=reason,
-            time=self._port.date(),
-        )
-
     # Telling the agents.
 
     def _pass(self, step: int) -> None:
         """The step is saved, or its replay has matched."""
-        self._watch.passed(self._port.now() - self._since_at, self.roster.policy)
+        self._watch.passed(self._port.now() - self._opened_at, self.roster.policy)
         self.roster.forgive()
         if self._resizing and step + 1 == self._history.cursor:
             self._announce(replace(self.standing, step=step + 1))
@@ -317,7 +277,7 @@ class Leader:
             self._saving.begin(step, date, essential=False)
         self._announce(self._described(step))
         self._tally = Tally(self.standing.view, step)
-        self._since, self._since_at = self.standing.serial, self._port.now()
+        self._opened_serial, self._opened_at = self.standing.serial, self._port.now()
 
     def _described(self, step: int) -> Standing:
         """The standing for this step, given all that the ledger now holds."""
@@ -345,12 +305,13 @@ class Leader:
         )
 
     def _call_roll(self, reason: str, *, resize: bool = False) -> None:
-        self._reason, self._resizing, self._abort = reason, resize, ""
-        self._unanswered, self._struck = set(self._members), False
+        self._resizing, self._abort = resize, ""
         self._tally = Tally(0, 0)
         self._saving.cancel()
         self._announce(replace(self.standing, task=Task.WAIT, save=False, inquire=False))
-        self._since, self._since_at = self.standing.serial, self._port.now()
+        self._roll = RollCall(
+            self._port, self._history, self.roster, self._members, self.standing, reason
+        )
         self._tell_all()
 
     def _announce(self, standing: Standing) -> None:
@@ -378,9 +339,6 @@ class Leader:
     @property
     def _complete(self) -> bool:
         return 0 < len(self._members) == len(self._tally.machines)
-
-    def _current(self, beat: Beat) -> bool:
-        return beat.heard >= (self.standing.term, self._since)
 
     def _member_beats(self) -> list[Beat]:
         return [self.roster.beats[agent] for agent in self._members if agent in self.roster.beats]

@@ -79,12 +79,15 @@ class Member:
         self._saving: tuple[int, int] | None = None
         self._saved: Saved | None = None
         self._stop = self._was_idle = False
+        self._slow_disk = False  # It stays set, so that slow disks cannot take turns for ever.
         self._moved_at = self._beat_at = port.now()
 
     # What the agent itself notices.
 
     def tick(self) -> None:
         """Call at least twice per heartbeat."""
+        if self._healer is not None and self._healer.reading_s > self._policy.deadline_s:
+            self._slow_disk = True
         due = self._port.now() - self._beat_at >= self._policy.beat_s
         if due or (self._idle() and not self._was_idle):
             self.beat()
@@ -120,6 +123,7 @@ class Member:
             exited=bool(seats) and not self._failure and all(seat.exited for seat in seats),
             stop=self._stop,
             unhurried=any(seat.unhurried or seat.ask for seat in seats if not seat.exited),
+            slow_disk=self._slow_disk,
         )
 
     def request_stop(self) -> None:

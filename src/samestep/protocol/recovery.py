@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from samestep.core.entries import Checkpoint, Machine, Source
+from samestep.core.entries import Checkpoint, Machine, Source, View
 from samestep.core.errors import Exit
 from samestep.core.messages import Beat, Policy
 from samestep.protocol.history import History
@@ -33,15 +33,31 @@ def newest_checkpoint(
         (each for each in history.checkpoints if first <= each <= last), reverse=True
     ):
         file = step, history.checkpoints[step].digest
-        if keepers := [beat.machine for beat in beats.values() if file in beat.files]:
-            return history.checkpoints[step], keepers
+        if keepers := [beat for beat in beats.values() if file in beat.files]:
+            quick = [beat for beat in keepers if not beat.slow_disk]
+            return history.checkpoints[step], [beat.machine for beat in quick or keepers]
     return None
 
 
+def slow_donor(view: View, beats: Mapping[int, Beat]) -> Machine | None:
+    """One whose read may never end, if a new view could do without it."""
+    donors = [beats[each.id] for each in view.donors if each.id in beats]
+    slow = [beat.machine for beat in donors if beat.slow_disk]
+    return slow[0] if view.source is Source.CHECKPOINT and 0 < len(slow) < len(donors) else None
+
+
 def plan_recovery(
-    history: History, machines: Sequence[Machine], beats: Mapping[int, Beat], policy: Policy
-) -> Recovery:
-    """`beats` must hold the old view's answers to the roll call."""
+    history: History,
+    machines: Sequence[Machine],
+    beats: Mapping[int, Beat],
+    policy: Policy,
+    *,
+    patient: bool,
+) -> Recovery | None:
+    """`beats` must hold the old view's answers to the roll call.
+
+    If no machine has a state that the committed steps depend on, a `patient` caller gets None.
+    """
 
     def plan(start: int, source: Source, digest: int | None, have: list[Machine]) -> Recovery:
         ids = {machine.id for machine in have}
@@ -64,6 +80,8 @@ def plan_recovery(
         return plan(live, Source.LIVE, expected, [each for each in held if held[each] == live])
     if stateless:
         return plan(last, Source.FRESH, None, [machines[0]])
+    if patient and history.cursor:
+        return None
     if history.origin:
         raise Verdict(
             Exit.FAILED,

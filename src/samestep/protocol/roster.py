@@ -38,6 +38,11 @@ class Roster:
         self.beats[machine.id], self._heard_at[machine.id] = beat, now
         return True
 
+    @property
+    def known(self) -> set[int]:
+        """The latest agent of each folder that was ever heard, even if it is silent now."""
+        return set(self._tenants.values())
+
     def forget(self, agent: int) -> None:
         self.beats.pop(agent, None)
         self._heard_at.pop(agent, None)
@@ -87,7 +92,7 @@ class Roster:
                 return without
         return self._fill(members, wanted, resize, None)
 
-    def strike(self) -> None:
+    def count_bad_links(self) -> None:
         """Counts the links that failed in the last attempt although both ends are alive."""
         links = {
             frozenset((agent, peer))

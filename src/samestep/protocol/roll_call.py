@@ -1,0 +1,103 @@
+"""The time between two views. The next is made once each member has answered, or is lost.
+
+An answer is a beat that was sent after its agent heard of the roll call and stopped, so the state
+that it claims to hold is still the one that it holds when the view arrives.
+"""
+
+from collections.abc import Mapping
+
+from samestep.core.entries import Machine, View
+from samestep.core.errors import Exit
+from samestep.core.messages import Beat, Standing
+from samestep.protocol.history import History
+from samestep.protocol.ports import LeaderPort
+from samestep.protocol.recovery import plan_recovery
+from samestep.protocol.roster import Roster
+from samestep.protocol.tally import Verdict
+
+
+class RollCall:
+    """`standing` is the one that announces it, and `reason` says why the last view ended."""
+
+    def __init__(
+        self,
+        port: LeaderPort,
+        history: History,
+        roster: Roster,
+        members: Mapping[int, Machine],
+        standing: Standing,
+        reason: str,
+    ) -> None:
+        self.unanswered = set(members)
+        self.waiting_for = ""
+        self._port, self._history, self._roster, self._members = port, history, roster, members
+        self._standing, self._reason = standing, reason
+        self._began_at = port.now()
+        self._staffed_at: float | None = None
+        self._links_counted = False
+
+    def hear(self, beat: Beat) -> bool:
+        """Returns whether this was the last answer missing."""
+        if beat.machine.id not in self.unanswered or not self._is_answer(beat):
+            return False
+        self.unanswered.remove(beat.machine.id)
+        return not self.unanswered
+
+    def next_view(self, wanted: int, *, resize: bool, stopping: bool) -> View | None:
+        """None while the job must wait. Raises `Verdict`."""
+        if not self._settled():
+            return None
+        roster, now, old = self._roster, self._port.now(), tuple(self._members.values())
+        machines = roster.staff(old, wanted, resize=resize)
+        if isinstance(machines, str):
+            self._wait_for(machines, stopping)
+            return None
+        # The machines with checkpoints may be back in a moment, as after a reboot of them all.
+        self._staffed_at = now if self._staffed_at is None else self._staffed_at
+        patient = now - self._staffed_at <= roster.policy.machine_timeout_s
+        recovery = plan_recovery(
+            self._history, machines, roster.beats, roster.policy, patient=patient
+        )
+        if recovery is None:
+            self._wait_for("a machine that holds a checkpoint", stopping)
+            return None
+        leavers = set(old) - set(machines) if resize and len(machines) < len(old) else ()
+        return View(
+            self._standing.view + 1,
+            machines,
+            *recovery,
+            dismissed=tuple(machine.id for machine in leavers),
+            reason=self._full_reason(),
+            time=self._port.date(),
+        )
+
+    def _settled(self) -> bool:
+        roster, members = self._roster, self._members
+        self.unanswered = {agent for agent in self.unanswered if not roster.lost(members[agent])}
+        if self.unanswered or not roster.beats:
+            silent = ", ".join(members[agent].address for agent in list(self.unanswered)[:5])
+            self.waiting_for = f"an answer from {silent}" if silent else "agents"
+            return False
+        if not self._links_counted:
+            self._links_counted = True
+            roster.count_bad_links()
+        if self._port.now() - self._began_at < roster.retry_pause_s:
+            return False
+        # A member that fell silent and came back has not answered.
+        return all(self._is_answer(roster.beats[each]) for each in members if each in roster.beats)
+
+    def _is_answer(self, beat: Beat) -> bool:
+        return beat.heard >= (self._standing.term, self._standing.serial)
+
+    def _wait_for(self, what: str, stopping: bool) -> None:
+        self.waiting_for = what
+        if stopping:
+            raise Verdict(Exit.STOPPED, f"stopped while waiting for {what}")
+
+    def _full_reason(self) -> str:
+        reason = self._reason or ("the job resumed" if self._history.view else "the job started")
+        beats = self._roster.beats
+        lost = [each.address for each in self._members.values() if each.id not in beats]
+        if lost and not any(address in reason for address in lost):
+            reason += f"; lost {', '.join(lost[:3])}" + (" and others" if lost[3:] else "")
+        return reason

@@ -1,0 +1,69 @@
+"""Faults whose outcome is sound either way, so that only a story can ask for the better one."""
+
+import pytest
+
+from samestep.core.entries import Source
+from samestep.core.errors import Exit
+from samestep.core.messages import Policy
+
+from .job import Job
+from .world import World
+
+TIMEOUT_S = 1.0
+
+
+def job_at_step_three(*, machines, spares):
+    policy = Policy(machines, deadline_s=0.6, machine_timeout_s=TIMEOUT_S)
+    workers = [1] * (machines + spares)
+    job = Job(
+        World(0),
+        coordinators=1,
+        workers=workers,
+        policy=policy,
+        steps=20,
+        slots=None,
+        compute_s=0.1,
+    )
+    job.unseeded = True
+    assert job.world.run(10, lambda: job.referee.history.cursor == 3)
+    return job
+
+
+def waiting_for(job):
+    return [each.leader.waiting_for for each in job.ledger.running() if each.leader]
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_a_spare_waits_one_time_out_for_the_machine_with_the_checkpoint(returns):
+    job = job_at_step_three(machines=1, spares=1)
+    world, history = job.world, job.referee.history
+    keeper = history.view.machines[0].address
+    world.processes[keeper].die()
+    assert world.run(5, lambda: waiting_for(job) == ["a machine that holds a checkpoint"])
+    assert not world.run(0.9 * TIMEOUT_S, lambda: history.view.number > 1)
+    if returns:
+        job.start_agents(keeper)
+    assert world.run(20, job.ended)
+    assert history.view.source is (Source.CHECKPOINT if returns else Source.FRESH)
+    assert job.referee.ending.code is (Exit.FINISHED if returns else Exit.NOT_REPRODUCIBLE)
+
+
+def test_a_spare_that_slept_through_the_end_does_not_resume_the_job():
+    job = job_at_step_three(machines=1, spares=1)
+    (spare,) = (agent for agent in job.agents() if agent.member.place is None)
+    spare.pause(20)
+    assert job.world.run(19, job.ended)
+    job.world.run(30)
+    assert not spare.alive
+    assert job.referee.history.view.number == 1
+
+
+def test_a_checkpoint_read_that_hangs_gives_way_to_another_copy():
+    job = job_at_step_three(machines=2, spares=0)
+    for agent in job.agents():
+        agent.die()
+    job.homes["a1"].reads_hang = True
+    job.start_agents()
+    assert job.world.run(20, job.ended)
+    assert job.referee.ending.code is Exit.FINISHED
+    assert job.referee.history.view.reason == "the disk of a1 is slow to read a checkpoint"
