@@ -16,7 +16,8 @@ from samestep.cli.past import Past, spell_runs
 from samestep.cli.rerun import Script, Workers, refuse_parents_steps, rerun_to, write_history
 from samestep.core.entries import Checkpoint, Entry, Fork
 from samestep.core.errors import UsageError
-from samestep.storage.checkpoints import file_name, write_whole
+from samestep.data.atomic import write_durably
+from samestep.storage.checkpoints import file_name
 from samestep.storage.run_files import RunFiles
 
 
@@ -68,5 +69,5 @@ def _copy_checkpoint(source: RunFiles, step: int, folder: Path) -> Checkpoint | 
     if named is None or store.sound_copy(step, named.digest) is None:
         return None
     state = store.load(step, named.digest, lambda size: np.empty(size, np.uint8))
-    write_whole(folder / file_name(step, named.digest, fork=True), state.data)
+    write_durably(folder / file_name(step, named.digest, fork=True), state.data)
     return Checkpoint(step, named.digest, time.time())

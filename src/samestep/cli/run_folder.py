@@ -8,11 +8,12 @@ import os
 import secrets
 import time
 from pathlib import Path
-from tempfile import NamedTemporaryFile
 
 import msgspec
 
 from samestep.core.errors import UsageError
+from samestep.data.atomic import replacing
+from samestep.storage.lock import try_lock
 from samestep.storage.run_files import Note, RunFiles
 
 _LOCK_PATIENCE_S = 3.0
@@ -28,7 +29,7 @@ class RunFolder(RunFiles):
         self.path.mkdir(parents=True, exist_ok=True)
         descriptor = os.open(self.path, os.O_RDONLY)
         give_up = time.monotonic() + _LOCK_PATIENCE_S  # A killed run takes a moment to go.
-        while not _try_lock(descriptor, fcntl.LOCK_EX):
+        while not try_lock(descriptor, fcntl.LOCK_EX):
             if time.monotonic() > give_up:
                 raise UsageError(f"a job is already running in {self.path}: stop it first")
             time.sleep(0.01)
@@ -40,13 +41,13 @@ class RunFolder(RunFiles):
             return False
         descriptor = os.open(self.path, os.O_RDONLY)
         try:
-            return not _try_lock(descriptor, fcntl.LOCK_SH) or self.note().launched
+            return not try_lock(descriptor, fcntl.LOCK_SH) or self.note().launched
         finally:
             os.close(descriptor)
 
     def make_secret(self) -> None:
         if not self.secret_file.exists():
-            _replace(self.secret_file, f"{secrets.token_hex(32)}\n".encode())
+            _write_private(self.secret_file, f"{secrets.token_hex(32)}\n".encode())
 
     def choose_shared(self, given: Path | None) -> Path | None:
         """The --checkpoint-dir in force: the one that was given, or else the one from before."""
@@ -67,22 +68,11 @@ class RunFolder(RunFiles):
     def publish(self, note: Note) -> None:
         note.checkpoint_dir = note.checkpoint_dir or self.note().checkpoint_dir
         if note != self.note():
-            _replace(self._note, msgspec.json.encode(note))
+            _write_private(self._note, msgspec.json.encode(note))
 
 
-def _try_lock(descriptor: int, kind: int) -> bool:
-    try:
-        fcntl.flock(descriptor, kind | fcntl.LOCK_NB)
-    except BlockingIOError:
-        return False
-    return True
-
-
-def _replace(path: Path, content: bytes) -> None:
-    """Whole or not at all, even through a power cut, and private from the first byte."""
+def _write_private(path: Path, content: bytes) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
-    with NamedTemporaryFile(dir=path.parent, prefix=f"{path.name}.", delete=False) as draft:
-        draft.write(content)
-        draft.flush()
-        os.fsync(draft.fileno())
-    os.replace(draft.name, path)
+    with replacing(path) as draft:
+        draft.touch(0o600)
+        draft.write_bytes(content)

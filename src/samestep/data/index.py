@@ -18,6 +18,7 @@ import xxhash
 
 from samestep.core.errors import DataError, UsageError
 from samestep.data import compression, formats, pool
+from samestep.data.atomic import replacing
 from samestep.data.block_plan import choose_blocks
 from samestep.data.discovery import INDEX_SUFFIX, Found, discover
 from samestep.data.draft import Draft
@@ -222,15 +223,9 @@ def _scan(task: _Task, format: Format, folder: Path) -> Scan:
 
 def _copied(path: str, copy: Path, format: Format) -> str:
     if not copy.exists():
-        partial = Path(f"{copy}.{os.getpid()}")
         make = compression.unpack if format.compressible else cast("Columnar", format).copy
-        try:
-            make(path, str(partial))
-            with partial.open("rb") as written:
-                os.fsync(written.fileno())
-            partial.replace(copy)
-        finally:
-            partial.unlink(missing_ok=True)
+        with replacing(copy) as draft:
+            make(path, str(draft))
     return str(copy)
 
 

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from samestep.core.errors import DataError, UsageError
 from samestep.core.order_shuffle import Blocks, Ids
 from samestep.core.order_steps import whole_number
+from samestep.data.atomic import replacing
 
 MANIFEST_VERSION = 1
 MAX_RECORDS = 2**48
@@ -158,16 +159,11 @@ class Manifest:
             return replace(files, root=root, table=table)
 
         sources = [replace(s, files=s.files and relative(s.files)) for s in self.sources]
-        draft = target.with_name(f".{target.name}.{os.getpid()}")
+        stored = _Stored(MANIFEST_VERSION, str(target.parent), sources)
         try:
-            with draft.open("wb") as out:
-                stored = _Stored(MANIFEST_VERSION, str(target.parent), sources)
-                out.write(msgspec.json.encode(stored) + b"\n")
-                out.flush()
-                os.fsync(out.fileno())
-            draft.replace(target)
+            with replacing(target, hidden=True) as draft:
+                draft.write_bytes(msgspec.json.encode(stored) + b"\n")
         except OSError as error:
-            draft.unlink(missing_ok=True)
             raise DataError(f"cannot write the manifest {path}: {error.strerror}") from error
 
     @cached_property

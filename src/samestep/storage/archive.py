@@ -16,7 +16,7 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import DataError
-from samestep.storage.checkpoints import write_whole
+from samestep.data.atomic import write_durably
 
 FOLDER = "history"
 FORMAT_VERSION = 1
@@ -75,7 +75,7 @@ class Archive:
     def write(self, segment: Segment, payloads: Sequence[bytes]) -> None:
         """Durably adds a segment, and removes those that it covers."""
         try:
-            write_whole(self._file(segment), msgspec.msgpack.encode(payloads))
+            write_durably(self._file(segment), msgspec.msgpack.encode(payloads))
         except OSError as error:
             raise DataError(f"cannot write to {self.path}: {error.strerror}") from error
         others = (old for old in self.segments() if old != segment)

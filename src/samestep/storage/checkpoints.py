@@ -8,13 +8,13 @@ import re
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
-from uuid import uuid4
 
 import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.arithmetic import checksum
 from samestep.core.errors import DataError
+from samestep.data.atomic import write_durably
 
 FOLDER = "checkpoints"
 """Inside an agent's own folder."""
@@ -35,26 +35,6 @@ def file_digest(path: Path) -> int:
         while piece := file.read(_PIECE_BYTES):
             digest, offset = digest + checksum(piece, offset), offset + len(piece)
     return digest % 2**64
-
-
-def write_whole(path: Path, content: bytes | memoryview) -> None:
-    """When this returns, the file survives a power loss. Raises OSError."""
-    draft = path.with_name(f"{path.name}.{uuid4().hex}.draft")
-    path.parent.mkdir(parents=True, exist_ok=True)
-    try:
-        with draft.open("wb") as file:
-            file.write(content)
-            file.flush()
-            os.fsync(file.fileno())
-        draft.replace(path)
-    finally:
-        draft.unlink(missing_ok=True)
-    for folder in (path.parent, path.parent.parent):
-        descriptor = os.open(folder, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
 
 
 class Checkpoints:
@@ -82,7 +62,7 @@ class Checkpoints:
         digest = checksum(state)
         path = self._folders[0] / file_name(step, digest)
         try:
-            write_whole(path, state.data)
+            write_durably(path, state.data)
         except OSError as error:
             raise DataError(f"cannot write {path}: {error.strerror}") from error
         return digest

@@ -14,11 +14,15 @@ def lock_folder(folder: Path, role: str) -> int:
         descriptor = os.open(folder, os.O_RDONLY)
     except OSError as error:
         raise DataError(f"cannot use {folder}: {error.strerror}") from error
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
+    if not try_lock(descriptor, fcntl.LOCK_EX):
         os.close(descriptor)
-        raise UsageError(
-            f"{folder} is in use by another {role}; give each one a folder of its own"
-        ) from None
+        raise UsageError(f"{folder} is in use by another {role}; give each one a folder of its own")
     return descriptor
+
+
+def try_lock(descriptor: int, kind: int) -> bool:
+    try:
+        fcntl.flock(descriptor, kind | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True

@@ -1,0 +1,42 @@
+"""Writing a file so that it appears whole or not at all, even through a power cut.
+
+Everything here raises OSError.
+"""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from uuid import uuid4
+
+
+@contextmanager
+def replacing(path: Path, *, hidden: bool = False) -> Iterator[Path]:
+    """Gives the name of a draft to write, which then takes the place of `path`.
+
+    Only a killed process leaves its draft behind. `hidden` keeps that out of a folder's listing.
+    """
+    draft = path.with_name(f"{'.' * hidden}{path.name}.{uuid4().hex}.draft")
+    try:
+        yield draft
+        _sync(draft)
+        draft.replace(path)
+    finally:
+        draft.unlink(missing_ok=True)
+
+
+def write_durably(path: Path, content: bytes | memoryview) -> None:
+    """Makes the folder if need be. When this returns, the file survives a power loss."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with replacing(path) as draft:
+        draft.write_bytes(content)
+    _sync(path.parent)
+    _sync(path.parent.parent)
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
