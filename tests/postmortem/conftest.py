@@ -1,12 +1,9 @@
-"""Real processes, through the command line's own `shell` fixture."""
+"""Real processes, through the `shell` fixture."""
 
-import runpy
 import shutil
 from pathlib import Path
 
 import pytest
-
-shell = runpy.run_path(str(Path(__file__).parents[1] / "cli" / "conftest.py"))["shell"]
 
 
 @pytest.fixture

@@ -46,7 +46,7 @@ class Command:
 
 class Shell:
     program = sys.executable, "-m", "samestep"
-    script = str(Path(__file__).with_name("counting_job.py"))
+    script = str(Path(__file__).parent / "cli" / "counting_job.py")
     endless = script, "--steps", "1000000"
     secret = "a secret that is long enough"
     total = sum(range(160))  # After the script's 20 steps, which are one epoch.

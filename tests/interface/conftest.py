@@ -1,1 +1,0 @@
-from tests.cli.conftest import shell  # noqa: F401
