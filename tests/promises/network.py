@@ -22,14 +22,14 @@ def isolate(module):
     _ip(
         "link set lo up",
         "link add name hub type bridge",
-        "address add 10.77.0.254/24 dev hub",
+        "address add 192.168.143.254/24 dev hub",
         "link set hub up",
     )
 
 
 class Host:
     def __init__(self, number):
-        self.address = f"10.77.0.{number}"
+        self.address = f"192.168.143.{number}"
         self._holder = subprocess.Popen(
             ["unshare", "-n", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE
         )
