@@ -114,9 +114,12 @@ def test_stop_is_not_fooled_by_the_halt_of_the_run_before(shell):
 
 @pytest.mark.slow
 def test_a_crashing_program_ends_the_run_with_its_traceback(shell):
-    assert "ZeroDivisionError" in shell.run(*SMALL, shell.script, "--crash", code=1).err
+    log = shell.run(*SMALL, shell.script, "--crash", code=1).err
+    assert log.count("Traceback") == log.count("3 times") == 1
+    assert "ZeroDivisionError" in log.partition("3 times")[2]
     shown = shell.run("status", "--dir", "run", env={"COLUMNS": "300"}).out
     assert "failed" in shown
+    assert "Traceback" in shown
     assert "[bold]planted[/bold]" in shown
 
 

@@ -16,7 +16,7 @@ from samestep.agent.network import TcpNetwork
 from samestep.agent.threads import Threads
 from samestep.agent.workers import WorkerProcesses
 from samestep.core.entries import Machine
-from samestep.core.errors import Exit, UsageError
+from samestep.core.errors import Exit, UsageError, without_traceback
 from samestep.core.messages import Beat, Farewell, Policy
 from samestep.protocol.member import Member
 from samestep.storage.checkpoints import FOLDER, Checkpoints
@@ -41,6 +41,7 @@ def serve(
     threads: int,
     checkpoint_dir: Path | None,
     listen: str | None,
+    quiet_end: bool,
 ) -> Exit:
     """Runs until the leader says farewell, and returns the code that it gave."""
     if not Path(command[0]).is_file():
@@ -63,7 +64,7 @@ def serve(
         )
         host = agent.network.address.rpartition(":")[0]
         me = Machine(secrets.randbits(63), agent.network.address, workers, f"{host}:{folder}")
-        return await agent.serve(me, policy)
+        return await agent.serve(me, policy, quiet_end=quiet_end)
 
     try:
         return run(main())
@@ -89,7 +90,7 @@ class Agent:
         self._pool, self._pool_step = memory.Pool(), 0
         self._farewell: asyncio.Future[Farewell] = loop.create_future()
 
-    async def serve(self, me: Machine, policy: Policy) -> Exit:
+    async def serve(self, me: Machine, policy: Policy, *, quiet_end: bool) -> Exit:
         self._member = member = Member(self, me, policy)
         self.workers.connect(member)
         self.network.connect(member, me, self._with_pids)
@@ -104,7 +105,8 @@ class Agent:
                 self.workers.keep_standbys(spare=member.place is None and member.view is not None)
             farewell = self._farewell.result()
             failed = farewell.code not in (Exit.FINISHED, Exit.STOPPED, Exit.INTERRUPTED)
-            log.log(logging.ERROR if failed else logging.INFO, "%s", farewell.reason)
+            level = logging.ERROR if failed and not quiet_end else logging.INFO
+            log.log(level, "%s", without_traceback(farewell.reason))
         finally:
             self.network.close()
             await self.workers.close(farewell)

@@ -1,6 +1,8 @@
 """A machine's worker processes, and the standbys that wait to replace them."""
 
 import asyncio
+import logging
+import re
 import signal
 import time
 from functools import partial
@@ -10,12 +12,14 @@ from samestep.agent.cores import confine
 from samestep.agent.process import Process
 from samestep.core.errors import Exit
 from samestep.core.messages import Farewell
-from samestep.core.orders import FromWorker, ToWorker
+from samestep.core.orders import Crashing, FromWorker, ToWorker
 from samestep.protocol.member import NOTHING, Member
 from samestep.transport.link import Link
 from samestep.transport.memory import Bytes
 from samestep.transport.post import Envelope, Post
 
+log = logging.getLogger(__name__)
+_FRAME = re.compile(r'File ".*", line \d+')
 _SETTLE_S = 1.0  # A new standby's imports should not compete with a recovery.
 _GRACE_S = 5.0  # For workers to run their `finally` blocks when the job ends early.
 
@@ -43,6 +47,7 @@ class WorkerProcesses:
         self._standbys: list[Process] = []
         self._spawned_at = time.monotonic()
         self._closing = False
+        self._crash_sites: set[tuple[str, ...]] = set()
 
     def connect(self, member: Member) -> None:
         self._member = member
@@ -108,9 +113,22 @@ class WorkerProcesses:
                 relay.join(1.0)
 
     def _receive(self, seat: int, link: Link, envelope: Envelope[FromWorker], _: object) -> None:
+        if isinstance(words := envelope.message, Crashing) and words.traceback:
+            self._log_crash(self._workers[seat].process.label(), words)
         if not self._closing:
             data = self._workers[seat].post.unwrap(envelope, link.descriptors)
             self._member.from_worker(seat, envelope.message, NOTHING if data is None else data)
+
+    def _log_crash(self, who: str, words: Crashing) -> None:
+        """Every rank and every retry tends to crash alike, and one traceback says it all."""
+        site = tuple(_FRAME.findall(words.traceback))
+        if site not in self._crash_sites:
+            self._crash_sites.add(site)
+            log.error("%s crashed:\n%s", who, words.traceback)
+        elif words.code is None:  # With a code the job ends, and the reason is printed then.
+            lines = words.detail.splitlines()
+            headline = next((line for line in lines if not line.startswith(" ")), "")
+            log.error("%s crashed in the same place: %s", who, headline)
 
     def _exited(self, seat: int, code: int) -> None:
         worker = self._workers[seat]
@@ -118,6 +136,8 @@ class WorkerProcesses:
         if self._closing or self._workers.get(seat) is not worker:
             return
         how = f"was killed ({signal.strsignal(-code)})" if code < 0 else f"exited with code {code}"
+        if code < 0:
+            log.warning("%s %s", worker.process.label(), how)
         self._member.worker_exited(seat, how if code else None, killed=code == -signal.SIGKILL)
 
     def _rank(self, seat: int, process: Process, first_rank: int) -> int:

@@ -25,6 +25,7 @@ class Plan:
     def agent(self, number: int) -> list[str]:
         own = [f"--machines={self.machines}", *self._common(f"agent-{number}")]
         own += [f"--listen={self.agent_listen}"] if self.agent_listen else []
+        own += ["--quiet-end"] if 0 in self.coordinators else []  # This machine reports the end.
         return ["agent", *own, *self.options.flags(), "--", *self.options.command]
 
     def _common(self, name: str) -> list[str]:

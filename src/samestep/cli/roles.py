@@ -67,6 +67,9 @@ def agent(
         ),
     ] = None,
     secret_file: SecretFile = None,
+    quiet_end: Annotated[
+        bool, Option("--quiet-end", hidden=True, help="The parent prints why the job ended.")
+    ] = False,
 ) -> None:
     """Run one machine's workers. Agents beyond --machines wait as spares."""
     addresses, policy = split_addresses(coordinators), options.policy(machines)
@@ -87,6 +90,7 @@ def agent(
         threads=options.threads,
         checkpoint_dir=options.checkpoint_dir and options.checkpoint_dir.absolute(),
         listen=listen,
+        quiet_end=quiet_end,
     )
     raise Exit(code)
 

@@ -23,7 +23,7 @@ from samestep.cli.plan import Plan
 from samestep.cli.processes import Processes
 from samestep.cli.progress import Progress
 from samestep.cli.run_folder import RunFolder
-from samestep.core.errors import Exit
+from samestep.core.errors import Exit, without_traceback
 from samestep.core.messages import StopRequest
 from samestep.core.status import Status
 
@@ -43,7 +43,7 @@ class End(NamedTuple):
 
     def report(self) -> None:
         if self.reason != "finished":
-            print(f"samestep: {self.reason}", file=sys.stderr)
+            print(f"samestep: {without_traceback(self.reason)}", file=sys.stderr)
         if self.status is not None and self.code in (Exit.FINISHED, Exit.STOPPED):
             steps = self.status.committed_steps
             print(f"{self.code.name.lower()} after {steps:,} steps, digest {self.status.digest}")

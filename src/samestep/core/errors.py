@@ -33,3 +33,16 @@ class Exit(IntEnum):
     BUG = 70  # samestep itself crashed.
     STOPPED = 75  # Stopped on request, with a checkpoint. This is EX_TEMPFAIL: run it again.
     INTERRUPTED = 130
+
+
+_TRACEBACK_MARK = "\n\nIn full:\n"
+
+
+def with_traceback(reason: str, traceback: str) -> str:
+    """A halt's reason as the ledger keeps it, for `samestep status` to show long afterwards."""
+    return reason + _TRACEBACK_MARK + traceback if traceback else reason
+
+
+def without_traceback(reason: str) -> str:
+    """A halt's reason for the log, where the rank's own agent has put the traceback already."""
+    return reason.partition(_TRACEBACK_MARK)[0]

@@ -95,6 +95,7 @@ class Crashing(Record, frozen=True, tag=True):
 
     detail: str
     code: Exit | None = None
+    traceback: str = ""
 
 
 ToWorker = Go | Result | Committed | Donate | Admit | Farewell | Grant | Answer

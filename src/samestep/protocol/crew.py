@@ -9,10 +9,10 @@ from dataclasses import dataclass, field
 
 from samestep.core.combine import Bytes
 from samestep.core.entries import Source, Start, View, difference
-from samestep.core.errors import Exit
+from samestep.core.errors import Exit, with_traceback
 from samestep.core.evaluation import Ask
-from samestep.core.messages import Task
-from samestep.core.orders import Assignment, Contribution, Crashing, Done
+from samestep.core.messages import Standing, Task
+from samestep.core.orders import Assignment, Contribution, Crashing, Done, Go, Waiting
 from samestep.core.spec import Name
 from samestep.protocol.ports import Workers
 from samestep.protocol.tally import Verdict
@@ -31,6 +31,21 @@ class Run:
     delivered: set[Name] = field(default_factory=set)
     waiting: Name | None = None
     done: Done | None = None
+
+    def note(self, message: Contribution | Waiting | Done, data: Bytes) -> bool:
+        """Returns False for a message of an abandoned run, or a wait that is over already."""
+        if message.run != self.number:
+            return False
+        match message:
+            case Contribution():
+                self.contributions.append((message, data))
+            case Done():
+                self.done, self.waiting = message, None
+            case Waiting() if message.name in self.delivered:
+                return False
+            case Waiting():
+                self.waiting = message.name
+        return True
 
 
 @dataclass
@@ -75,7 +90,7 @@ class Crew:
     def __init__(self, workers: Workers) -> None:
         self.seats: list[Seat] = []
         self._workers = workers
-        self._world_size = 0
+        self._world_size = self._runs = 0
         self._deaths: Counter[tuple[int | None, int, bool]] = Counter()
 
     @property
@@ -109,6 +124,22 @@ class Crew:
             if not fits:
                 self.replace(seat)
 
+    def assign(self, step: int, standing: Standing, *, check_all: bool) -> list[Seat]:
+        """Starts the body on each worker that is at this step, unless its last run still serves."""
+        started = []
+        for seat in self.seats:
+            if seat.step != step or seat.exited or seat.finished:
+                continue
+            assignment = Assignment(
+                step, standing.task, standing.slots, seat.rank, self._world_size, standing.replayed
+            )
+            if seat.run is None or seat.run.assignment != assignment:
+                self._runs += 1
+                seat.run = Run(self._runs, assignment)
+                self._workers.send(seat.index, Go(self._runs, assignment, check_all))
+                started.append(seat)
+        return started
+
     def dismiss(self) -> None:
         for seat in self.seats:
             self._workers.kill(seat.index)
@@ -140,7 +171,8 @@ class Crew:
         count = self._deaths[seat.step, seat.index, killed]
         if count >= (MAX_KILLS if killed else MAX_CRASHES):
             hint = "The machine may have too little memory." if killed else words.detail
-            raise Verdict(Exit.FAILED, f"{story}, {count} times.\n{hint}".strip())
+            reason = f"{story}, {count} times.\n{hint}".strip()
+            raise Verdict(Exit.FAILED, with_traceback(reason, words.traceback))
         self.replace(seat)
         return story
 

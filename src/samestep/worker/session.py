@@ -27,6 +27,7 @@ from samestep.worker.state import State
 
 _PLACE_VARIABLES = "RANK", "LOCAL_RANK", "WORLD_SIZE"
 _SHORT_STEP_S = 0.004
+_LONGEST_TEXT = 20_000
 
 
 class Abandoned(BaseException):
@@ -122,15 +123,24 @@ def report_crash(error: Exception) -> NoReturn:
         frames = error.__traceback__
         while frames and frames.tb_next and frames.tb_frame.f_code.co_filename != sys.argv[0]:
             frames = frames.tb_next
-        story = "".join(traceback.format_exception(type(error), error, frames))
-        sys.stderr.write(story)
-        story = story.encode(errors="replace").decode()[-20_000:]
-        mistake = isinstance(error, UsageError)
-        with suppress(OSError):
-            session().queue(Crashing(str(error), Exit.USAGE) if mistake else Crashing(story))
+        story = _sendable(traceback.format_exception(type(error), error, frames))
+        words = Crashing(_sendable(traceback.format_exception_only(error)), None, story)
+        if isinstance(error, UsageError):
+            words = Crashing(_sendable([str(error)]), Exit.USAGE, story)
+        try:
+            session().queue(words)  # The agent prints it, unless it has seen the like.
             session().flush()
+        except OSError:
+            print(story, file=sys.stderr)
     sys.stdout.flush()
     os._exit(Exit.FAILED)  # A thread that the program left running must not delay the recovery.
+
+
+def _sendable(lines: list[str]) -> str:
+    """Valid UTF-8 of a size that the ledger can keep. The middle of a long text says least."""
+    text = "".join(lines).rstrip().encode(errors="replace").decode()
+    half = _LONGEST_TEXT // 2
+    return text if len(text) <= _LONGEST_TEXT else f"{text[:half]}\n[...]\n{text[-half:]}"
 
 
 def _leave(farewell: Farewell) -> NoReturn:
