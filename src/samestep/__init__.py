@@ -41,6 +41,8 @@ _MODULES = (
 
 
 def __getattr__(name: str) -> object:
+    if name == "torch":
+        return import_module("samestep.torch")
     for module in _MODULES if name in __all__ else ():
         if found := getattr(import_module(f"samestep.{module}"), name, None):
             globals()[name] = found

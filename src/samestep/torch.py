@@ -16,7 +16,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
-from torch.optim.optimizer import register_optimizer_step_post_hook
+from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from samestep import Job, Part, Step
 from samestep.core.errors import UsageError
@@ -28,6 +28,7 @@ _BUCKET_BYTES = 8 << 20
 _TALLY = "torch.tally"  # A slot's weight, and its loss times that weight.
 _USED = "torch.used"  # For each parameter, 1 if the slot gave it a gradient.
 _BUFFERS = "torch.buffers"
+_LOSS = "loss"  # The mean itself, so that the ledger keeps it for `status` and `show`.
 
 
 def backward(job: Job, model: nn.Module, loss: LossFunction) -> Iterator[tuple[Step, float]]:
@@ -42,7 +43,7 @@ def backward(job: Job, model: nn.Module, loss: LossFunction) -> Iterator[tuple[S
     for step, outcome in job.steps(partial(_run_step, model, loss)):
         outcome.apply()
         # Such a mistake shows at once, while a later step may be skipped for its loss.
-        with _refusing_accumulation(model) if step.number < 2 else nullcontext():
+        with _refusing_lost_gradients(model) if step.number < 2 else nullcontext():
             yield step, outcome.loss
 
 
@@ -201,6 +202,10 @@ def _run_step(model: nn.Module, loss: LossFunction, step: Step) -> _Outcome:
         part.contribute(_USED, np.array([p in sender.used for p in parameters], np.int64))
 
     total_weight, total_loss = step.result(_TALLY).tolist()
+    # A float that also has `.item()`, like the tensor that a ported loop expects.
+    mean_loss = np.float64(total_loss / total_weight if total_weight else "nan")
+    for part in step.parts[:1]:
+        part.broadcast(_LOSS, mean_loss, root=0)
     gradients = []
     for bucket in buckets:
         vector = _divided(step.result(bucket.key), total_weight or 1.0)
@@ -209,7 +214,7 @@ def _run_step(model: nn.Module, loss: LossFunction, step: Step) -> _Outcome:
             for parameter in bucket.offsets
         ]
     return _Outcome(
-        loss=total_loss / total_weight if total_weight else float("nan"),
+        loss=mean_loss,
         gradients=list(compress(gradients, step.result(_USED))),
         buffers=buffers,
         new_buffers=np.array(step.result(_BUFFERS)) if old_buffers.size else old_buffers,
@@ -243,12 +248,28 @@ def _divided(total: NDArray[Any], weight: float) -> Tensor:
     return vector
 
 
+def _is_usable(gradient: Tensor) -> bool:
+    """A program may clear any other on purpose."""
+    return bool(gradient.any() and gradient.isfinite().all())
+
+
 @contextmanager
-def _refusing_accumulation(model: nn.Module) -> Iterator[None]:
-    """A loop that updates only at every n-th step would silently lose the other steps' data."""
+def _refusing_lost_gradients(model: nn.Module) -> Iterator[None]:
+    """Two habits from DDP would silently lose data: clearing first, and updating every n steps."""
     versions = [p._version for p in model.parameters()]  # These reveal a hand-written update.
     stepped: list[object] = []
-    with register_optimizer_step_post_hook(lambda optimizer, *_: stepped.append(optimizer)):
+    given = {p for p in model.parameters() if p.grad is not None and _is_usable(p.grad)}
+
+    def before_update(optimizer: Any, *_: object) -> None:
+        stepped.append(optimizer)
+        own = [p for group in optimizer.param_groups for p in group["params"] if p in given]
+        if own and not any(p.grad is not None and p.grad.any() for p in own):
+            raise UsageError(
+                f"the gradients were cleared before {type(optimizer).__name__} applied them, so "
+                "it would learn nothing. Remove zero_grad(): the loop's body begins after backward"
+            )
+
+    with register_optimizer_step_pre_hook(before_update):
         yield
     if stepped or versions != [p._version for p in model.parameters()]:
         return

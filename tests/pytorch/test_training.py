@@ -91,6 +91,7 @@ SOUND = {"state": "dict(model=model, adam=optimizer)", "loss": "model(x).mean()"
     [
         ({"state": "dict(model=model)"}, "the Adam optimizer is not in the job's state"),
         ({"update": "step.number % 2"}, "do not add up across steps"),
+        ({"update": "not optimizer.zero_grad()"}, "Remove zero_grad()"),
         ({"loss": "model(x)"}, "got shape [2, 1]"),
         ({"loss": "checkpoint(model, model(x), use_reentrant=True).sum()"}, "use_reentrant=False"),
     ],
