@@ -34,7 +34,7 @@ SECRET = "--secret-file secret"
         (f"coordinator --dir run --listen b:1 --coordinators a:1 {SECRET}", "must be one of"),
         (f"coordinator --dir run --listen a:0 --coordinators a:0 {SECRET}", "fixed port"),
         ("launch --dir run --hosts a,b --host a job.py", "needs a secret"),
-        (f"launch --dir run --hosts a,b --host c {SECRET} job.py", "give --host"),
+        (f"launch --dir run --hosts a,b --host c {SECRET} job.py", "one of --hosts"),
         (f"launch --dir run --hosts a,b --host a --spares 2 {SECRET} job.py", "leave none"),
         ("status", "either --dir or --coordinators"),
         ("status --dir run", "holds no run"),

@@ -43,4 +43,4 @@ def resize(
     target = Target.of_options(folder, coordinators, secret_file)
     if not target.request(ResizeRequest(machines), timeout):
         raise UsageError(f"no job is running in {folder}: resume it with --machines {machines}")
-    print(f"the job moves to {machines} machines as soon as their agents are there")
+    print(f"the job's size becomes {machines} between two steps, once that many agents are there")

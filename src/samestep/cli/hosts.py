@@ -43,7 +43,7 @@ def _expand(item: str) -> Iterator[str]:
             for number in range(int(first), int(last or first) + 1):
                 yield from _expand(f"{before}{number:0{len(first)}}{after}")
     else:
-        raise UsageError(f"{item!r} is not a host: write names like a,b or node[01-64], no ports")
+        raise UsageError(f"{item!r} is not a host: write names like a,b or train[01-64], no ports")
 
 
 def own_place(hosts: list[str], name: str | None) -> int:
@@ -51,15 +51,15 @@ def own_place(hosts: list[str], name: str | None) -> int:
     for own in [name] if name else [os.environ.get("SLURMD_NODENAME"), socket.gethostname()]:
         if own in hosts:
             return hosts.index(own)
-    places = []
-    if name is None:
-        short = socket.gethostname().partition(".")[0]
-        places = [at for at, host in enumerate(hosts) if host.partition(".")[0] == short]
-        if len(places) != 1:
-            places = [at for at, host in enumerate(hosts) if _is_local(host)]
+    if name:
+        raise UsageError(f"--host {name} must be one of --hosts, spelled the same")
+    short = socket.gethostname().partition(".")[0]
+    places = [at for at, host in enumerate(hosts) if host.partition(".")[0] == short]
+    if len(places) != 1:
+        places = [at for at, host in enumerate(hosts) if _is_local(host)]
     if len(places) != 1:
         raise UsageError(
-            f"cannot tell which of the hosts this machine ({name or socket.gethostname()}) is: "
+            f"cannot tell which of the hosts this machine ({socket.gethostname()}) is: "
             "give --host, spelled as in --hosts"
         )
     return places[0]

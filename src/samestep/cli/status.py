@@ -93,6 +93,8 @@ def _text(news: Status | NoLeader) -> str:
 def _rows(status: Status) -> Iterator[tuple[str, str]]:
     halt = status.last_halt if status.state in ("stopped", "failed") else None
     yield "state", f"{status.state}: {halt.reason}" if halt else status.state
+    if status.state == "interrupted" and not status.coordinators:
+        yield "", "or still running: this is the shared folder's copy, as of the last checkpoint"
     yield "progress", headline(status)
     yield "digest", status.digest
     spares = sum(agent.spare for agent in status.agents)
