@@ -12,7 +12,7 @@ from samestep.core.combine import Bytes
 from samestep.core.entries import Timing
 from samestep.core.errors import Exit
 from samestep.core.messages import Outcome, Stall, Vote
-from samestep.core.orders import Contribution, Result
+from samestep.core.orders import Contribution, Done, Result, Waiting
 from samestep.core.spec import KEY_LIST, Name, Spec, label, spell
 from samestep.protocol.crew import Crew, Seat
 from samestep.protocol.exchange import Exchange
@@ -57,13 +57,23 @@ class Attempt:
         kept = [each for run in runs for each in run.contributions]
         self._pending.update(contribution.spec for contribution, _ in kept)
         for contribution, data in kept:
-            self.contribute(contribution, data)
+            self._contribute(contribution, data)
         self.try_vote()
 
     def began(self, seat: Seat) -> None:
         self._recomputed += self.layout.slots_by_seat[seat.index]
 
-    def contribute(self, contribution: Contribution, data: Bytes) -> None:
+    def from_body(self, seat: Seat, message: Contribution | Waiting | Done, data: Bytes) -> None:
+        """The seat's run has noted the message already."""
+        match message:
+            case Contribution():
+                self._contribute(message, data)
+            case Waiting():
+                self._deliver_if_awaited(seat)
+            case Done():
+                self.try_vote()
+
+    def _contribute(self, contribution: Contribution, data: Bytes) -> None:
         self._contributed_at = self._port.now()
         self._pending.add(contribution.spec)
         if contribution.fields:
@@ -72,7 +82,7 @@ class Attempt:
             )
         self.exchange.contribute(contribution.spec, contribution.span, data)
 
-    def deliver_if_awaited(self, seat: Seat) -> None:
+    def _deliver_if_awaited(self, seat: Seat) -> None:
         run = seat.run
         if run is not None and run.waiting is not None:
             if run.waiting in self._results:
@@ -174,7 +184,7 @@ class Attempt:
         for seat, slots in zip(self._crew.seats, self.layout.slots_by_seat, strict=True):
             if spec.reaches(slots):
                 self._undelivered[seat.index].append(name)
-                self.deliver_if_awaited(seat)
+                self._deliver_if_awaited(seat)
         self.try_vote()
 
     def _not_reproducible(self, name: Name) -> Verdict:

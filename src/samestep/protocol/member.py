@@ -31,21 +31,19 @@ from samestep.core.messages import (
     Vote,
 )
 from samestep.core.orders import (
-    Assignment,
     Committed,
     Contribution,
     Crashing,
     Donation,
     Done,
     FromWorker,
-    Go,
     Joined,
     Unhurried,
     Waiting,
 )
 from samestep.core.spec import Name
 from samestep.protocol.attempt import Attempt
-from samestep.protocol.crew import Crew, Run, Seat
+from samestep.protocol.crew import Crew, Seat
 from samestep.protocol.exchange import Garbled
 from samestep.protocol.farm import Errands
 from samestep.protocol.healer import Healer
@@ -72,7 +70,7 @@ class Member:
         self._healer: Healer | None = None
         self._earlier: dict[Name, Outcome] = {}
         self._early: list[tuple[OfAttempt, Bytes]] = []
-        self._runs = self._beats = 0
+        self._beats = 0
         self._trouble = ""
         self._unreachable: set[int] = set()
         self._failure: Farewell | None = None
@@ -277,22 +275,8 @@ class Member:
         if attempt is None:
             attempt = Attempt(self._port, self.crew, layout, self.step, self._earlier, self.fail)
         check_all = standing.save or self.step - view.start < FULLY_CHECKED_STEPS
-        for seat in self.crew.seats:
-            if seat.step != self.step or seat.exited or seat.finished:
-                continue
-            assignment = Assignment(
-                self.step,
-                standing.task,
-                standing.slots,
-                seat.rank,
-                layout.world_size,
-                standing.replayed,
-            )
-            if seat.run is None or seat.run.assignment != assignment:
-                self._runs += 1
-                seat.run = Run(self._runs, assignment)
-                attempt.began(seat)
-                self._port.workers.send(seat.index, Go(self._runs, assignment, check_all))
+        for seat in self.crew.assign(self.step, standing, check_all=check_all):
+            attempt.began(seat)
         if self._attempt is None:
             self._attempt = attempt
             attempt.resume(reduces=standing.task is Task.RUN)
@@ -358,8 +342,8 @@ class Member:
         self._moved_at = self._port.now()
         match message:
             case Contribution() | Waiting() | Done():
-                if seat.run is not None and seat.run.number == message.run:
-                    self._from_body(seat, seat.run, message, data)
+                if seat.run is not None and seat.run.note(message, data) and self._attempt:
+                    self._attempt.from_body(seat, message, data)
             case Joined():
                 self._joined(seat, message)
             case Donation():
@@ -374,23 +358,6 @@ class Member:
                 seat.ask = None
             case Crashing():
                 seat.last_words = message
-
-    def _from_body(
-        self, seat: Seat, run: Run, message: Contribution | Waiting | Done, data: Bytes
-    ) -> None:
-        attempt = self._attempt
-        if isinstance(message, Contribution):
-            run.contributions.append((message, data))
-            if attempt is not None:
-                attempt.contribute(message, data)
-        elif isinstance(message, Done):
-            run.done, run.waiting = message, None
-            if attempt is not None:
-                attempt.try_vote()
-        elif message.name not in run.delivered:
-            run.waiting = message.name
-            if attempt is not None:
-                attempt.deliver_if_awaited(seat)
 
     def _joined(self, seat: Seat, message: Joined) -> None:
         first = self.crew.start is None
