@@ -81,7 +81,8 @@ The missing fence hid well. A stale frame of the same step has the right bits, a
 wakes hears the new view and drops its old frames before they leave. The new test cuts a machine off
 from the coordinators alone, so that it sends step 5's sums while step 8 waits for that very key. The
 last bug seems to need a machine that misses a whole view and is then used again, which is a case
-for the simulator.
+for [the simulator](simulator.md). That now checks at every heartbeat that no worker holds another
+step's state, and catches it.
 
 ## Sizing the soak
 

@@ -79,6 +79,7 @@ Each row is a stretch without faults. Memory is the largest process's, less what
 - Agents and workers are flat, but faults and resizes kept replacing them, so this says that a
   process's size does not depend on the step number, and less about slow leaks.
 - A coordinator is not flat. It grew by 14 MiB, about 120 bytes a step, and restarts did not undo that.
+  [The cause and the fix](shared-history.md#volumes) came later.
 - The ledger is 11,982,848 bytes, or 100 a step, with 0.7 MB more in its write-ahead log.
 - An empty coordinator had caught up 3.2 s after its process was started, and by 3.8 s a majority
   that needed it had answered. Both include starting Python and polling `status`. At 12,000 steps

@@ -53,3 +53,21 @@ attempt in which I voted" is all the proof of a commit that an agent needs.
   A small state is now digested whole.
 
 `fault-tests.md`, `simulator.md` and `independent-check.md` list the other bugs.
+
+## Three late repairs
+
+`tests/simulation/test_job_stories.py` has a story for each.
+
+**Waiting for a checkpoint.** After every worker was lost, spares could start from the program's
+initial state a moment before the machines with the checkpoints came back. A seeded program then
+jumped forward, but an unseeded one halted. The leader now waits one machine time-out first, also
+when every copy is in fact gone, since it cannot know who else has one.
+
+**A read that hangs.** Failing the read after a time would turn a slow sole copy into a replay from
+step 0. So the agent only reports that its disk is slow, and the leader does without it if another
+machine has the file. The report never clears, or slow disks could displace each other for ever.
+
+**A spare that sleeps through the end.** One rule would be that an agent leaves if it has heard a
+standing from before the halt. But a deposed leader may give such a standing to an agent that was
+started to resume the job, which would then exit 0 with nothing done. Instead the halt lists every
+agent that its leader ever heard. That misses a spare that has been silent since an earlier leader.

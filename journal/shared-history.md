@@ -18,8 +18,8 @@ busy 32-core AMD EPYC. The last row is measured, and the others follow from the 
 
 The median save took 6 ms and the longest 48 ms, with the disk's share on a thread.
 
-A file's name ends with the digest of all entries up to its last, and each coordinator keeps those
-digests, at 8 bytes an entry. So a failover lists the folder and reads nothing. The price is that a
+A file's name ends with the digest of all entries up to its last, and each coordinator can work
+those digests out. So a failover lists the folder and reads nothing from it. The price is that a
 hung shared disk holds up a new leader. Going on without it could fork the job's history silently.
 
 While a halt is being copied, the coordinator acts as if it had no leader. Holding back only the
@@ -27,6 +27,28 @@ farewells is not enough: `launch` learns of the halt from `status`, and then end
 
 The first version had `--dir` remember `--checkpoint-dir` at the start. One mistyped folder was
 then refused, remembered, and refused on every later run. It is now kept once a leader accepts it.
+
+## Volumes
+
+Swallowing had no limit at first, so a file could hold the whole history, and the leader built it as
+one list. A new leader read the whole copy back in the same way. The allocator kept that memory,
+which [a whole epoch](independent-check.md#a-whole-epoch) showed as growth with the step number.
+Every coordinator also kept 16 bytes a step: each entry's digest, and each commit's index.
+
+Now a file holds a volume of 8,192 entries at most, and the copy is checked a file at a time. One
+digest in 512 is kept, and one index for each streak of adjacent commits. The cost is a file for
+each volume. `python journal/experiments/coordinator_memory.py`, once each, on the same busy machine:
+
+| Private MiB at step | 1,000 | 20,000 | 40,000 | 60,000 | 80,000 | 100,000 | 120,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The leader, before | 31.6 | 36.1 | 38.1 | 39.7 | 43.1 | 42.8 | 44.9 |
+| The leader, now | 31.5 | 35.1 | 35.1 | 36.4 | 36.5 | 36.5 | 36.8 |
+| A follower, before | 31.4 | 33.9 | 34.4 | 34.6 | 35.3 | 35.3 | 36.7 |
+| A follower, now | 31.4 | 33.6 | 33.7 | 33.7 | 33.7 | 33.7 | 33.7 |
+
+The first step up has the size of SQLite's page cache, 2 MB a connection. What still grows is a few
+hundred bytes for each checkpoint, of which this run took one a second. Taking up a copy on new
+machines, or checking the one long file that a fork begins with, still holds all of it at once.
 
 ## Replay and fork are imports
 

@@ -24,7 +24,7 @@ ledger alone and 55 ms for a whole job.
 
 ## How sharp it is
 
-Seeds that caught each planted bug, per thousand. `tests/simulation/planted.py` has all 21.
+Seeds that caught each planted bug, per thousand. `tests/simulation/planted.py` has all 23.
 
 | Ledger (3,000 seeds) | | Job (1,000 seeds) | |
 | --- | --- | --- | --- |
@@ -34,6 +34,8 @@ Seeds that caught each planted bug, per thousand. `tests/simulation/planted.py` 
 | No fence on terms | 8 | A replay with today's slots | 14 |
 | No roster | 0.7 | Unchecked drift | 9 |
 | No confirm round | 0 | An unchecked retry | 1, and now 10 |
+| | | A retry waits for a pack's keys | 64 |
+| | | A worker of another step is kept | 2.4, over 5,000 seeds |
 
 Random seeds never found the missing confirm round. It needs five coordinators and five things in
 order, so `test_ledger_stories.py` scripts it. A clean run says little about bugs of that depth.
@@ -70,6 +72,6 @@ world size. Another 20,000 passed with the sharper flaky worker. 100,000 seeds o
 ## Not simulated
 
 The worker library, sockets, SQLite and the mark's file are models here, and have tests on real
-processes. The model program uses sums only, with one group, and never packs keys together. Forks,
+processes. The model program uses sums only, with one group and at most one pack of keys. Forks,
 `until`, evaluation and agents' petitions to followers are not driven, though the challenge that a
 petition ends in is.
