@@ -31,7 +31,7 @@ _BUFFERS = "torch.buffers"
 _LOSS = "loss"  # The mean itself, so that the ledger keeps it for `status` and `show`.
 
 
-def backward(job: Job, model: nn.Module, loss: LossFunction) -> Iterator[tuple[Step, float]]:
+def backward(job: Job, model: nn.Module, loss: LossFunction) -> Iterator[tuple[Step, Tensor]]:
     """Yield each committed step and its mean loss, with every parameter's `.grad` set.
 
     `loss(part)` runs the model on `part.records` and returns their mean loss. If that is a mean
@@ -169,7 +169,7 @@ class _Buffers:
 class _Outcome:
     """What a step will do to the model, if it commits."""
 
-    loss: float
+    loss: Tensor
     gradients: list[tuple[nn.Parameter, Tensor]]
     buffers: _Buffers
     new_buffers: NDArray[np.int64]
@@ -202,8 +202,7 @@ def _run_step(model: nn.Module, loss: LossFunction, step: Step) -> _Outcome:
         part.contribute(_USED, np.array([p in sender.used for p in parameters], np.int64))
 
     total_weight, total_loss = step.result(_TALLY).tolist()
-    # A float that also has `.item()`, like the tensor that a ported loop expects.
-    mean_loss = np.float64(total_loss / total_weight if total_weight else "nan")
+    mean_loss = total_loss / total_weight if total_weight else float("nan")
     for part in step.parts[:1]:
         part.broadcast(_LOSS, mean_loss, root=0)
     gradients = []
@@ -214,7 +213,7 @@ def _run_step(model: nn.Module, loss: LossFunction, step: Step) -> _Outcome:
             for parameter in bucket.offsets
         ]
     return _Outcome(
-        loss=mean_loss,
+        loss=torch.tensor(mean_loss, dtype=torch.float64),
         gradients=list(compress(gradients, step.result(_USED))),
         buffers=buffers,
         new_buffers=np.array(step.result(_BUFFERS)) if old_buffers.size else old_buffers,

@@ -80,7 +80,7 @@ def main():
     with samestep.join(MANIFEST, epochs=6, state=state, **settings) as job:
         for step, loss in samestep.torch.backward(job, model, mean_loss):
             if step.rank == 0:
-                check(model, before, loss, order, step.number)
+                check(model, before, loss.item(), order, step.number)
             torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)
             optimizer.step()
             if step.number == 2:
