@@ -8,15 +8,16 @@ requeues a job gives it other machines, which have the checkpoints and no right 
 ## The copy
 
 `python journal/experiments/history_saves.py` saves 120,000 entries (16 MB), 300 at a time, on a
-busy 32-core AMD EPYC. The last row is measured, and the others follow from the files' sizes.
+busy 32-core AMD EPYC. The last two rows are measured, and the others follow from the files' sizes.
 
 | Layout | Written in all | Files | A deposed leader that still writes |
 | --- | --- | --- | --- |
 | One file, rewritten | 3,176 MB | 1 | Can put an older history in its place |
 | One file a save | 16 MB | 400 | Harmless |
-| **Files that swallow smaller neighbours** | 75 MB | At most 8 | Harmless |
+| Files that swallow smaller neighbours | 75 MB | At most 8 | Harmless |
+| **The same, within [volumes](#volumes)** | 56 MB | At most 18 | Harmless |
 
-The median save took 6 ms and the longest 48 ms, with the disk's share on a thread.
+The median save took 2 ms and the longest 22 ms, with the disk's share on a thread.
 
 A file's name ends with the digest of all entries up to its last, and each coordinator can work
 those digests out. So a failover lists the folder and reads nothing from it. The price is that a

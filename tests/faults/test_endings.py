@@ -142,6 +142,19 @@ def test_a_rank_that_dies_after_all_others_have_exited_gets_the_final_state(make
     assert not job.passed("replayed")
 
 
+def test_a_spare_that_sleeps_through_the_finish_leaves_when_it_wakes(make, fault_free):
+    job = make(machines=1, machine_timeout=2)
+    trap = job.hold("between", 5, 0)
+    job.start("agent-1").status(lambda status: len(status.agents) == 2)
+    job.pause("agent-1")
+    job.status(lambda status: len(status.agents) == 1)
+    trap.release()
+    job.status(lambda status: status.state == "finished")
+    job.resume("agent-1")
+    assert job.result() == fault_free(job)
+    assert len(job.passed("finished")) == 1
+
+
 def test_a_machine_that_dies_once_its_ranks_have_exited_is_not_waited_for(make, fault_free):
     job = make(machines=2, machine_timeout=2)
     trap = job.hold("finished", 12, 0)

@@ -48,6 +48,23 @@ def test_a_spare_waits_one_time_out_for_the_machine_with_the_checkpoint(returns)
     assert job.referee.ending.code is (Exit.FINISHED if returns else Exit.NOT_REPRODUCIBLE)
 
 
+def test_that_wait_starts_anew_if_the_spare_is_lost_too():
+    job = job_at_step_three(machines=1, spares=1)
+    world = job.world
+    keeper, spare = sorted(job.agents(), key=lambda agent: agent.member.place is None)
+    keeper.die()
+    assert world.run(5, lambda: waiting_for(job) == ["a machine that holds a checkpoint"])
+    world.run(0.1)
+    next(iter(job.ledger.running())).leader.roster.forget(spare.machine.id)
+    spare.die()
+    world.run(10)
+    job.start_agents(spare.address)
+    world.run(0.5 * TIMEOUT_S)
+    job.start_agents(keeper.address)
+    assert world.run(20, job.ended)
+    assert job.referee.ending.code is Exit.FINISHED
+
+
 def test_a_spare_that_slept_through_the_end_does_not_resume_the_job():
     job = job_at_step_three(machines=1, spares=1)
     (spare,) = (agent for agent in job.agents() if agent.member.place is None)

@@ -45,6 +45,7 @@ class RollCall:
 
     def next_view(self, wanted: int, *, resize: bool, stopping: bool) -> View | None:
         """None while the job must wait. Raises `Verdict`."""
+        staffed_at, self._staffed_at = self._staffed_at, None  # Any other wait starts it anew.
         if not self._settled():
             return None
         roster, now, old = self._roster, self._port.now(), tuple(self._members.values())
@@ -53,7 +54,7 @@ class RollCall:
             self._wait_for(machines, stopping)
             return None
         # The machines with checkpoints may be back in a moment, as after a reboot of them all.
-        self._staffed_at = now if self._staffed_at is None else self._staffed_at
+        self._staffed_at = now if staffed_at is None else staffed_at
         patient = now - self._staffed_at <= roster.policy.machine_timeout_s
         recovery = plan_recovery(
             self._history, machines, roster.beats, roster.policy, patient=patient
