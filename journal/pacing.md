@@ -50,5 +50,9 @@ option, and needs no message and no knowledge of the network's speed, which a pa
 A machine sends at most about 4 MiB a round trip: 4 GB/s at 1 ms, but 50 MB/s between regions
 80 ms apart. The budget does not grow with the round trip, and no such network was measured.
 
+On 64 one-core machines with no cap, a paced step took 2,261 ms and an unpaced one 1,917. Those were
+3 and 7 steps, six minutes apart, so it may be drift. It may also be that a small buffer runs dry
+while the only core does something else.
+
 To repeat a row, change `_IN_FLIGHT_BYTES` and `_LEAST_SHARE_BYTES` in `agent/network.py`, or set the
 option in `limit_in_flight`.
