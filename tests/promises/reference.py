@@ -49,14 +49,27 @@ def reduce(reduction, values):
         case "gather":
             return np.stack(values)
         case "min" | "max":
-            return pairwise(values, np.minimum if reduction.op == "min" else np.maximum)
-    if np.issubdtype(reduction.dtype, np.integer):
-        return pairwise([value.astype(np.int64) for value in values], np.add)
+            return extreme(reduction, values)
+    if reduction.dtype in workload.INTEGERS:
+        wide = np.uint64 if np.issubdtype(reduction.dtype, np.unsignedinteger) else np.int64
+        total = pairwise([value.astype(wide) for value in values], np.add)
+        return total / len(values) if reduction.op == "mean" else total
     wide = np.float64 if reduction.dtype is np.float64 else np.float32
     total = pairwise([value.astype(wide, copy=False) for value in values], np.add)
     if reduction.op == "mean":
         total = total / wide(len(values))
     return np.where(np.isnan(total), wide(np.nan), total).astype(reduction.dtype)
+
+
+def extreme(reduction, values):
+    """NaN wins, and -0 is less than +0."""
+    stack, least = np.stack(values), reduction.op == "min"
+    best = stack.min(axis=0) if least else stack.max(axis=0)
+    if reduction.dtype in workload.INTEGERS:
+        return best
+    negative = np.signbit(stack).any(axis=0) if least else np.signbit(stack).all(axis=0)
+    best = np.copysign(best.astype(np.float64), np.where(negative, -1.0, 1.0))
+    return np.where(np.isnan(best), np.nan, best).astype(reduction.dtype)
 
 
 def evaluate(state):

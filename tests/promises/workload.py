@@ -16,6 +16,7 @@ import xxhash
 RECORDS = 4999  # A prime, so that every epoch ends in a short step.
 WEIGHTS = 1021
 HELD_OUT, HELD_OUT_BATCH, EVALUATE_EVERY = 211, 10, 6
+INTEGERS = [np.bool_, np.int8, np.uint8, np.int32, np.uint32, np.int64, np.uint64]
 _SPECIALS = [np.nan, -np.nan, np.inf, -np.inf, -0.0, 0.0, -0.0, 1e-40, -3e-45, 6e-8, 3e38]
 
 
@@ -83,7 +84,7 @@ def plan(spec, step, slots):
 def _any_reduction(rng, key, group, members):
     op = rng.choice(["sum", "sum", "mean", "min", "max", "broadcast", "gather", "barrier"])
     floats = [np.float64, np.float32, np.float16, ml_dtypes.bfloat16]
-    dtype = rng.choice(floats if op == "mean" else [*floats, np.int32, np.int64])
+    dtype = rng.choice(floats if rng.random() < 0.65 else INTEGERS)
     shape = rng.choice([(), (0,), (1,), (37,), (3, 5), (129, 33), (rng.randint(2, 20_000),)])
     return Reduction(key, op, group, members, dtype, shape, root=rng.choice(members))
 
@@ -99,16 +100,18 @@ def contribution(reduction, key, count, needed):
     key = _hash(f"{key} {reduction.name} {needed}")
     size = int(np.prod(reduction.shape))
     values = _noise(key, size)
-    if np.issubdtype(reduction.dtype, np.integer):
+    if reduction.dtype is np.bool_:
+        values = values > 0
+    elif np.issubdtype(reduction.dtype, np.integer):
         # Sums of these overflow 32 bits, and do not fit a float64 exactly.
         bits = values.view(np.int32).astype(reduction.dtype)
-        values = bits * 1_000_003 + key % 1009 if reduction.dtype is np.int64 else bits
+        values = bits * 1_000_003 + key % 1009 if bits.itemsize == 8 else bits
     elif reduction.dtype is np.float64:
         values = values.astype(np.float64) / 3
     else:
         values = values.copy()
     is_float = values.dtype.kind == "f"
-    if is_float and reduction.op in ("sum", "mean") and reduction.key != "grad" and size > 30:
+    if is_float and reduction.key != "grad" and size > 30:
         values[:24] = random.Random(key).choices(_SPECIALS, k=24)
         values[24:27] = -0.0, 1e-42, 1e-7
     with np.errstate(over="ignore"):
