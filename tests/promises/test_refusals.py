@@ -8,6 +8,9 @@ import pytest
 from .observer import SAMESTEP
 
 pytestmark = pytest.mark.slow
+OWN_SLOTS_DISAGREE = pytest.mark.xfail(
+    strict=True, reason="a key on which every rank's own slots disagree is left out of the commit"
+)
 
 PROGRAM = """
 import os, pathlib, signal, sys
@@ -25,6 +28,8 @@ def body(step):
         if step.number == 10 and flaw in ("retry", "replay"):
             grad += os.getpid()
         part.contribute("grad", grad)
+        if flaw == "uneven" and step.number == 10 and part.slot % 2:
+            part.contribute("extra", grad)
         if flaw == "lonely" and odd:
             part.contribute("extra", grad)
     grad = step.result("grad")
@@ -33,9 +38,15 @@ def body(step):
         os.kill(os.getpid(), signal.SIGKILL)
     return grad
 
+def mixed(part):
+    return {"grad": np.ones(8), "loss": 0 if part.slot % 2 else 0.5}
+
 data = samestep.Manifest.from_counts([999 if flaw == "data" else 1000])
-with samestep.join(data, seed=int(flaw == "seed"), global_batch=20, state=state) as job:
-    for step, grad in job.steps(body):
+settings = {"seed": int(flaw == "seed"), "slots": 8 if flaw in ("uneven", "mixed") else None}
+with samestep.join(data, global_batch=20, state=state, **settings) as job:
+    for step, grad in job.map_reduce(mixed) if flaw == "mixed" else job.steps(body):
+        if flaw == "mixed":
+            continue
         state["weights"] += grad
         state["momentum"] += flaw == "drift" and step.number == 9 and step.rank == 1
         if flaw == "replay" and step.number == 20 and not step.replayed:
@@ -61,6 +72,8 @@ def run(folder, flaw, *options):
         ("drift", 4, "momentum", 10),
         ("shape", 3, "grad", 10),
         ("lonely", 3, "extra", 10),
+        pytest.param("uneven", 3, "extra", 10, marks=OWN_SLOTS_DISAGREE),
+        pytest.param("mixed", 3, "loss", 0, marks=OWN_SLOTS_DISAGREE),
     ],
 )
 def test_a_flawed_program_is_stopped(tmp_path, flaw, code, named, committed):
