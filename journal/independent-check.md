@@ -50,6 +50,8 @@ the leader's disk wiped and only laggards left to talk to. The defects were in o
 
 ## A whole epoch
 
+This was the first run. [The current figures](../docs/scale.md#a-whole-epoch) are from the second round.
+
 `python -m tests.promises.epoch`, once, at commit e7379b3, on a 32-core AMD EPYC that other work
 kept overloaded. 3,200,031,111 ids in 48,000 files of log-normal sizes, 120,000 steps, 8 slots, 4 KiB
 vectors. Four machines of two workers, a spare, three coordinators and a shared checkpoint folder.
@@ -84,3 +86,39 @@ Each row is a stretch without faults. Memory is the largest process's, less what
 - An empty coordinator had caught up 3.2 s after its process was started, and by 3.8 s a majority
   that needed it had answered. Both include starting Python and polling `status`. At 12,000 steps
   the first figure was 1.2 s. Ten times the length was not run.
+
+## The second round
+
+The check was repeated on one commit, 1857d31, again without reading the implementation. Everything
+ran at once on the 32-core machine, and nothing was run twice.
+
+| Run | Size | Result |
+| --- | --- | --- |
+| `tests.promises`, seeds 101 to 124, 60 to 90 s each | 901 faults, 33,632 steps, 1.35 million results, 4,925 `status` answers | Every promise held |
+| `tests.promises.epoch` | [The figures](../docs/scale.md#a-whole-epoch) | Passed. From step 11,700 on, a coordinator stayed at 36 to 38 MiB |
+| `tests.simulation job --first 1000000 --seeds 100000` | 768,019 commits, 404 s on 10 cores | No seed failed |
+| `tests.soak --faults 1000 --seed 21` | 458 views, 2,266 steps | **Failed** at its final stop |
+| Over 100 short jobs and commands, to try the manual's claims | | **One broken promise** |
+
+Set beside the promises, the check had two gaps. It never called `map_reduce`, which packs keys, and
+it left out unsigned and boolean values, integer means, and NaN and signed zeros in `min` and `max`.
+`test_map_reduce.py` closes the first. Seeds 117 to 124 ran with the second closed. Neither hid a defect.
+
+**A step can commit without one of its sums.** If one rank's slots disagree on a key's dtype, shape or
+presence, that rank seems to send nothing for it. If that is so on every rank, nobody waits for the
+key, and the step commits. `{"loss": 0 if part.slot % 2 else 0.5}` is enough. `map_reduce` then raises
+`KeyError`. With a state, the corrected program is refused, since its replay has a sum that the
+ledger lacks. With `state=None` the job commits every step, yields none, and exits 0. The earlier
+tests of refusals gave each rank one slot, so they only ever set ranks against each other.
+`test_refusals.py` now has both forms.
+
+**An agent that restarts as the job stops waits for ever.** The soak's last burst restarted a spare,
+which the halt did not name. It was taken for a resume, and `status` went from `stopped` to
+`waiting`. That is the last of [the documented limits](../docs/failures.md#limits). The soak guards
+against it by counting agents, and probably counted the dead one that this replaced. The kept
+folder passed `verify`, and had the digest and the state of a run without faults. The soak did not
+reach its check for leaks.
+
+Two recoveries were slow, at 9 s and 12 s (seeds 105 and 107). Each followed damage to agents' disks,
+in a run that replayed hundreds of steps. A passing run keeps no logs, so whether a nearer
+checkpoint survived is not known.
