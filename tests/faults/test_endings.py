@@ -1,6 +1,8 @@
 """Stopping, resuming, extending and finishing, with faults at each."""
 
 import signal
+import time
+from pathlib import Path
 
 import pytest
 
@@ -148,6 +150,21 @@ def test_a_spare_that_sleeps_through_the_finish_leaves_when_it_wakes(make, fault
     job.start("agent-1").status(lambda status: len(status.agents) == 2)
     job.pause("agent-1")
     job.status(lambda status: len(status.agents) == 1)
+    trap.release()
+    job.status(lambda status: status.state == "finished")
+    job.resume("agent-1")
+    assert job.result() == fault_free(job)
+    assert len(job.passed("finished")) == 1
+
+
+def test_a_spare_that_is_first_heard_after_the_finish_does_not_run_the_job_again(make, fault_free):
+    job = make(machines=1)
+    trap = job.hold("between", 5, 0)
+    job.start("agent-1")
+    maps = Path(f"/proc/{job.processes['agent-1'].pid}/maps")
+    while "/msgspec/" not in maps.read_text():  # It has begun, but has most imports before it.
+        time.sleep(0.001)
+    job.pause("agent-1")
     trap.release()
     job.status(lambda status: status.state == "finished")
     job.resume("agent-1")

@@ -67,3 +67,10 @@ def test_setting_the_state_after_join_is_refused_although_all_ranks_do_it(shell)
     done = shell.run("run", "--workers", 4, "--dir", "run", PROGRAM, "late", code=4)
     assert "between `join` and the loop changed the state's key 'weights'" in done.err
     assert shell.committed_steps() == 0
+
+
+@pytest.mark.slow
+def test_a_line_of_the_loop_that_keeps_raising_on_one_rank_fails_the_job(shell):
+    done = shell.run("run", "--workers", 4, "--dir", "run", PROGRAM, "typo", code=1)
+    assert "3 times" in done.err
+    assert "NameError: at step 5" in done.err

@@ -8,9 +8,6 @@ import pytest
 from .observer import SAMESTEP
 
 pytestmark = pytest.mark.slow
-OWN_SLOTS_DISAGREE = pytest.mark.xfail(
-    strict=True, reason="a key on which every rank's own slots disagree is left out of the commit"
-)
 
 PROGRAM = """
 import os, pathlib, signal, sys
@@ -72,8 +69,8 @@ def run(folder, flaw, *options):
         ("drift", 4, "momentum", 10),
         ("shape", 3, "grad", 10),
         ("lonely", 3, "extra", 10),
-        pytest.param("uneven", 3, "extra", 10, marks=OWN_SLOTS_DISAGREE),
-        pytest.param("mixed", 3, "loss", 0, marks=OWN_SLOTS_DISAGREE),
+        ("uneven", 3, "extra", 10),
+        ("mixed", 3, "loss", 0),
     ],
 )
 def test_a_flawed_program_is_stopped(tmp_path, flaw, code, named, committed):

@@ -6,7 +6,9 @@ import logging
 import os
 import secrets
 import signal
+import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -41,6 +43,7 @@ def serve(
     threads: int,
     checkpoint_dir: Path | None,
     listen: str | None,
+    began_at: float,
     quiet_end: bool,
 ) -> Exit:
     """Runs until the leader says farewell, and returns the code that it gave."""
@@ -64,7 +67,7 @@ def serve(
         )
         host = agent.network.address.rpartition(":")[0]
         me = Machine(secrets.randbits(63), agent.network.address, workers, f"{host}:{folder}")
-        return await agent.serve(me, policy, quiet_end=quiet_end)
+        return await agent.serve(me, policy, began_at, quiet_end=quiet_end)
 
     try:
         return run(main())
@@ -90,10 +93,10 @@ class Agent:
         self._pool, self._pool_step = memory.Pool(), 0
         self._farewell: asyncio.Future[Farewell] = loop.create_future()
 
-    async def serve(self, me: Machine, policy: Policy, *, quiet_end: bool) -> Exit:
+    async def serve(self, me: Machine, policy: Policy, began_at: float, *, quiet_end: bool) -> Exit:
         self._member = member = Member(self, me, policy)
         self.workers.connect(member)
-        self.network.connect(member, me, self._with_pids)
+        self.network.connect(member, me, partial(self._completed, began_at))
         self._loop.add_signal_handler(signal.SIGTERM, member.request_stop)
         self._loop.add_signal_handler(signal.SIGINT, self.leave, Farewell(Exit.INTERRUPTED, ""))
         farewell = Farewell(Exit.INTERRUPTED, "")
@@ -129,5 +132,6 @@ class Agent:
         if not self._farewell.done():
             self._farewell.set_result(farewell)
 
-    def _with_pids(self, beat: Beat) -> Beat:
-        return replace(beat, pid=os.getpid(), worker_pids=self.workers.pids)
+    def _completed(self, began_at: float, beat: Beat) -> Beat:
+        age_s = time.monotonic() - began_at
+        return replace(beat, age_s=age_s, pid=os.getpid(), worker_pids=self.workers.pids)

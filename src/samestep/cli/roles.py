@@ -6,6 +6,7 @@ from typing import Annotated
 
 from typer import Exit, Option
 
+from samestep.cli import BEGAN_AT
 from samestep.cli.options import (
     MAX_MACHINES,
     SECRET_VARIABLE,
@@ -90,6 +91,7 @@ def agent(
         threads=options.threads,
         checkpoint_dir=options.checkpoint_dir and options.checkpoint_dir.absolute(),
         listen=listen,
+        began_at=BEGAN_AT,
         quiet_end=quiet_end,
     )
     raise Exit(code)

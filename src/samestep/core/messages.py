@@ -132,6 +132,7 @@ class Beat(Record, frozen=True, tag=True):
     saved: Saved | None = None
     exited: bool = False  # Every worker has exited 0.
     stop: bool = False
+    age_s: float = 0.0  # How long ago its process began.
     pid: int = 0
     worker_pids: tuple[int, ...] = ()
     unhurried: bool = False  # Some rank is at work that no deadline applies to.

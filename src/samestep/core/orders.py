@@ -96,6 +96,7 @@ class Crashing(Record, frozen=True, tag=True):
     detail: str
     code: Exit | None = None
     traceback: str = ""
+    line: int | None = None  # Of the program, if that code is not retried: it is outside a body.
 
 
 ToWorker = Go | Result | Committed | Donate | Admit | Farewell | Grant | Answer

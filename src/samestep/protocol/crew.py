@@ -91,6 +91,7 @@ class Crew:
         self.seats: list[Seat] = []
         self._workers = workers
         self._world_size = self._runs = 0
+        self._loop_crashes: Counter[tuple[int, int]] = Counter()
         self._deaths: Counter[tuple[int | None, int, bool]] = Counter()
 
     @property
@@ -169,6 +170,10 @@ class Crew:
             raise Verdict(words.code, f"rank {seat.rank}, {where}: {words.detail}")
         self._deaths[seat.step, seat.index, killed] += 1
         count = self._deaths[seat.step, seat.index, killed]
+        if words.line is not None and seat.step is not None:
+            # Its replacement skips that code, so the job would limp on and seem to succeed.
+            self._loop_crashes[seat.index, words.line] += 1
+            count = max(count, self._loop_crashes[seat.index, words.line])
         if count >= (MAX_KILLS if killed else MAX_CRASHES):
             hint = "The machine may have too little memory." if killed else words.detail
             reason = f"{story}, {count} times.\n{hint}".strip()

@@ -72,7 +72,7 @@ def _disagreement(name: Name, variants: dict[Spec, dict[int, bool]]) -> str:
         f"the ranks disagree on the {aspect} of key {label(name)!r}: "
         f"{aspects[0][aspect]} on {_ranks(first_ranks)}, "
         f"but {aspects[1][aspect]} on {_ranks(second_ranks)}"
-    )
+    ) + (", whose own slots differ" if first_ranks.keys() & second_ranks.keys() else "")
 
 
 def _aspects(spec: Spec) -> dict[str, str]:

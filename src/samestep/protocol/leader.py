@@ -44,6 +44,7 @@ class Leader:
         self._abort = ""
         self._ending: Farewell | None = None
         self._resize: Resize | None = None
+        self._halted: tuple[Halt, float] | None = None
 
     @property
     def wanted_machines(self) -> int:
@@ -64,7 +65,7 @@ class Leader:
 
     def beat(self, beat: Beat) -> None:
         agent, standing = beat.machine.id, self.standing
-        if farewell := self._history.farewells.get(agent):
+        if farewell := self._history.farewells.get(agent) or self._missed_halt(beat):
             self._port.send(agent, farewell)
             return
         if not self.roster.hear(beat, self._port.now()):
@@ -118,6 +119,7 @@ class Leader:
             case Halt():
                 self._seat()
                 self._say_farewell(entry.agents)
+                self._halted = entry, self._port.now()
                 self._ending, self._stopping = None, False
                 self._call_roll("")
             case _ if self.standing.task is not Task.WAIT and not isinstance(entry, Resize):
@@ -321,6 +323,15 @@ class Leader:
         briefing = Briefing(self.standing, view)
         for agent in self.roster.beats:
             self._port.send(agent, briefing)
+
+    def _missed_halt(self, beat: Beat) -> Farewell | None:
+        """An agent that began before the halt is no request to resume, though unheard by then."""
+        if self._halted is None or self._halted[0] is not self._history.halt:
+            return None
+        halt, halted_at = self._halted
+        # The steady clock leaves out a pause, and the date may jump. Believe the longer time.
+        since_s = max(self._port.now() - halted_at, self._port.date() - halt.time)
+        return Farewell(halt.code, halt.reason) if beat.age_s > since_s else None
 
     def _say_farewell(self, agents: tuple[int, ...]) -> None:
         for agent in agents:

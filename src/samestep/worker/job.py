@@ -74,7 +74,7 @@ class Job:
         if link.state is not None:
             raise UsageError("a program may call `samestep.join` only once")
         self._session, self._order, self._feed, self._state = link, order, feed, state
-        self._finished = self._in_step = False
+        self._finished = False
         self._steps_run = 0
         link.state = state
         link.queue(Joined(start))
@@ -126,14 +126,14 @@ class Job:
         Each record counts once, and the bits are the same at any world size. The ranks that make
         this call share the work, and none has to. No deadline applies, and no digest includes it.
         """
-        if self._in_step:
+        if self._session.in_body:
             raise UsageError("evaluate belongs in the loop or after it, not in a body or function")
         corpus = manifest if isinstance(manifest, Manifest) else Manifest.load(manifest)
-        self._in_step = True
+        self._session.in_body = True
         try:
             return self._evaluator.evaluate(corpus, function, whole_number("batch", batch, 1))
         finally:
-            self._in_step = False
+            self._session.in_body = False
 
     @contextmanager
     def unhurried(self) -> Iterator[None]:
@@ -161,7 +161,7 @@ class Job:
         self, body: Callable[[Step, Run], Any], collect: Callable[[Any, Run], Value]
     ) -> list[tuple[Step, Value]]:
         """Carries out one order from the agent. Returns the step, if it ran and was committed."""
-        if self._in_step:
+        if self._session.in_body:
             raise UsageError("a loop over steps cannot begin inside a body, or after one raised")
         if self._joined_with is not None:
             now, why = self._state.digests(0, whole=True), "Every restart runs it again"
@@ -179,7 +179,7 @@ class Job:
             return []
         run = Run(self._session, go)
         step = Step(run, self._order, self._feed)
-        self._in_step = True
+        self._session.in_body = True
         try:
             before = self._state.digests(number, whole=True) if go.check_all else None
             value = self._run_body(body, step, run) if task is Task.RUN else None
@@ -189,7 +189,7 @@ class Job:
             committed = []
         finally:
             run.release()
-        self._in_step, self._steps_run = False, self._steps_run + 1
+        self._session.in_body, self._steps_run = False, self._steps_run + 1
         self._session.pool.age()
         self._evaluator.reached(number + bool(committed))
         seed_generators(loop_seed(self._order.seed, number))

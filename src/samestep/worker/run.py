@@ -102,6 +102,9 @@ class Run:
     def wait_for(self, name: Name) -> None:
         self._check_open()
         if name not in self._results:
+            for spec in self._sums if len(self.held) > 1 else ():
+                if spec.name == name:
+                    self._sums[spec].give_up()
             self._session.queue(Waiting(self._number, name))
         while name not in self._results:
             self._receive()
@@ -115,6 +118,8 @@ class Run:
         """Says that the body has returned, and waits for the commit."""
         self._check_open()
         self.open = False
+        for sums in self._sums.values():
+            sums.give_up()
         self._sums.clear()
         self._buffers.clear()
         read_us, compute_us = round(self.read_s * 1e6), round((busy_s - self.read_s) * 1e6)

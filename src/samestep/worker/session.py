@@ -39,6 +39,7 @@ class Session:
         self.pool = memory.Pool()
         self.state: State | None = None
         self.waited_s = 0.0
+        self.in_body = False  # It stays set if the body raises.
         self._channel = Channel(descriptor, Envelope[ToWorker])
         self._post = Post(private=True)
         self._put_back: deque[tuple[ToWorker, Bytes | None]] = deque()
@@ -124,7 +125,8 @@ def report_crash(error: Exception) -> NoReturn:
         while frames and frames.tb_next and frames.tb_frame.f_code.co_filename != sys.argv[0]:
             frames = frames.tb_next
         story = _sendable(traceback.format_exception(type(error), error, frames))
-        words = Crashing(_sendable(traceback.format_exception_only(error)), None, story)
+        line = frames.tb_lineno if frames and not session().in_body else None
+        words = Crashing(_sendable(traceback.format_exception_only(error)), None, story, line)
         if isinstance(error, UsageError):
             words = Crashing(_sendable([str(error)]), Exit.USAGE, story)
         try:

@@ -51,6 +51,13 @@ class Subtrees:
         assert memory is not None
         self._send(node.span, memory)
 
+    def give_up(self) -> None:
+        """Sends what still waits for a slot that will not come, so that the step cannot commit."""
+        while self._waiting:
+            node = self._waiting.pop()
+            assert node.memory is not None
+            self._send(node.span, node.memory)
+
     def _pair(self, a: _Node, b: _Node) -> bool:
         return tree.siblings(min(a.span, b.span), max(a.span, b.span), self._spec.leaves)
 

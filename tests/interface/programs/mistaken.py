@@ -35,6 +35,8 @@ try:
         if sys.argv[1] == "late":
             state["weights"][:] = 5
         for step, _ in job.steps(body):
+            if mistake == "typo" and step.number % 2:
+                raise NameError(f"at step {step.number}")
             if mistake == "leaves":
                 break
             state["weights"] += step.rank if mistake == "drift" else 1
