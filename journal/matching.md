@@ -24,6 +24,15 @@ The answers are given at different times, and a slow network looks the same as a
 makes the verdict safe is that contributions only grow: the first rank to wake would need a
 reduction that is complete in those answers. If there is none, no rank can wake.
 
+## The hole in it
+
+All of this assumed that an agent hears of every key. But a worker with several slots holds a
+contribution back until its sibling comes. If the slots of *every* rank disagreed, say `0` from one
+and `0.5` from the next, no agent heard of the key, nothing stalled, and the step was committed
+without it. The simulator's model workers send each leaf at once, and our own tests made mistakes
+with one slot a rank, so it took the second outside check to find it. A worker now sends whatever is
+still waiting when its body returns, and the usual diagnosis does the rest.
+
 ## Ranks with no slot
 
 A step keeps its slot count, so after growing, or in a replay on a larger cluster, some ranks hold

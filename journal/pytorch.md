@@ -55,5 +55,6 @@ Most of this ran on a 32-core AMD EPYC at a load of 30 to 60. The first run of
 computing, and the next gave 0.60. The change cannot explain more than 10 ms of that. A control
 with only a barrier showed the rest: waiting for the slowest rank cost about 200 ms a step, as much
 as all of samestep's figure. A third run, at a load of 5 to 17, gave 0.25. On 32 workers two runs
-gave 0.44 and 0.55. So each size has met the aim once and missed it once, and both want a quiet
-machine. The table is in `docs/pytorch.md`.
+gave 0.44 and 0.55. The table in `docs/pytorch.md` is a later run of three rounds, with the same
+`malloc` settings for every system, which gave 0.68 and 0.65. We count the aim as missed. What is
+left above the barrier is probably the two passes over the gradient, into shared memory and out.
