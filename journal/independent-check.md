@@ -90,7 +90,7 @@ Each row is a stretch without faults. Memory is the largest process's, less what
 ## The second round
 
 The check was repeated on one commit, 1857d31, again without reading the implementation. Everything
-ran at once on the 32-core machine, and nothing was run twice.
+ran at once on the 32-core machine, and nothing was run twice. Both findings are now fixed.
 
 | Run | Size | Result |
 | --- | --- | --- |
@@ -104,21 +104,52 @@ Set beside the promises, the check had two gaps. It never called `map_reduce`, w
 it left out unsigned and boolean values, integer means, and NaN and signed zeros in `min` and `max`.
 `test_map_reduce.py` closes the first. Seeds 117 to 124 ran with the second closed. Neither hid a defect.
 
-**A step can commit without one of its sums.** If one rank's slots disagree on a key's dtype, shape or
-presence, that rank seems to send nothing for it. If that is so on every rank, nobody waits for the
-key, and the step commits. `{"loss": 0 if part.slot % 2 else 0.5}` is enough. `map_reduce` then raises
-`KeyError`. With a state, the corrected program is refused, since its replay has a sum that the
-ledger lacks. With `state=None` the job commits every step, yields none, and exits 0. The earlier
+**A step could commit without one of its sums.** If one rank's slots disagreed on a key's dtype, shape
+or presence, that rank sent nothing for it. If that was so on every rank, nobody waited for the
+key, and the step committed. `{"loss": 0 if part.slot % 2 else 0.5}` was enough. `map_reduce` then raised
+`KeyError`. With a state, the corrected program was refused, since its replay had a sum that the
+ledger lacked. With `state=None` the job committed every step, yielded none, and exited 0. The earlier
 tests of refusals gave each rank one slot, so they only ever set ranks against each other.
-`test_refusals.py` now has both forms.
+`test_refusals.py` now has both forms. The fix: when the body returns, the worker sends the
+contributions that still wait for a sibling slot.
 
-**An agent that restarts as the job stops waits for ever.** The soak's last burst restarted a spare,
+**An agent that restarted as the job stopped waited for ever.** The soak's last burst restarted a spare,
 which the halt did not name. It was taken for a resume, and `status` went from `stopped` to
-`waiting`. That is the last of [the documented limits](../docs/failures.md#limits). The soak guards
+`waiting`. That was a documented limit. The soak guards
 against it by counting agents, and probably counted the dead one that this replaced. The kept
 folder passed `verify`, and had the digest and the state of a run without faults. The soak did not
-reach its check for leaks.
+reach its check for leaks. The fix: an agent tells the leader its age, and one older than the halt
+is sent away. [A narrower limit](../docs/failures.md#limits) remains.
 
 Two recoveries were slow, at 9 s and 12 s (seeds 105 and 107). Each followed damage to agents' disks,
 in a run that replayed hundreds of steps. A passing run keeps no logs, so whether a nearer
 checkpoint survived is not known.
+
+## The third round
+
+On 7adbd90, which has both fixes, again without reading the implementation. Nothing was run twice.
+
+| Run | Size | Result |
+| --- | --- | --- |
+| `tests.soak --faults 1000 --seed 21` | 1,002 faults, 471 views, 2,996 steps | Passed, with no leak |
+| `tests.promises`, seeds 201 to 212, 60 s each | 394 faults, 12,113 steps, 524,915 results, 2,136 `status` answers | Every promise held. One recovery took 11 s (seed 212) |
+| `tests.simulation job --first 2000000 --seeds 30000` | 230,248 commits | No seed failed |
+| The fix's two new tests, and the two cases that it unmarked | 4 | All fail on the commit before, and pass on this one. No check was eased |
+| Short jobs whose slots disagree | 232, and 9 sound ones that finished | 207 stopped before the step committed, naming the key. **The other 25 are broadcasts** |
+
+The soak's seed does not fix its timing, so the better evidence for the second fix is its test,
+which holds a spare back until the job has finished.
+
+The short jobs were a seeded sample, not every combination. Slots disagreed on a key's presence,
+shape, dtype, op, group or kind of call, or returned an empty dict to `map_reduce`. They had 1 to 3
+workers, 2, 5 or 8 slots, arrays of up to 3.2 MB, and keys that were waited for or not. Reductions,
+groups, buffers, gathers, barriers and `map_reduce` always stopped.
+
+**A step can commit without a broadcast that nobody waits for.** A call by a slot other than the
+root seems to send nothing, so it is never compared. No job was handed a wrong value.
+
+| The slots' disagreement | Jobs | What happened on 7adbd90 |
+| --- | --- | --- |
+| The root skips the call, or names another root, and nobody waits | 7 | The step commits without the key. If a rank waits, the job stops and names it |
+| Other slots skip the call, or name another group | 12 | The step commits with the key, though the manual says that the job stops |
+| Other slots pass another shape or dtype | 6 | Their arrays are ignored, as documented |
