@@ -33,6 +33,10 @@ without it. The simulator's model workers send each leaf at once, and our own te
 with one slot a rank, so it took the second outside check to find it. A worker now sends whatever is
 still waiting when its body returns, and the usual diagnosis does the rest.
 
+Broadcast had a hole of the same kind. Only the root sent anything, so if the root skipped the call
+and nobody waited, the step committed. Every slot's call now also joins a barrier named after the
+root, which no digest includes.
+
 ## Ranks with no slot
 
 A step keeps its slot count, so after growing, or in a replay on a larger cluster, some ranks hold

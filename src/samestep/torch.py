@@ -203,7 +203,7 @@ def _run_step(model: nn.Module, loss: LossFunction, step: Step) -> _Outcome:
 
     total_weight, total_loss = step.result(_TALLY).tolist()
     mean_loss = total_loss / total_weight if total_weight else float("nan")
-    for part in step.parts[:1]:
+    for part in step.parts:
         part.broadcast(_LOSS, mean_loss, root=0)
     gradients = []
     for bucket in buckets:

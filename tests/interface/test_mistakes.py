@@ -25,6 +25,7 @@ def case(mistake, code, words, *, slow=True):
         case("membership", 3, "slots [0-3] on ranks 0-1, 3, but slots [2-3] on rank 2"),
         case("extra", 3, "key 'extra' came from rank 2, but not from every slot of ranks 0-1, 3"),
         case("unknown", 3, "key 'nothing', which no rank contributed"),
+        case("root", 3, "key 'news (broadcast from slot 3)' came from rank 2, but not"),
         case("leaves", 3, "rank 2 left the loop"),
         case("twice", 2, "slot 2 contributed key 'g/grad' twice"),
         case("impure", 4, "the body changed the state's key 'weights'"),

@@ -18,7 +18,10 @@ Name = tuple[str, str]
 """A group's name and a key. The group of all ranks has the empty name."""
 
 KEY_LIST: Name = ("", "")
-"""Where `map_reduce` lists its keys for ranks that have no records. No digest includes it."""
+"""Where `map_reduce` lists its keys for ranks that have no records."""
+
+ROOT_CHECK = " (broadcast from slot "
+"""Marks the key of the barrier by which all slots agree on a broadcast's root."""
 
 
 class Spec(Record, frozen=True, cache_hash=True, dict=True):
@@ -35,6 +38,11 @@ class Spec(Record, frozen=True, cache_hash=True, dict=True):
     @property
     def name(self) -> Name:
         return self.group, self.key
+
+    @property
+    def internal(self) -> bool:
+        """Whether the library made it for its own ends, so that no digest includes it."""
+        return self.name == KEY_LIST or (self.shape == (0,) and ROOT_CHECK in self.key)
 
     @property
     def result_shape(self) -> tuple[int, ...]:

@@ -13,7 +13,7 @@ from samestep.core.entries import Timing
 from samestep.core.errors import Exit
 from samestep.core.messages import Outcome, Stall, Vote
 from samestep.core.orders import Contribution, Done, Result, Waiting
-from samestep.core.spec import KEY_LIST, Name, Spec, label, spell
+from samestep.core.spec import Name, Spec, label, spell
 from samestep.protocol.crew import Crew, Seat
 from samestep.protocol.exchange import Exchange
 from samestep.protocol.layout import Layout, vote_team
@@ -172,7 +172,7 @@ class Attempt:
         if spec in self._packs:
             pieces = ((each.spec, data[each.start : each.stop]) for each in self._packs[spec])
             outcomes = [_outcome(each, piece, arithmetic.checksum(piece)) for each, piece in pieces]
-        for outcome in outcomes if name != KEY_LIST else ():
+        for outcome in () if spec.internal else outcomes:
             if self._earlier.setdefault(outcome.spec.name, outcome).checksum != outcome.checksum:
                 self._fail(self._not_reproducible(outcome.spec.name))
                 return

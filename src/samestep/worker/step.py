@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from samestep.core.arithmetic import OPS
 from samestep.core.errors import UsageError
 from samestep.core.order import Order
-from samestep.core.spec import Name, Op
+from samestep.core.spec import ROOT_CHECK, Name, Op
 from samestep.data.feed import Feed
 from samestep.worker.group import Group
 from samestep.worker.run import MAX_KEY_LENGTH, Run
@@ -129,32 +129,35 @@ class Part:
         """Starts a reduction and returns at once. Every slot of the group must do this."""
         if op not in OPS:
             raise UsageError(f"key {key!r}: op must be one of {', '.join(OPS)}, not {op!r}")
-        self._give(key, array, op, group)
+        self._give(name_of(key, group), array, op, group)
 
     def gather(self, key: str, array: Any, *, group: Group | None = None) -> None:
         """The result stacks every slot's array, by rising slot."""
-        self._give(key, array, "gather", group)
+        self._give(name_of(key, group), array, "gather", group)
 
     def barrier(self, key: str, *, group: Group | None = None) -> None:
         """`step.result(key)` then waits until every slot of the group has come this far."""
-        self._give(key, _NO_VALUES, "max", group)
+        self._give(name_of(key, group), _NO_VALUES, "max", group)
 
     def broadcast(self, key: str, array: Any, *, root: int = 0, group: Group | None = None) -> None:
         """The result is slot `root`'s array. Other slots' arrays are ignored, and may be None."""
         slots = range(self._place[2]) if group is None else group.slots
         if root not in slots:
             raise UsageError(f"key {key!r}: the root, slot {root}, is not in the group")
+        name = name_of(key, group)
+        # Only the root sends the array, so without this a disagreement could pass unseen.
+        self._give((name[0], f"{key}{ROOT_CHECK}{root})"), _NO_VALUES, "max", group)
         if self.slot == root:
             leaf = slots.index(root)
-            self._give(key, array, "broadcast", group, range(leaf, leaf + 1))
+            self._give(name, array, "broadcast", group, range(leaf, leaf + 1))
 
     def _give(
-        self, key: str, array: Any, op: Op, group: Group | None, leaves: range | None = None
+        self, name: Name, array: Any, op: Op, group: Group | None, leaves: range | None = None
     ) -> None:
-        name, slots = name_of(key, group), self._place[2]
+        slots = self._place[2]
         if group is not None and (self.slot not in group or group.slots[-1] >= slots):
             raise UsageError(
-                f"key {key!r}: {group!r} must hold this part's slot, {self.slot}, "
+                f"key {name[1]!r}: {group!r} must hold this part's slot, {self.slot}, "
                 f"and no slot past the step's last, {slots - 1}"
             )
         leaves = leaves or range(slots if group is None else len(group.slots))

@@ -20,6 +20,7 @@ def body(step):
     part.contribute("grad", array, op="max" if wrong == "op" else "sum", group=group)
     if wrong == "extra":
         part.contribute("extra", 1)
+    part.broadcast("news", 1, root=3 if wrong == "root" else 2)
     if wrong == "twice":
         part.contribute("grad", array, group=group)
     if wrong == "unknown":
