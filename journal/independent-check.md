@@ -153,3 +153,25 @@ root seems to send nothing, so it is never compared. No job was handed a wrong v
 | The root skips the call, or names another root, and nobody waits | 7 | The step commits without the key. If a rank waits, the job stops and names it |
 | Other slots skip the call, or name another group | 12 | The step commits with the key, though the manual says that the job stops |
 | Other slots pass another shape or dtype | 6 | Their arrays are ignored, as documented |
+
+The fix: every slot's call also joins a barrier named after the root.
+
+## The fourth round
+
+On a8c1250, which has that fix, again without reading the implementation. Nothing was run twice.
+
+| Run | Size | Result |
+| --- | --- | --- |
+| `tests.promises`, seeds 301 to 309, 60 s each | 320 faults, 12,907 steps, 507,386 results, 1,935 `status` answers | Every promise held, with no slow recovery |
+| The third round's flawed broadcasts | 42, with the 19 that had committed | All stopped before the step committed, with exit 3 and the key's name |
+| Its sound jobs, and those whose other slots pass another shape or dtype | 9 and 6 | All finished |
+| New jobs whose slots disagree on a broadcast's presence, root, group or kind of call, and nobody waits | 57 | All stopped before the step committed, with exit 3 and the key's name |
+| A root outside the group, or a slot that calls twice | 9 | All stopped before the step committed, with exit 2 and the key's name |
+| New sound broadcasts: a moving root, one key in three groups, a key of 1,000 characters, 3.2 MB, ignored arrays | 15 | All finished, with the root's values |
+
+The short jobs had 1 to 3 workers. My script expected exit 3 of every flawed job, and so flagged the
+nine that exited 2. That is the documented code for a misuse of the interface. The soak and the
+simulation were not repeated.
+
+The barrier's name shows in messages, as in `key 'culprit (broadcast from slot 0)' came from rank 0,
+but not from every slot of rank 0`. That gives the key and the root, but not the slot that is missing.
