@@ -205,10 +205,14 @@ class _Disk:
                 return
 
     def _sync(self, writes: list[Write]) -> bool:
+        logged = False
         while True:
             try:
                 self._ledger.write(writes)
             except DataError as error:
+                if not logged:  # At once, since the job goes on and may soon be over.
+                    log.warning("%s", error)
+                    logged = True
                 self._report(0, error)
                 if self._closing.wait(_RETRY_S):
                     return False

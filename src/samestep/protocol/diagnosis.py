@@ -43,7 +43,7 @@ def diagnose(stalls: Sequence[Stall], *, step: int, slots: int, world_size: int)
     for name, waiting in awaited.items():
         key = repr(label(name)) if name != KEY_LIST else "the keys of `map_reduce`"
         if name not in specs:
-            complaints.append(f"{_ranks(waiting)} wait for key {key}, which no rank contributed")
+            complaints.append(f"key {key}, which no rank contributed, holds up {_ranks(waiting)}")
             continue
         ((spec, ranks),) = specs[name].items()
         owing = [r for r in held if not ranks.get(r) and range(*spec.leaves_of(held[r]))]
@@ -53,7 +53,7 @@ def diagnose(stalls: Sequence[Stall], *, step: int, slots: int, world_size: int)
                 f"key {key} came from {_ranks(ranks)}, but not from every slot of {_ranks(owing)}"
             )
         elif outside := [rank for rank in waiting if not spec.reaches(held[rank])]:
-            complaints.append(f"{_ranks(outside)} wait for key {key}, but are not in its group")
+            complaints.append(f"key {key} holds up {_ranks(outside)}, outside its group")
         else:
             coming = True
     if complaints and (hopeless or not coming):
