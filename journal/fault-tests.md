@@ -94,3 +94,27 @@ beforehand, so it is stopped, and the run without faults goes to the same step.
 
 A leak cannot show in a process that is killed every few seconds, so one agent and one coordinator
 are spared. Six other soaks, of 700 to 1,503 faults and one with 4 MB vectors, were flat too.
+
+## On separate machines
+
+The outside check's worker ran on five machines of 2 workers, with two spares and three
+coordinators, for 8,642 steps. In turn:
+
+1. One coordinator's disk was held to 20 operations a second. Meanwhile one machine could not send,
+   and then the leader's machine could not receive.
+2. Every machine lost power, and with it its unsynced writes. The job replayed 276 steps.
+3. A machine with a coordinator and ranks was destroyed, and replaced by an empty one. Six seconds
+   after that one started, another coordinator was killed, so the majority needed the new one.
+4. The leader's clock went an hour ahead and a worker machine's an hour back. Then a worker was
+   killed, and the job was stopped.
+
+The checker found that all 664,264 contributions and 605,159 results kept every promise, and
+`verify` passed. We took the two known hours off the skewed records' times, so that it could run
+with `--skew 0.1`. The recorder of `status` answers failed to start there, because `samestep` was
+not installed as a command. So on separate machines only what workers saw was checked.
+
+## A test that failed once
+
+`test_a_leader_with_a_full_disk_gives_way` got the right model, but found no word of the full disk
+in the log. The coordinator logged it only after a second of waiting, and the job had become quick
+enough to finish first. A disk's error is now logged at once.
