@@ -34,9 +34,20 @@ is idle needs no clock, but would call the function twice at the tail of every p
 **What names an evaluation.** A count of calls fails, since some ranks skip a call and a new worker
 missed them all. The key is a digest of the step, the whole state, the manifest, the batch and the
 call stack's lines, with a count among equal calls. A wrong "different" only costs time. A wrong
-"same" needs ranks that pass different functions from one line, which the manual forbids. Having
-every rank evaluate the first part, and keying on its bits, would catch even that. It was left out
-because every pass would then run that part once for each rank.
+"same" needs ranks that pass different functions from one line. At first the manual only forbade
+that, and such ranks got mixed sums.
+
+**Looks raise suspicion, and results convict.** These ways to catch it were weighed, not timed:
+
+| Way | Why not |
+| --- | --- |
+| Stop when digests of the functions differ | A wrapper that logs on rank 0, or a file name with the rank in it, would stop a correct job |
+| Put the digests in the key | Never wrong, but a function that reads the rank would make every rank do the whole pass |
+| Every rank repeats one part, always | It sees the environment too, but repeats side effects in every pass of every job, and misses code that differs on a rare record |
+
+So each result names the function that made it, and the answer carries a few of those witnesses.
+Other code is rare, and costs a second pass, which is exact. Other values are common, and cost three
+parts, which is a sample. Ranks whose functions look alike repeat nothing.
 
 **Tasks are aligned subtrees of parts**, so their size cannot change a bit, and the leader holds
 only the subtrees that still lack a sibling.

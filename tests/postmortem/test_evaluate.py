@@ -95,6 +95,54 @@ def test_a_mistake_stops_the_job(shell, mistake, words):
     assert words in run.err
 
 
+UNLIKE_JOB = """
+import sys, time, functools, samestep
+
+def count(part, weight=1, label=""):
+    time.sleep(0.02)
+    return {"count": weight * len(part.ids)}
+
+def count_but_one(part):
+    return count(part, weight=part.slot != 17)
+
+data = samestep.Manifest.from_counts([40])
+with samestep.join(data, seed=1, global_batch=8, steps=1, state=None) as job:
+    list(job.map_reduce(count))
+    function = {
+        "code": count_but_one if job.rank else count,
+        "partial": functools.partial(count, weight=1 + job.rank),
+        "rank": lambda part: count(part, 1 + job.rank),
+        "wrapped": (lambda part: count(part)) if job.rank else count,
+        "labelled": functools.partial(count, label=f"rank {job.rank}"),
+    }[sys.argv[1]]
+    print("total", job.evaluate(data, function, batch=2)["count"])
+"""
+
+
+def run_unlike(shell, how, code):
+    (shell.folder / "job.py").write_text(UNLIKE_JOB)
+    layout = "--workers", 2, "--coordinators", 1
+    return shell.run("run", "--dir", "run", *layout, "job.py", how, code=code)
+
+
+@pytest.mark.parametrize(
+    ("how", "words"),
+    [
+        ("code", "passed different functions to one call of evaluate: count"),
+        pytest.param("partial", "functions that read different values", marks=slow),
+        pytest.param("rank", "functions that read different values", marks=slow),
+    ],
+)
+def test_ranks_that_evaluate_different_things_stop_the_job(shell, how, words):
+    assert words in run_unlike(shell, how, code=2).err
+
+
+@slow
+@pytest.mark.parametrize("how", ["wrapped", "labelled"])
+def test_functions_that_only_look_different_are_no_mistake(shell, how):
+    assert run_unlike(shell, how, code=0).out.count("total 40") == 2
+
+
 TORCH_JOB = """
 import sys, torch, samestep
 

@@ -14,6 +14,9 @@ from samestep.core.entries import Record
 from samestep.core.errors import UsageError
 from samestep.core.tree import Span
 
+WITNESSES = 3
+"""The most parts that a rank does again, to compare its function with the others'."""
+
 
 class Value(Record, frozen=True):
     dtype: str  # As the function returned it. `data` has the partial dtype.
@@ -30,6 +33,23 @@ class Value(Record, frozen=True):
 Sums = dict[str, Value]
 
 
+class Identity(Record, frozen=True):
+    """Digests of a function's instructions, and of the values that it is seen to read."""
+
+    code: int
+    values: int
+    name: str
+
+
+class Witness(Record, frozen=True):
+    """What one rank's function gave for one part, so that a rank with another can compare."""
+
+    function: Identity
+    rank: int
+    slot: int
+    digest: int
+
+
 class Wanted(Record, frozen=True, tag=True):
     """From a worker: it needs this evaluation's answer, and will do a task towards it."""
 
@@ -37,6 +57,7 @@ class Wanted(Record, frozen=True, tag=True):
     tasks: int
     done: int | None = None  # The task that it has just finished,
     sums: Sums | None = None  # with these sums.
+    witness: Witness | None = None
 
 
 class Evaluated(Record, frozen=True, tag=True):
@@ -65,6 +86,7 @@ class Answer(Record, frozen=True, tag=True):
     key: int
     sums: Sums
     error: str = ""
+    witnesses: tuple[Witness, ...] = ()  # A few for each function that has a share in the sums.
 
 
 class TreeSum:

@@ -7,11 +7,21 @@ counts, and nothing is stored: agents repeat themselves, and a new leader starts
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import chain
 
 from msgspec.structs import replace
 
 from samestep.core.errors import UsageError
-from samestep.core.evaluation import Answer, Ask, Grant, TreeSum, Wanted
+from samestep.core.evaluation import (
+    WITNESSES,
+    Answer,
+    Ask,
+    Grant,
+    Identity,
+    TreeSum,
+    Wanted,
+    Witness,
+)
 from samestep.protocol.crew import Crew, Seat
 from samestep.protocol.ports import MemberPort
 
@@ -33,6 +43,7 @@ class _Evaluation:
         self.sum = TreeSum(tasks)
         self.agents: set[int] = set()
         self.asked_at = 0.0
+        self.witnesses: dict[Identity, list[Witness]] = {}
         self._fresh = iter(range(tasks))
         self._done: set[int] = set()
         self._leases: dict[int, _Lease] = {}  # Oldest first.
@@ -46,6 +57,10 @@ class _Evaluation:
             if (lease := self._leases.pop(task, None)) and lease.worker == worker:
                 self._longest_s = max(self._longest_s, now - lease.since)
             self.sum.add(task, wanted.sums)
+            if witness := wanted.witness:
+                kept = self.witnesses.setdefault(witness.function, [])
+                if len(kept) < WITNESSES:
+                    kept.append(witness)
 
     def give(self, worker: Worker, now: float) -> int | None:
         task = self._held.get(worker)
@@ -84,7 +99,8 @@ class Farm:
         except UsageError as error:
             return self._close(Answer(key, {}, str(error)))
         if evaluation.sum.total is not None:
-            self._close(Answer(key, evaluation.sum.total))
+            witnesses = tuple(chain.from_iterable(evaluation.witnesses.values()))
+            self._close(Answer(key, evaluation.sum.total, witnesses=witnesses))
         elif ask.free:
             self._send(ask.agent, Grant(key, ask.seat, wanted.done, evaluation.give(worker, now)))
 

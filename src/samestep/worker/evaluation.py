@@ -1,9 +1,11 @@
 """A worker's share of `job.evaluate`: it does the tasks that it is given until the answer comes.
 
 The total is a function of the state, the data, the batch and the job's seed. Training cannot tell
-that it ran: the state and the random generators are left as they were found.
+that it ran: the state and the random generators are left as they were found. A rank whose
+function looks unlike one that has a share in the total checks the total before it returns it.
 """
 
+import os
 import traceback
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
@@ -17,9 +19,20 @@ from numpy.typing import NDArray
 from samestep.core import arithmetic
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
-from samestep.core.evaluation import Answer, Evaluated, Sums, TreeSum, Value, Wanted
+from samestep.core.evaluation import (
+    WITNESSES,
+    Answer,
+    Evaluated,
+    Identity,
+    Sums,
+    TreeSum,
+    Value,
+    Wanted,
+    Witness,
+)
 from samestep.data.manifest import Manifest, holding
 from samestep.data.reader import Reader
+from samestep.worker.identity import identify
 from samestep.worker.run import dtype_name
 from samestep.worker.seeding import generators_kept, part_seed, seed_generators
 from samestep.worker.session import Session
@@ -72,9 +85,8 @@ class Evaluator:
         if not manifest.records:
             raise UsageError("the manifest has no records, so there is nothing to evaluate")
         parts = range(-(-manifest.records // batch))
-        width = 1 << ((len(parts) - 1) // _MAX_TASKS).bit_length()
         before = self._state.digests(0, whole=True)
-        wanted = Wanted(self._key(manifest, batch, before), -(-len(parts) // width))
+        call = self._key(manifest, batch, before)
         with generators_kept(), closing(Reader(manifest)) as reader:
 
             def leaf(slot: int) -> Sums:
@@ -83,7 +95,7 @@ class Evaluator:
                 seed_generators(seed)
                 return _leaf(function(EvaluationPart(manifest, reader, slot, ids, seed)))
 
-            answer = self._work(wanted, lambda task: parts[task * width : (task + 1) * width], leaf)
+            answer = _Pass(self._session, parts, leaf, identify(function)).checked_answer(call)
         after = self._state.digests(0, whole=True)
         if changed := [key for key in before | after if before.get(key) != after.get(key)]:
             raise UsageError(
@@ -104,24 +116,62 @@ class Evaluator:
         self._calls[call] += 1
         return digest_of((call, self._calls[call]))
 
-    def _work(
-        self, wanted: Wanted, parts_of: Callable[[int], range], leaf: Callable[[int], Sums]
-    ) -> Answer:
+
+class _Pass:
+    """One rank's side of one call."""
+
+    def __init__(
+        self, link: Session, parts: range, leaf: Callable[[int], Sums], function: Identity
+    ) -> None:
+        self._session, self._parts, self._leaf, self._function = link, parts, leaf, function
+
+    def checked_answer(self, key: int) -> Answer:
+        """Only results that differ are an error, since two functions may compute the same."""
+        answer, mine = self._work(key), self._function
+        if other := next((w for w in answer.witnesses if w.function.code != mine.code), None):
+            shared, answer = answer, self._work(digest_of((key, mine.code)))
+            if answer.sums != shared.sums and not answer.error:
+                return self._mismatch(other, "different functions", "other sums")
+        # Reading the rank, say to name a file, is too common to be paid for with a whole pass.
+        unlike = [each for each in answer.witnesses if each.function.values != mine.values]
+        for other in unlike[:WITNESSES]:
+            if _digest(self._leaf(other.slot)) != other.digest:
+                what = "functions that read different values"
+                return self._mismatch(other, what, f"other results for part {other.slot}")
+        return answer
+
+    def _work(self, key: int) -> Answer:
+        width = 1 << ((len(self._parts) - 1) // _MAX_TASKS).bit_length()
+        wanted = Wanted(key, -(-len(self._parts) // width))
         try:
             while True:
                 self._session.queue(wanted)
-                reply = self._session.receive_reply(wanted.key)
+                reply = self._session.receive_reply(key)
                 if isinstance(reply, Answer):
                     return reply
                 assert reply.task is not None
-                parts = parts_of(reply.task)
+                parts = self._parts[reply.task * width : (reply.task + 1) * width]
                 subtree = TreeSum(len(parts))
                 for place, slot in enumerate(parts):
-                    subtree.add(place, leaf(slot))
-                wanted = Wanted(wanted.key, wanted.tasks, reply.task, subtree.total)
+                    subtree.add(place, sums := self._leaf(slot))
+                witness = Witness(self._function, int(os.environ["RANK"]), slot, _digest(sums))
+                wanted = Wanted(key, wanted.tasks, reply.task, subtree.total, witness)
         finally:
             self._session.queue(Evaluated())
             self._session.flush()
+
+    def _mismatch(self, other: Witness, what: str, outcome: str) -> Answer:
+        error = (
+            f"the ranks passed {what} to one call of evaluate: {self._function.name} here gives "
+            f"{outcome} than {other.function.name} on rank {other.rank}. They share the work, so "
+            "each must compute the same thing. To evaluate different things, make each call "
+            "from a line of its own"
+        )
+        return Answer(0, {}, error)
+
+
+def _digest(sums: Sums) -> int:
+    return digest_of(sorted(sums.items()))
 
 
 def _leaf(values: Mapping[str, Any]) -> Sums:
