@@ -131,6 +131,84 @@ def test_training_what_is_not_in_the_state_is_refused(missing):
         train(values, range(1))
 
 
+def with_extras():
+    """Those that leave no mark on the optimizer, or hide behind a scheduler that is kept."""
+    values = build()
+    return values | {
+        "plateau": schedules.ReduceLROnPlateau(values["optimizer"], patience=0),
+        "swa": optim.swa_utils.SWALR(values["optimizer"], 0.01),
+        "scaler": torch.amp.GradScaler("cpu", growth_interval=2),
+        "average": optim.swa_utils.AveragedModel(values["model"]),
+    }
+
+
+def train_with_extras(values, steps):
+    for step in steps:
+        seed_generators(step)
+        values["optimizer"].zero_grad()
+        values["scaler"].scale(values["model"](torch.randn(5, 4)).square().sum()).backward()
+        values["scaler"].step(values["optimizer"])
+        values["scaler"].update()
+        values["plateau"].step(metrics=step)
+        values["swa"].step()
+        values["scheduler"].step()
+        values["average"].update_parameters(values["model"])
+
+
+@pytest.mark.parametrize("missing", ["scheduler", "plateau", "swa", "scaler", "average"])
+def test_any_other_object_that_training_changes_is_missed_by_name(missing):
+    values = with_extras()
+    kept = {key: value for key, value in values.items() if key != missing}
+    name = type(values[missing]).__name__
+    with watch_optimizers(kept), pytest.raises(UsageError, match=f"the {name} is not in"):
+        train_with_extras(values, range(1))
+
+
+def test_those_objects_pass_and_are_restored_once_they_are_in_the_state():
+    donor, joiner = State(with_extras()), State(with_extras())
+    methods = dict(vars(schedules.ReduceLROnPlateau)), dict(vars(optim.swa_utils.AveragedModel))
+    with watch_optimizers(donor.values):
+        train_with_extras(donor.values, range(3))
+        train_with_extras(with_extras(), range(1))  # Scratch work.
+    assert methods == (vars(schedules.ReduceLROnPlateau), vars(optim.swa_utils.AveragedModel))
+    joiner.restore(snapshot(donor))
+    train_with_extras(donor.values, range(3, 6))
+    train_with_extras(joiner.values, range(3, 6))
+    assert snapshot(joiner) == snapshot(donor)
+
+
+def test_a_plateau_needs_even_a_stateless_optimizer_kept():
+    model = nn.Linear(1, 1)
+    plateau = schedules.ReduceLROnPlateau(optim.SGD(model.parameters()))
+    kept = {"model": model, "plateau": plateau}
+    with watch_optimizers(kept), pytest.raises(UsageError, match="holds the learning rate"):
+        plateau.step(1.0)
+
+
+def test_a_second_module_under_one_optimizer_is_missed():
+    body, head = nn.Linear(2, 2), nn.Linear(2, 3)
+    optimizer = optim.AdamW([*body.parameters(), *head.parameters()])
+    head(body(torch.ones(2))).sum().backward()
+    kept = {"model": body, "optimizer": optimizer}
+    with watch_optimizers(kept), pytest.raises(UsageError, match=r"shape \[3, 2\]"):
+        optimizer.step()
+
+
+@pytest.mark.parametrize("scheduler", SCHEDULERS)
+def test_schedulers_may_be_nested_copied_by_hand_or_made_anew(scheduler):
+    values = build(scheduler=scheduler)
+    plateau = schedules.ReduceLROnPlateau(values["optimizer"])
+    values["copy"] = plateau.state_dict()
+    with watch_optimizers(values):
+        train(values, range(3))
+        plateau.step(1.0)
+        torch.amp.GradScaler("cpu", enabled=False).step(values["optimizer"])
+        del values["copy"]
+        values["scheduler"] = SCHEDULERS[scheduler](values["optimizer"])
+        train(values, range(3))
+    assert (plateau.last_epoch, values["scheduler"].last_epoch) == (1, 3)
+
+
 def test_wrapped_stateless_and_scratch_optimizers_are_allowed():
     values, probe, plain = build(), build(), nn.Linear(1, 1)
 
