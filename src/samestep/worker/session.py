@@ -15,6 +15,7 @@ from functools import cache
 from pathlib import Path
 from typing import NoReturn
 
+from samestep.core.entries import digest_of
 from samestep.core.errors import Exit, JobFailed, UsageError
 from samestep.core.evaluation import Answer, Grant
 from samestep.core.messages import Farewell
@@ -23,6 +24,7 @@ from samestep.transport import memory
 from samestep.transport.channel import Channel
 from samestep.transport.memory import Bytes
 from samestep.transport.post import Envelope, Post
+from samestep.worker.own_code import is_own
 from samestep.worker.state import State
 
 _PLACE_VARIABLES = "RANK", "LOCAL_RANK", "WORLD_SIZE"
@@ -125,7 +127,7 @@ def report_crash(error: Exception) -> NoReturn:
         while frames and frames.tb_next and frames.tb_frame.f_code.co_filename != sys.argv[0]:
             frames = frames.tb_next
         story = _sendable(traceback.format_exception(type(error), error, frames))
-        line = frames.tb_lineno if frames and not session().in_body else None
+        line = None if session().in_body else _place_of(error)
         words = Crashing(_sendable(traceback.format_exception_only(error)), None, story, line)
         if isinstance(error, UsageError):
             words = Crashing(_sendable([str(error)]), Exit.USAGE, story)
@@ -136,6 +138,13 @@ def report_crash(error: Exception) -> NoReturn:
             print(story, file=sys.stderr)
     sys.stdout.flush()
     os._exit(Exit.FAILED)  # A thread that the program left running must not delay the recovery.
+
+
+def _place_of(error: Exception) -> int:
+    """A digest of the file and the number of the innermost line that is the program's own."""
+    frames = traceback.walk_tb(error.__traceback__)
+    own = [(frame.f_code.co_filename, line) for frame, line in frames if is_own(frame.f_code)]
+    return digest_of(ascii(own[-1:]))
 
 
 def _sendable(lines: list[str]) -> str:
