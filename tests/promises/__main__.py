@@ -26,7 +26,7 @@ def write_corpus(folder, spec):
         paths.append(folder / f"corpus-{number:02}.txt")
         paths[-1].write_text("".join(f"{next(ids)}\n" for _ in range(count)))
     manifest = folder / "corpus.json"
-    subprocess.run([SAMESTEP, "index", *paths, "-o", manifest], check=True, capture_output=True)
+    subprocess.run([*SAMESTEP, "index", *paths, "-o", manifest], check=True, capture_output=True)
     return manifest
 
 
@@ -63,9 +63,9 @@ def run_twin(cluster, folder):
     for trap in cluster.traps.iterdir():
         trap.unlink()
     program = [*cluster.program, "--steps", cluster.steps, "--records", folder / "twin-records"]
-    run = [SAMESTEP, "run", "--workers", "4", "--dir", folder / "twin", *map(str, program)]
+    run = [*SAMESTEP, "run", "--workers", "4", "--dir", folder / "twin", *map(str, program)]
     subprocess.run(run, check=True, capture_output=True, timeout=60 + cluster.steps / 5)
-    status = [SAMESTEP, "status", "--json", "--dir", folder / "twin"]
+    status = [*SAMESTEP, "status", "--json", "--dir", folder / "twin"]
     answer = json.loads(subprocess.check_output(status))
     Recorder(cluster.records, "twin")(Twin(answer["committed_steps"], answer["digest"]))
 

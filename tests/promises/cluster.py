@@ -42,7 +42,7 @@ class Node:
     def start(self, arguments):
         with self.log.open("a") as log:
             print(f"--- started at {time.strftime('%X')}", file=log, flush=True)
-            command = [*self.host.prefix, SAMESTEP, *map(str, arguments)]
+            command = [*self.host.prefix, *SAMESTEP, *map(str, arguments)]
             self.process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
 
     def family(self):
@@ -117,11 +117,11 @@ class Cluster:
 
     def command(self, *arguments):
         with (self.records.parent / "commands.log").open("a") as log:
-            command = [SAMESTEP, *map(str, arguments), *self.target]
+            command = [*SAMESTEP, *map(str, arguments), *self.target]
             return subprocess.Popen(command, stdout=log, stderr=log)
 
     def verify(self):
-        command = [SAMESTEP, "verify", *self.target, *self._shared]
+        command = [*SAMESTEP, "verify", *self.target, *self._shared]
         done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
         if done.returncode:
             raise Broken(f"verify exited {done.returncode}: {done.stdout}{done.stderr}")

@@ -7,17 +7,16 @@ import json
 import subprocess
 import sys
 import time
-from pathlib import Path
 
 from .records import Answered, Recorder
 
-SAMESTEP = str(Path(sys.executable).with_name("samestep"))
+SAMESTEP = sys.executable, "-m", "samestep"
 
 
 def ask(record, target, prefix=()):
     """One recorded answer from the job named by `target`, or None if no leader gave one."""
     asked = time.time()
-    command = [*prefix, SAMESTEP, "status", "--json", "--timeout", "2", *target]
+    command = [*prefix, *SAMESTEP, "status", "--json", "--timeout", "2", *target]
     done = subprocess.run(command, capture_output=True, text=True, timeout=60)
     if done.returncode == 69:
         return None

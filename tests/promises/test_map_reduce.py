@@ -13,7 +13,7 @@ pytestmark = pytest.mark.slow
 @pytest.mark.parametrize(("machines", "workers"), [(1, 2), (2, 2), (3, 3)])
 def test_hundreds_of_keys_have_the_serial_bits(tmp_path, machines, workers):
     shape = ["--machines", str(machines), "--workers", str(workers)]
-    command = [SAMESTEP, "run", *shape, "--deadline", "2", "--dir", "run", many_keys.__file__]
+    command = [*SAMESTEP, "run", *shape, "--deadline", "2", "--dir", "run", many_keys.__file__]
     subprocess.run(command, cwd=tmp_path, check=True, timeout=300)
 
     events = [event for events in records.load(tmp_path / "records").values() for event in events]

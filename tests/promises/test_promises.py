@@ -1,5 +1,6 @@
 """The product keeps its promises under faults, and the checker can tell when it does not."""
 
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -7,6 +8,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 from msgspec.structs import replace
+
+import samestep
 
 from . import observer, records, reference
 from .check import check
@@ -19,7 +22,7 @@ STEPS = 56  # Into the second epoch.
 @pytest.fixture(scope="module")
 def honest(tmp_path_factory):
     folder = tmp_path_factory.mktemp("honest")
-    run = [observer.SAMESTEP, "run", "--machines", "2", "--workers", "2", "--dir", folder / "run"]
+    run = [*observer.SAMESTEP, "run", "--machines", "2", "--workers", "2", "--dir", folder / "run"]
     program = [HERE / "worker.py", "--records", folder / "records", "--seed", "1", "--slots", "7"]
     subprocess.run([*run, *program, "--steps", str(STEPS), "--large", "9000"], check=True)
     observer.ask(records.Recorder(folder / "records", "status"), ["--dir", folder / "run"])
@@ -118,3 +121,11 @@ def test_commits_that_are_really_lost_are_noticed(tmp_path):
     done = run_module("tests.promises", "--seconds", 10, *faults, "--dir", tmp_path / "run")
     assert done.returncode == 1
     assert "BROKEN: not lost" in done.stdout
+
+
+def test_the_observer_needs_no_executable_beside_the_interpreter(tmp_path):
+    (tmp_path / "python").symlink_to(sys.executable)
+    code = "from tests.promises.observer import *; subprocess.check_call([*SAMESTEP, '--help'])"
+    paths = {"PYTHONPATH": os.pathsep.join([str(Path(samestep.__file__).parents[1]), *sys.path])}
+    command = [tmp_path / "python", "-c", code]
+    subprocess.run(command, cwd=HERE.parents[1], env=os.environ | paths, check=True)

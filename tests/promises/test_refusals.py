@@ -53,11 +53,11 @@ with samestep.join(data, global_batch=20, state=state, **settings) as job:
 
 def run(folder, flaw, *options):
     (folder / "train.py").write_text(PROGRAM)
-    command = [SAMESTEP, "run", "--machines", "2", "--workers", "2", "--dir", "run", *options]
+    command = [*SAMESTEP, "run", "--machines", "2", "--workers", "2", "--dir", "run", *options]
     done = subprocess.run(
         [*command, "train.py", flaw], cwd=folder, capture_output=True, text=True, timeout=120
     )
-    status = subprocess.check_output([SAMESTEP, "status", "--json", "--dir", folder / "run"])
+    status = subprocess.check_output([*SAMESTEP, "status", "--json", "--dir", folder / "run"])
     return done.returncode, done.stdout + done.stderr, json.loads(status)
 
 
