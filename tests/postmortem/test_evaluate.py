@@ -95,6 +95,31 @@ def test_a_mistake_stops_the_job(shell, mistake, words):
     assert words in run.err
 
 
+LAST_PASS_JOB = """
+import samestep
+
+with open("starts", "a+") as starts:
+    starts.write("x")
+    if starts.tell() > 2:
+        raise samestep.UsageError("a worker was started without need")
+data = samestep.Manifest.from_counts([16])
+with samestep.join(data, seed=1, global_batch=8, state={"x": 0}) as job:
+    for step, _ in job.map_reduce(lambda part: {"count": 1}):
+        job.evaluate(data, lambda part: {"count": 1})
+"""
+
+
+def test_a_rank_that_evaluates_in_the_last_pass_of_a_replay_still_gives_its_state(shell):
+    """It hears the request and the order to finish together, and waits for nothing after them."""
+    (shell.folder / "job.py").write_text(LAST_PASS_JOB)
+    command = "run", "--dir", "run", "--coordinators", 1, "job.py"
+    shell.run(*command)
+    (last,) = (shell.folder / "run").rglob("step-*2-*.safetensors")
+    last.unlink()
+    shell.run(*command)
+    assert last.exists()
+
+
 UNLIKE_JOB = """
 import sys, time, functools, samestep
 

@@ -64,6 +64,7 @@ class Session:
             if isinstance(message, Donate):
                 assert self.state is not None
                 self.queue(Donation(message.step), self.state.snapshot(memory.allocate))
+                self.flush()  # The order to finish may be here already, and nothing follows that.
             else:
                 self.waited_s += time.perf_counter() - began
                 return message, data
