@@ -65,6 +65,40 @@ def test_that_wait_starts_anew_if_the_spare_is_lost_too():
     assert job.referee.ending.code is Exit.FINISHED
 
 
+def test_a_silent_machine_is_replaced_in_one_round_trip_from_its_time_out():
+    job = job_at_step_three(machines=2, spares=1)
+    world, leader = job.world, next(iter(job.ledger.running())).leader
+    victim = next(agent for agent in job.agents() if agent.member.place == 1)
+    victim.pause(20)
+    assert world.run(5, lambda: victim.machine.id not in leader.roster.beats)
+    leader.tick = lambda: None  # The survivor's answer must be enough.
+    assert world.run(1, lambda: job.referee.history.view.number == 2)
+
+
+def test_a_restarted_agent_ends_the_wait_for_its_predecessor_at_once():
+    job = job_at_step_three(machines=2, spares=0)
+    world, leader = job.world, next(iter(job.ledger.running())).leader
+    victim, survivor = job.agents()
+    victim.die()
+    survivor.member.unreachable(victim.machine, "refused")
+    assert world.run(1, lambda: leader.waiting_for == f"an answer from {victim.address}")
+    leader.tick = lambda: None
+    job.start_agents(victim.address)
+    assert world.run(1, lambda: job.referee.history.view.number == 2)
+
+
+def test_the_leader_knows_when_the_next_time_out_ends():
+    job = job_at_step_three(machines=1, spares=0)
+    world, roster = job.world, next(iter(job.ledger.running())).leader.roster
+    next(iter(job.agents())).die()
+    world.run(0.5 * TIMEOUT_S)
+    due = roster.next_expiry
+    roster.expire(due - 1e-6)
+    assert roster.beats
+    roster.expire(due + 1e-6)
+    assert not roster.beats
+
+
 def test_a_spare_that_slept_through_the_end_does_not_resume_the_job():
     job = job_at_step_three(machines=1, spares=1)
     (spare,) = (agent for agent in job.agents() if agent.member.place is None)

@@ -28,19 +28,24 @@ class RollCall:
         standing: Standing,
         reason: str,
     ) -> None:
-        self.unanswered = set(members)
+        self.unanswered = {agent for agent, each in members.items() if not roster.lost(each)}
         self.waiting_for = ""
         self._port, self._history, self._roster, self._members = port, history, roster, members
         self._standing, self._reason = standing, reason
+        self._tenants = {each.home: agent for agent, each in members.items()}
         self._began_at = port.now()
         self._staffed_at: float | None = None
         self._links_counted = False
 
     def hear(self, beat: Beat) -> bool:
         """Returns whether this was the last answer missing."""
-        if beat.machine.id not in self.unanswered or not self._is_answer(beat):
+        member = self._tenants.get(beat.machine.home)
+        # A successor has locked the member's folder, so that member will never answer.
+        if member not in self.unanswered or (
+            member == beat.machine.id and not self._is_answer(beat)
+        ):
             return False
-        self.unanswered.remove(beat.machine.id)
+        self.unanswered.remove(member)
         return not self.unanswered
 
     def next_view(self, wanted: int, *, resize: bool, stopping: bool) -> View | None:

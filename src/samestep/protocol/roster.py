@@ -55,6 +55,13 @@ class Roster:
         oldest = now - _BENCH_TIMEOUTS * self.policy.machine_timeout_s
         self._benched_at = {agent: at for agent, at in self._benched_at.items() if at >= oldest}
 
+    @property
+    def next_expiry(self) -> float:
+        """When a machine will be lost, unless it is heard before."""
+        timeout_s = self.policy.machine_timeout_s
+        ends = (heard + timeout_s for heard in (self._began_at, *self._heard_at.values()))
+        return min((end for end in ends if end >= self._now), default=float("inf"))
+
     def lost(self, machine: Machine) -> bool:
         """A new leader gives each machine one time-out to be heard."""
         if machine.id in self.beats:
