@@ -1,5 +1,10 @@
-"""One worker process: starting it, labelling its output, and noticing its end."""
+"""The agent's children, a template and its forks: starting them, their output, and their end.
 
+A fork is an orphan that the agent adopts. The template may be busy with an import, so a fork's pid
+comes later, from the fork itself, and the agent never waits for it.
+"""
+
+import ctypes
 import json
 import os
 import signal
@@ -12,65 +17,37 @@ from collections.abc import Callable
 from contextlib import suppress
 from importlib.resources import files
 from pathlib import Path
-from typing import IO
+from typing import Literal
+
+Role = Literal["worker", "standby", "rehearsal"]
 
 _BOOT = str(files("samestep") / "worker" / "boot.py")
 _THREAD_VARIABLES = "OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS"
 _LONGEST_LINE = 1 << 16
+_SET_CHILD_SUBREAPER = 36
 
 
 class Process:
-    """It waits, with its imports loaded if `standby`, until `begin` gives it a rank."""
+    """Whoever makes one starts it with `_streams` as its standard three, and closes them."""
 
-    def __init__(
-        self,
-        loop: AbstractEventLoop,
-        command: list[str],
-        *,
-        imports: Path,
-        threads: int,
-        standby: bool,
-    ) -> None:
+    def __init__(self, loop: AbstractEventLoop, kind: socket.SocketKind) -> None:
+        self.pid = 0
         self.on_exit: Callable[[int], None] = lambda code: None
         self.label: Callable[[], str] = lambda: "standby"
-        self.socket, theirs = socket.socketpair()
         self.exited = loop.create_future()
         self._loop = loop
-        environment = {
-            "PYTHONHASHSEED": "0",  # Or a set of strings has another order in each process.
-            # Each step frees and allocates the same arrays. Keep their memory mapped.
-            "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
-            "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
-            **os.environ,
-            **dict.fromkeys(_THREAD_VARIABLES, str(threads)),
-            "SAMESTEP_AGENT_FD": str(theirs.fileno()),
-            "SAMESTEP_IMPORTS": str(imports),
-        }
-        with theirs:
-            mode = "standby" if standby else "now"
-            self._child = subprocess.Popen(
-                [sys.executable, "-u", "-P", _BOOT, str(os.getpid()), mode, *command],
-                stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE,
-                stderr=subprocess.PIPE,
-                env=environment,
-                pass_fds=[theirs.fileno()],
-                start_new_session=True,
+        self._input, theirs = socket.socketpair(type=kind)
+        self._streams = [theirs.detach()]
+        self.relays = []
+        for target in 1, 2:
+            source, sink = os.pipe()
+            self._streams.append(sink)
+            self.relays.append(
+                threading.Thread(
+                    target=self._relay, args=(source, target), name="output", daemon=True
+                )
             )
-        self.pid = self._child.pid
-        self._pidfd = os.pidfd_open(self.pid)
-        loop.add_reader(self._pidfd, self._reap)
-        self.relays = [
-            threading.Thread(target=self._relay, args=streams, name="output", daemon=True)
-            for streams in ((self._child.stdout, 1), (self._child.stderr, 2))
-        ]
-        for relay in self.relays:
-            relay.start()
-
-    def begin(self, variables: dict[str, str]) -> None:
-        assert self._child.stdin is not None
-        with suppress(BrokenPipeError), self._child.stdin as instructions:
-            instructions.write(json.dumps(variables).encode())
+            self.relays[-1].start()
 
     def kill(self, *, show_stack: bool = False) -> None:
         self.on_exit = lambda code: None
@@ -83,20 +60,124 @@ class Process:
         else:
             os.killpg(self.pid, signal.SIGKILL)
 
-    def _reap(self) -> None:
-        self._loop.remove_reader(self._pidfd)
-        os.close(self._pidfd)
-        with suppress(ProcessLookupError):
-            os.killpg(self.pid, signal.SIGKILL)  # Whatever it started and left behind.
-        code = self._child.wait()
+    def _watch(self, pid: int) -> None:
+        self.pid, pidfd = pid, os.pidfd_open(pid)
+
+        def reap() -> None:
+            self._loop.remove_reader(pidfd)
+            os.close(pidfd)
+            with suppress(ProcessLookupError):
+                os.killpg(pid, signal.SIGKILL)  # Whatever it started and left behind.
+            self._end(self._wait())
+
+        self._loop.add_reader(pidfd, reap)
+
+    def _wait(self) -> int:
+        return os.waitstatus_to_exitcode(os.waitpid(self.pid, 0)[1])
+
+    def _end(self, code: int) -> None:
+        self._input.close()
         self.exited.set_result(code)
         self.on_exit(code)
 
-    def _relay(self, source: IO[bytes], target: int) -> None:
+    def _relay(self, source: int, target: int) -> None:
         """On a thread, since whoever reads the agent's output may stop reading."""
-        with source:
-            while line := source.readline(_LONGEST_LINE):
+        with open(source, "rb") as lines:
+            while line := lines.readline(_LONGEST_LINE):
                 labelled = b"[%s] %s\n" % (self.label().encode(), line.removesuffix(b"\n"))
                 with suppress(OSError):
                     while labelled:
                         labelled = labelled[os.write(target, labelled) :]
+
+
+class Template(Process):
+    def __init__(
+        self, loop: AbstractEventLoop, command: list[str], *, imports: Path, threads: int
+    ) -> None:
+        super().__init__(loop, socket.SOCK_SEQPACKET)
+        ctypes.CDLL(None).prctl(_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
+        environment = {
+            "PYTHONHASHSEED": "0",  # Or a set of strings has another order in each process.
+            # Each step frees and allocates the same arrays. Keep their memory mapped.
+            "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+            "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
+            **os.environ,
+            **dict.fromkeys(_THREAD_VARIABLES, str(threads)),
+            "SAMESTEP_IMPORTS": str(imports),
+        }
+        stdin, stdout, stderr = self._streams
+        self._child = subprocess.Popen(
+            [sys.executable, "-u", "-P", _BOOT, str(os.getpid()), *command],
+            stdin=stdin,
+            stdout=stdout,
+            stderr=stderr,
+            env=environment,
+            start_new_session=True,
+        )
+        _close(self._streams)
+        self._watch(self._child.pid)
+        self._input.setblocking(False)
+        self._requests: list[tuple[Role, list[int]]] = []
+
+    def request(self, role: Role, descriptors: list[int]) -> None:
+        """Takes over the descriptors. If it dies first, they are closed with no fork."""
+        self._requests.append((role, descriptors))
+        self._send()
+
+    def _send(self) -> None:
+        while self._requests:
+            role, descriptors = self._requests[0]
+            try:
+                socket.send_fds(self._input, [role.encode()], descriptors)
+            except BlockingIOError:
+                self._loop.call_later(0.01, self._send)
+                return
+            except OSError:
+                pass
+            _close(self._requests.pop(0)[1])
+
+    def _wait(self) -> int:
+        return self._child.wait()
+
+
+class Fork(Process):
+    """It waits, with all its imports loaded if a standby, until `begin` gives it a rank."""
+
+    def __init__(self, loop: AbstractEventLoop, template: Template, role: Role) -> None:
+        super().__init__(loop, socket.SOCK_STREAM)
+        self.socket, theirs = socket.socketpair()
+        self._template = template
+        self._once_born: Callable[[], None] = lambda: None
+        template.request(role, [*self._streams, theirs.detach()])
+        loop.add_reader(self._input, self._hear_pid)
+
+    def begin(self, variables: dict[str, str], prepare: Callable[[int], None]) -> None:
+        """`prepare` is called with its pid first."""
+        if not self.pid:
+            self._once_born = lambda: self.begin(variables, prepare)
+            return
+        prepare(self.pid)
+        with suppress(OSError):  # Its exit will tell more.
+            self._input.sendall(json.dumps(variables).encode())
+            self._input.shutdown(socket.SHUT_WR)
+
+    def kill(self, *, show_stack: bool = False) -> None:
+        if self.pid or self.exited.done():
+            super().kill(show_stack=show_stack)
+            return
+        self.on_exit, self._once_born = lambda code: None, self.kill
+        if show_stack:  # It is late because the template is.
+            self._template.kill(show_stack=True)
+
+    def _hear_pid(self) -> None:
+        self._loop.remove_reader(self._input)
+        if pid := self._input.recv(100):
+            self._watch(int(pid))
+            self._once_born()
+        else:
+            self._end(-signal.SIGKILL)
+
+
+def _close(descriptors: list[int]) -> None:
+    for descriptor in descriptors:
+        os.close(descriptor)

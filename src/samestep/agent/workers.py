@@ -2,14 +2,16 @@
 
 import asyncio
 import logging
+import os
 import re
 import signal
 import time
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 from samestep.agent.cores import confine
-from samestep.agent.process import Process
+from samestep.agent.process import Fork, Process, Role, Template
 from samestep.core.errors import Exit
 from samestep.core.messages import Farewell
 from samestep.core.orders import Crashing, FromWorker, ToWorker
@@ -25,7 +27,7 @@ _GRACE_S = 5.0  # For workers to run their `finally` blocks when the job ends ea
 
 
 class _Worker:
-    def __init__(self, process: Process, link: Link) -> None:
+    def __init__(self, process: Fork, link: Link) -> None:
         self.process, self.link, self.post = process, link, Post(private=False)
 
 
@@ -42,9 +44,14 @@ class WorkerProcesses:
         self._loop, self._seats, self._threads = loop, seats, threads
         self._imports = folder / "imports.json"
         self._imports.unlink(missing_ok=True)  # It may be another program's.
-        self._spawn = partial(Process, loop, command, imports=self._imports, threads=threads)
+        self._new_template = partial(
+            Template, loop, command, imports=self._imports, threads=threads
+        )
+        self._template = self._new_template()
+        self._children: list[Process] = [self._template]
         self._workers: dict[int, _Worker] = {}
-        self._standbys: list[Process] = []
+        self._standbys: list[Fork] = []
+        self._rehearsal: Fork | None = None
         self._spawned_at = time.monotonic()
         self._closing = False
         self._crash_sites: set[tuple[str, ...]] = set()
@@ -59,8 +66,9 @@ class WorkerProcesses:
 
     def start(self, seat: int, rank: int, world_size: int) -> None:
         self._drop_dead_standbys()
-        process = self._standbys.pop() if self._standbys else self._spawn(standby=False)
-        confine(process.pid, seat, self._seats, threads=self._threads)
+        if self._rehearsal is not None:
+            self._rehearsal.kill()
+        process = self._standbys.pop(0) if self._standbys else self._fork("worker")
         self._spawned_at = time.monotonic()
         link = Link(
             self._loop,
@@ -73,7 +81,10 @@ class WorkerProcesses:
         process.label = lambda: f"rank {self._rank(seat, process, rank)}"
         process.on_exit = partial(self._exited, seat)
         places = {"RANK": rank, "LOCAL_RANK": seat, "WORLD_SIZE": world_size}
-        process.begin({name: str(value) for name, value in places.items()})
+        process.begin(
+            {name: str(value) for name, value in places.items()},
+            lambda pid: confine(pid, seat, self._seats, threads=self._threads),
+        )
 
     def kill(self, seat: int, *, show_stack: bool = False) -> None:
         worker = self._workers.pop(seat)
@@ -87,15 +98,20 @@ class WorkerProcesses:
             worker.link.send(envelope, file=region)
 
     def keep_standbys(self, *, spare: bool) -> None:
-        """A spare machine has one for each seat. Any other has one, once it knows the imports."""
+        """A spare machine has one for each seat, and any other has one, once it knows the imports.
+
+        A spare that has never worked learns them by running the program up to `join`.
+        """
+        self._reap_orphans()
         if time.monotonic() - self._spawned_at < _SETTLE_S:
             return
         self._drop_dead_standbys()
-        wanted = self._seats if spare else 1
-        if len(self._standbys) < wanted and (spare or self._imports.exists()):
-            self._standbys += [
-                self._spawn(standby=True) for _ in range(wanted - len(self._standbys))
-            ]
+        if not self._imports.exists():
+            if spare and self._rehearsal is None:
+                self._rehearsal = self._fork("rehearsal")
+                self._rehearsal.socket.close()
+        elif (lacking := (self._seats if spare else 1) - len(self._standbys)) > 0:
+            self._standbys += [self._fork("standby") for _ in range(lacking)]
             self._spawned_at = time.monotonic()
 
     async def close(self, farewell: Farewell) -> None:
@@ -105,12 +121,30 @@ class WorkerProcesses:
             self.send(seat, farewell)
         if running and farewell.code is not Exit.INTERRUPTED:
             await asyncio.wait([process.exited for process in running], timeout=_GRACE_S)
-        for process in running + self._standbys:
-            process.kill()
-        for process in running + self._standbys:
-            await process.exited
-            for relay in process.relays:
+        for child in self._children:
+            child.kill()
+        for child in self._children:
+            await child.exited
+            for relay in child.relays:
                 relay.join(1.0)
+
+    def _fork(self, role: Role) -> Fork:
+        if self._template.exited.done():
+            self._template = self._new_template()
+            self._children.append(self._template)
+        fork = Fork(self._loop, self._template, role)
+        self._children = [*(each for each in self._children if not each.exited.done()), fork]
+        return fork
+
+    def _reap_orphans(self) -> None:
+        """The agent adopts not only forks, but whatever a worker leaves behind."""
+        ours = {each.pid for each in self._children if not each.exited.done()}
+        with suppress(ChildProcessError):
+            while 0 not in ours:  # A fork that has yet to give its pid might be any of them.
+                ended = os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+                if ended is None or ended.si_pid in ours:
+                    return
+                os.waitpid(ended.si_pid, 0)
 
     def _receive(self, seat: int, link: Link, envelope: Envelope[FromWorker], _: object) -> None:
         if isinstance(words := envelope.message, Crashing) and words.traceback:
@@ -150,4 +184,3 @@ class WorkerProcesses:
         for process in [each for each in self._standbys if each.exited.done()]:
             self._standbys.remove(process)
             process.socket.close()
-            process.begin({})

@@ -1,86 +1,123 @@
-"""What a worker process runs: it waits for a rank, then runs the user's program as `__main__`.
+"""What an agent runs: a template, which loads NumPy and PyTorch once and forks every worker.
 
-This file is run by path and imports only the standard library, so that a program may still set
-environment variables before it imports NumPy. A standby first imports the libraries that the
-program will need. It never imports the program's own modules, which may read RANK.
+A fork becomes the agent's own child, waits for a rank, and runs the user's program as `__main__`.
+It must not be able to tell that it was forked: the template runs none of the program's code, and
+if an import has left it with a thread or an open file, each fork starts a new interpreter.
 """
 
-import ast
 import ctypes
 import faulthandler
-import importlib
-import importlib.util
+import gc
 import json
 import os
 import runpy
 import signal
+import socket
 import sys
-from contextlib import suppress
-from itertools import takewhile
+import time
+from functools import partial
 from pathlib import Path
+
+from samestep.worker import imports
+from samestep.worker.rehearsal import rehearse
 
 _SET_PARENT_DEATH_SIGNAL = 1
 
 
 def main() -> None:
-    _, agent, mode, *sys.argv = sys.argv
-    ctypes.CDLL(None).prctl(_SET_PARENT_DEATH_SIGNAL, ctypes.c_ulong(signal.SIGKILL))
-    if os.getppid() != int(agent):
-        return
+    _, agent, *sys.argv = sys.argv
+    _die_with(int(agent))
     # A scheduler sends SIGTERM to every process. The agent answers it, with a checkpoint.
     signal.signal(signal.SIGTERM, lambda *_: None)
-    os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     faulthandler.enable()
     faulthandler.register(signal.SIGUSR2)
     script = Path(sys.argv[0]).resolve()
     sys.path.insert(0, str(script.parent))
-    if mode == "standby":
-        _preload(script)
+    role = os.environ.pop("SAMESTEP_ROLE", None) or _serve(script, int(agent))
+    os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+    program = partial(runpy.run_path, sys.argv[0], run_name="__main__")
+    if role == "rehearsal":
+        rehearse(program, _record_rehearsal)
+    if role == "standby":
+        imports.load_all(script)
     os.environ.update(json.load(sys.stdin))
     try:
-        runpy.run_path(sys.argv[0], run_name="__main__")
+        program()
     except Exception as error:
         from samestep.worker.session import report_crash
 
         report_crash(error)
 
 
-def _preload(script: Path) -> None:
-    environment = dict(os.environ)
-    with suppress(Exception):  # The program will meet the same error, and report it.
-        learned = Path(os.environ["SAMESTEP_IMPORTS"])
-        variables, modules = json.loads(learned.read_bytes()) if learned.exists() else ({}, [])
-        os.environ.update(variables)
-        for name in _leading_imports(script) + modules:
-            with suppress(Exception, SystemExit):
-                if name not in sys.modules and _is_library(name, script.parent):
-                    importlib.import_module(name)
-        if "samestep" in sys.modules:
-            importlib.import_module("samestep.worker.job")  # The package itself loads lazily.
-    os.environ.clear()
-    os.environ.update(environment)
+def _serve(script: Path, agent: int) -> str:
+    """Forks on each request. Returns only in a fork, with its role."""
+    requests, at_start = socket.socket(fileno=os.dup(0)), _holdings()
+    imports.load_leading(script, _fork)
+    while True:
+        role, descriptors, _, _ = socket.recv_fds(requests, 100, 4)
+        if not role:
+            os._exit(0)
+        imports.load_shared(script, imports.notes())
+        gc.freeze()  # Or each fork's first collection would write to, and so copy, every object.
+        forkable = _holdings() == at_start + len(descriptors)
+        if _fork_for(agent):
+            break
+        for descriptor in descriptors:
+            os.close(descriptor)
+    requests.close()
+    *streams, link = descriptors
+    for number, stream in enumerate(streams):
+        os.dup2(stream, number)
+        os.close(stream)
+    os.environ["SAMESTEP_AGENT_FD"] = str(link)
+    os.write(0, b"%d" % os.getpid())
+    if not forkable:
+        os.execve(sys.executable, sys.orig_argv, os.environ | {"SAMESTEP_ROLE": role.decode()})
+    # Each process would have seeded these from the system. Python reseeds its own.
+    if numpy_random := sys.modules.get("numpy.random"):
+        numpy_random.seed()
+    if torch := sys.modules.get("torch"):
+        torch.default_generator.seed()
+    return role.decode()
 
 
-def _leading_imports(script: Path) -> list[str]:
-    """The imports that come before any statement that could affect them."""
-    module = ast.parse(script.read_bytes())
-    statements = module.body[ast.get_docstring(module) is not None :]
-    names = []
-    for node in takewhile(lambda each: isinstance(each, ast.Import | ast.ImportFrom), statements):
-        if isinstance(node, ast.Import):
-            names += [alias.name for alias in node.names]
-        elif isinstance(node, ast.ImportFrom) and node.module:
-            names.append(node.module)
-    return list(takewhile(lambda name: _is_library(name, script.parent), names))
+def _holdings() -> int:
+    """Open files and threads, less those that a library stops for a fork, as OpenBLAS does."""
+    os.waitpid(_fork() or os._exit(0), 0)
+    return len(os.listdir("/proc/self/fd")) + len(os.listdir("/proc/self/task"))
 
 
-def _is_library(name: str, program_folder: Path) -> bool:
-    spec = importlib.util.find_spec(name.partition(".")[0])
-    if spec is None or spec.origin is None or name.endswith("__main__"):
+def _fork() -> int:
+    parent = os.getpid()
+    if not (child := os.fork()):
+        _die_with(parent)
+    return child
+
+
+def _fork_for(agent: int) -> bool:
+    """Makes an orphan for the agent to adopt, and returns True in it."""
+    if parent := os.fork():
+        os.waitpid(parent, 0)
         return False
-    origin = Path(spec.origin)
-    own = origin.is_relative_to(program_folder) and "site-packages" not in origin.parts
-    return spec.name == "samestep" or not own
+    parent = os.getpid()
+    if os.fork():
+        os._exit(0)
+    while os.getppid() == parent:
+        time.sleep(0.0005)
+    _die_with(agent)
+    os.setsid()
+    return True
+
+
+def _die_with(parent: int) -> None:
+    ctypes.CDLL(None).prctl(_SET_PARENT_DEATH_SIGNAL, ctypes.c_ulong(signal.SIGKILL))
+    if os.getppid() != parent:
+        os._exit(0)
+
+
+def _record_rehearsal() -> None:
+    # It may have ended before its first optimizer, whose import takes as long as torch's own.
+    imports.record_imports(also=["torch._dynamo"] if "torch" in sys.modules else [])
 
 
 if __name__ == "__main__":

@@ -1,0 +1,124 @@
+"""Workers are forks of a template, and no program can tell."""
+
+import json
+import os
+import signal
+import textwrap
+from pathlib import Path
+
+import pytest
+
+RUN = "run", "--dir", "run", "--coordinators", 1
+LOOP = """
+with samestep.join(
+    samestep.Manifest.from_counts([100]), seed=1, global_batch=4, steps=STEPS, state=None
+) as job:
+    for step, total in job.map_reduce(lambda part: {"count": len(part.ids)}):
+        pass
+"""
+
+
+def write(path, text, steps=None):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    loop = "" if steps is None else LOOP.replace("STEPS", str(steps))
+    path.write_text(textwrap.dedent(text) + loop)
+    return path
+
+
+def said(command):
+    """What each rank printed, by rank."""
+    lines = sorted(line for line in command.out.splitlines() if line.startswith("[rank"))
+    return [json.loads(line.partition("] ")[2]) for line in lines]
+
+
+def stand_in_for_torch(shell, text):
+    """The variables that make `import torch` run `text`."""
+    head = """
+        import os, threading, time, types
+        __version__, get_num_threads, importer = "0", int, os.getpid()
+        default_generator = types.SimpleNamespace(seed=int, manual_seed=int)
+        backends = types.SimpleNamespace(cpu=types.SimpleNamespace(get_cpu_capability=str))
+        Tensor = type("Tensor", (), {})
+    """
+    folder = shell.folder / "site-packages"
+    write(folder / "torch.py", textwrap.dedent(head) + text)
+    return {"PYTHONPATH": os.pathsep.join([str(folder), os.environ.get("PYTHONPATH", "")])}
+
+
+def children(pid):
+    return set(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
+
+
+def test_workers_share_a_library_but_not_their_draws_or_their_own_modules(shell):
+    env = stand_in_for_torch(shell, "seen = [os.getenv('SET'), os.getenv('UNSET')]")
+    own = "import os; importer = os.getpid(); os.putenv('PUT', '1')"
+    write(shell.folder / "own.py", f"{own}; os.environ['SET'] = 'a'; del os.environ['UNSET']")
+    program = """
+        import json, os, random
+        import own
+        import torch, numpy, samestep
+        shared = [each.importer != os.getpid() for each in (torch, own)]
+        print(json.dumps([shared, torch.seen, random.random(), numpy.random.random()]))
+    """
+    script = write(shell.folder / "job.py", program, steps=1)
+    first, second = said(shell.run(*RUN, "--workers", 2, script, env=env | {"UNSET": "b"}))
+    assert first[:2] == second[:2] == [[True, False], ["a", None]]
+    assert first[2] != second[2] and first[3] != second[3]
+
+
+@pytest.mark.parametrize(
+    "holds",
+    ["threading.Thread(target=time.sleep, args=[999], daemon=True).start()", "f = open(__file__)"],
+)
+def test_an_import_that_holds_a_thread_or_a_file_is_not_shared(shell, holds):
+    program = """
+        import json, os, torch, samestep
+        print(json.dumps(torch.importer == os.getpid()))
+    """
+    script, env = write(shell.folder / "job.py", program, steps=1), stand_in_for_torch(shell, holds)
+    assert said(shell.run(*RUN, "--workers", 2, script, env=env)) == [True, True]
+
+
+@pytest.mark.parametrize(
+    ("then", "learned"),
+    [("", True), ("os.getenv('RANK')", False), ("open('starts', 'a').write('x')", False)],
+)
+def test_a_new_spare_learns_the_imports_until_the_program_needs_a_rank_or_writes(
+    shell, then, learned
+):
+    program = f"""
+        import os, samestep
+        print('"started"')
+        import wave
+        {then}
+        import colorsys
+    """
+    script = write(shell.folder / "job.py", program, steps=10**9)
+    run = shell.start(*RUN, "--workers", 1, "--spares", 1, script)
+    notes = [shell.folder / f"run/agent-{index}/imports.json" for index in range(2)]
+    shell.until(lambda: all(each.exists() for each in notes))
+    modules = [json.loads(each.read_text())[1] for each in notes]
+    assert all("wave" in each for each in modules)
+    assert all("colorsys" in each for each in modules) == learned
+    shell.run("stop", "--dir", "run")
+    assert run.ends_with(75).out.count("started") == 1
+    assert [each.read_text() for each in shell.folder.glob("starts")] in ([], ["x"])
+
+
+def test_workers_outlive_their_template_and_leave_no_zombies(shell):
+    program = """
+        import subprocess, samestep
+        helper = subprocess.Popen(["sleep", "999"])
+    """
+    run = shell.start(*RUN, "--workers", 2, write(shell.folder / "job.py", program, steps=10**9))
+    before = shell.status_when(lambda now: now.committed_steps and all(w.pid for w in now.workers))
+    agent, (kept, victim) = before.agents[0].pid, (each.pid for each in before.workers)
+    (helper,) = children(victim)
+    for pid in *(children(agent) - {kept, victim}), victim:
+        os.kill(pid, signal.SIGKILL)
+    steps = shell.status_when(lambda now: now.view > before.view).committed_steps
+    after = shell.status_when(lambda now: now.committed_steps > steps)
+    assert after.workers[0].pid == kept
+    shell.until(lambda: not Path(f"/proc/{helper}").exists())
+    shell.run("stop", "--dir", "run")
+    run.ends_with(75)
