@@ -5,7 +5,7 @@ from setuptools import Extension, setup
 kernels = Extension(
     "samestep.core._kernels",
     sources=["src/samestep/core/_kernels.c"],
-    depends=["src/samestep/core/_loops.h"],
+    depends=["src/samestep/core/_loops.h", "src/samestep/core/_sharing.h"],
     libraries=["m"],
     # These follow the user's CFLAGS, so they win. Ignoring traps changes no value, and lets loops
     # that compare floats be vectorised.

@@ -9,7 +9,16 @@ import numpy as np
 import pytest
 
 from samestep.core import _kernels, tree
-from samestep.core.arithmetic import DTYPES, OPS, checksum, copy, fold, partial_dtype, result_dtype
+from samestep.core.arithmetic import (
+    DTYPES,
+    OPS,
+    checksum,
+    checksums,
+    copy,
+    fold,
+    partial_dtype,
+    result_dtype,
+)
 
 FLOATS = ["float64", "float32", "float16", "bfloat16"]
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")  # Overflow is on purpose.
@@ -101,6 +110,15 @@ def test_checksum_matches_numpy_and_adds_up_over_any_cut():
         cuts = [0, *sorted(rng.integers(0, size // 8 + 1, 4) * 8), size]
         pieces = [checksum(memoryview(b"." + data[a:b])[1:], a) for a, b in pairwise(cuts)]
         assert sum(pieces) % 2**64 == checksum(data) == reference_checksum(data)
+
+
+def test_checksums_of_many_pieces():
+    data = np.random.default_rng(0).bytes(300_000)
+    bounds = np.array([(0, 0), (3, 20), (64, 300_000)], np.uint64)
+    assert checksums(data, bounds) == [reference_checksum(data[a:b]) for a, b in bounds]
+    for wrong in (5, 4), (0, 300_001):
+        with pytest.raises(ValueError, match="do not fit"):
+            checksums(data, np.array([wrong], np.uint64))
 
 
 def test_checksum_sees_the_changes_that_a_plain_sum_misses():

@@ -55,10 +55,19 @@ def test_every_collective_gives_the_reference_bits(shell, machines, workers):
 def test_packing_small_keys_changes_no_digest(shell):
     packed = digest_of_run(shell, 2, 1, "layers.py", "map_reduce")
     assert digest_of_run(shell, 1, 1, "layers.py", "explicit") == packed
+    assert digest_of_run(shell, 1, 6, "layers.py", "explicit") == packed  # An idle rank: no packs.
 
 
-def test_nothing_that_a_program_does_to_its_arrays_reaches_a_result(shell):
-    assert digest_of_run(shell, 2, 2, "meddling.py") == digest_of_run(shell, 1, 1, "meddling.py")
+def test_slots_that_call_in_another_order_give_the_same_digest(shell):
+    """The odd slot shares a worker in the first job, and has a machine to itself in the second."""
+    shuffled = digest_of_run(shell, 1, 2, "layers.py", "shuffled")
+    assert digest_of_run(shell, 4, 1, "layers.py", "shuffled") == shuffled
+
+
+@pytest.mark.parametrize("size", [600_000, 30_000], ids=["alone", "packed"])
+def test_nothing_that_a_program_does_to_its_arrays_reaches_a_result(shell, size):
+    program = "meddling.py", size
+    assert digest_of_run(shell, 2, 2, *program) == digest_of_run(shell, 1, 1, *program)
 
 
 def test_many_slots_on_one_worker_need_few_buffers(shell):

@@ -13,6 +13,7 @@ from samestep.protocol.consensus.replication import Follower, Leader
 from samestep.protocol.crew import Crew
 from samestep.protocol.leader import Leader as JobLeader
 from samestep.protocol.member import Member
+from samestep.protocol.packs import Packs
 from samestep.protocol.tally import Tally
 
 LEDGER_BUGS = {
@@ -60,11 +61,8 @@ JOB_BUGS = {
     ),
     "an unchecked retry": (Attempt._completed, ".checksum != outcome.checksum", " is None"),
     "a worker of another step is kept": (Crew.arrange, "and seat.step == view.start", ""),
-    "a retry waits for a pack's keys for ever": (
-        Attempt._completed,
-        "self._pending.discard(outcome.spec)",
-        "pass",
-    ),
+    "a pack's keys stay pending": (Attempt._completed, "pack.specs if pack else {spec}", "{spec}"),
+    "machines never compare their packs": (Packs.add, "not in self._announced", "is None"),
     "unchecked drift": (Tally.add, "known != digest", "False"),
 }
 

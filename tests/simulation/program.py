@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from samestep.core import packing
-from samestep.core.entries import Settings, Start, encode
+from samestep.core.entries import Settings, Start
 from samestep.core.order import Order
 from samestep.core.spec import Spec, runs
 from samestep.data.manifest import Manifest
@@ -19,7 +19,12 @@ RECORDS, BATCH, WIDTH = 53, 12, 256
 STEPS_PER_EPOCH = -(-RECORDS // BATCH)
 _ORDER = Order(Manifest.from_counts([7, 46]), seed=3, global_batch=BATCH)
 _HEAD = 100  # No multiple of the packing's grain, so the pack has a gap.
-_FIELDS = ("head", (_HEAD,), False), ("tail", (WIDTH - _HEAD,), False)
+CALLS = [
+    [("head", "tail")],
+    [("tail", "head")],
+    [("head",), ("tail",)],
+    [("tail",), ("head",)],
+]
 _random = np.random.default_rng(0)
 _FEATURES = np.float32(
     _random.normal(size=(RECORDS, WIDTH)) * 10 ** _random.uniform(-3, 0, (RECORDS, 1))
@@ -52,25 +57,25 @@ def specs(slots):
     return {spec.key: spec for spec in found if spec.leaves}
 
 
-def in_two_keys(spec, grad, *, packed):
-    """The spec, vector and listing of each contribution that carries `grad` as two keys."""
-    head, tail = grad[:_HEAD], grad[_HEAD:]
-    if not packed:
-        parts = ("head", head), ("tail", tail)
-        return [(replace(spec, key=key, shape=part.shape), part, b"") for key, part in parts]
-    _, tail_at, length = packing.offsets(_FIELDS)
-    vector = np.zeros(length, np.float32)
-    vector[:_HEAD], vector[tail_at : tail_at + len(tail)] = head, tail
-    return [(replace(spec, key="pack", shape=(length,)), vector, encode(_FIELDS))]
+def in_two_keys(spec, grad, calls):
+    """The spec, vector and listing of each contribution that carries `grad` as two keys.
 
-
-def unpack(spec, data):
-    if spec.key != "pack":
-        return {spec.key: data.view(spec.result_dtype)}
-    return {
-        each.spec.key: data[each.start : each.stop].view(spec.result_dtype)
-        for each in packing.contents(spec, encode(_FIELDS))
-    }
+    `calls` has the keys of each pack, in order. With None, nothing is packed.
+    """
+    parts = {"head": grad[:_HEAD], "tail": grad[_HEAD:]}
+    if calls is None:
+        return [
+            (replace(spec, key=key, shape=part.shape), part, b"") for key, part in parts.items()
+        ]
+    found, pack = [], None
+    for keys in calls:
+        fields = tuple((key, parts[key].shape, False) for key in keys)
+        pack = packing.following(pack, spec.op, spec.dtype, spec.leaves, fields)
+        vector = np.zeros(pack.spec.shape, np.float32)
+        for each, start, stop in pack.places.values():
+            vector[start:stop] = parts[each.key]
+        found.append((pack.spec, vector, pack.listing))
+    return found
 
 
 def leaf(key, state, results, step, slot, slots):

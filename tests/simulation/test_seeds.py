@@ -20,7 +20,7 @@ MUST_HAPPEN = {
         *_LEDGER_FAULTS,
         *("agent crash", "worker crash", "eviction", "checkpoint rot", "new world size"),
         *("View from LIVE", "View from CHECKPOINT", "replayed by a worker", "extension"),
-        *("Halt with FINISHED", "Halt with STOPPED", "packed keys"),
+        *("Halt with FINISHED", "Halt with STOPPED", "packed keys", "keys taken out of packs"),
     },
 }
 _QUICKLY_FOUND = {

@@ -4,7 +4,7 @@ from collections import deque
 
 import numpy as np
 
-from samestep.core import tree
+from samestep.core import packing, tree
 from samestep.core.arithmetic import checksum
 from samestep.core.messages import Task
 from samestep.core.orders import (
@@ -32,7 +32,7 @@ class Worker(Process):
         self.step = self.go = self._body = None
         self.noise = 0  # Set by a fault, to make it compute other bits.
         self.dies_when_done = False
-        self._results = {}
+        self._results, self._listings = {}, {}
         self._inbox = deque()
         self._busy = False
         self._work(self.world.duration(0.3), self._say, Joined(self.job.start))
@@ -84,14 +84,20 @@ class Worker(Process):
 
     def _take(self, spec, data):
         results = self._results
-        self.world.events["packed keys"] += spec.key == "pack"
-        results |= program.unpack(spec, data)
+        values = data.view(spec.result_dtype)
+        if listing := self._listings.get(spec):
+            self.world.events["packed keys"] += 1
+            places = packing.described(listing).places.values()
+            results |= {each.key: values[start:stop] for each, start, stop in places}
+        else:
+            self.world.events["keys taken out of packs"] += self._packs and spec.key == "head"
+            results[spec.key] = values
         if "head" in results and "tail" in results:
             results["grad"] = np.concatenate([results["head"], results["tail"]])
 
     @property
     def _packs(self):
-        """As in `map_reduce`, only if no rank is idle. So a retry may pack otherwise."""
+        """As in the library, only if no rank is idle. So a retry may pack otherwise."""
         return self.go.assignment.slots >= self.go.assignment.world_size
 
     def _begin(self, go):
@@ -118,7 +124,7 @@ class Worker(Process):
                 yield self.job.compute_s * random.random()
                 self._contribute(key, held)
             if self.job.splits_grad:
-                yield from self._wait("head", sent_as="pack" if self._packs else None)
+                yield from self._wait("head")
                 yield from self._wait("tail")
             yield from self._wait("grad")
             if odd:
@@ -146,12 +152,19 @@ class Worker(Process):
             leaf = spec.members_below(slot)
             parts = [(spec, value, b"")]
             if self.job.splits_grad and key == "grad":
-                parts = program.in_two_keys(spec, value, packed=self._packs)
-            for sent, vector, fields in parts:
-                self._say(Contribution(self.go.run, sent, (leaf, leaf + 1), fields), vector)
+                parts = program.in_two_keys(spec, value, self._calls() if self._packs else None)
+            for sent, vector, listing in parts:
+                self._listings[sent] = listing
+                self._say(Contribution(self.go.run, sent, (leaf, leaf + 1), listing), vector)
 
-    def _wait(self, key, *, group="", sent_as=None):
+    def _calls(self):
+        """Now and then a slot calls in an order of its own, and not the same one in a retry."""
+        random = self.world.random
+        usual = program.CALLS[self.step % len(program.CALLS)]
+        return random.choice(program.CALLS) if random.random() < 0.1 else usual
+
+    def _wait(self, key, *, group=""):
         if key not in self._results:
-            self._say(Waiting(self.go.run, (group, sent_as or key)))
+            self._say(Waiting(self.go.run, (group, key)))
         while key not in self._results:
             yield None

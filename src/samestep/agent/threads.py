@@ -1,4 +1,7 @@
-"""Threads for the big sums, so that the loop never waits for one. The kernels release the GIL."""
+"""Threads for the big sums, so that the loop never waits for one. The kernels release the GIL.
+
+Each piece of work gets a Python thread. A long fold is then shared with helpers, which stay in C.
+"""
 
 import threading
 from asyncio import AbstractEventLoop
@@ -7,8 +10,11 @@ from collections.abc import Callable
 from queue import SimpleQueue
 
 from samestep.agent.cores import CORES, confine
+from samestep.core.arithmetic import help_fold
 
 _MAX_THREADS = 16  # These use up the memory's bandwidth.
+# On a large machine, few enough for each to be confined to its own cores.
+_HELPERS = min(len(CORES), max(len(CORES) // 2, 8), _MAX_THREADS)
 
 Work = Callable[[], int]
 Then = Callable[[int], None]
@@ -26,6 +32,9 @@ class Threads:
 
     def submit(self, work: Work, then: Then) -> None:
         """`then` runs on the loop. By that time no thread refers to `work`, or to its memory."""
+        if not self._started:
+            for index in range(_HELPERS):
+                threading.Thread(target=_help, args=[index], daemon=True).start()
         self._outstanding += 1
         if self._started < min(self._outstanding, self._most):
             threading.Thread(target=self._serve, args=[self._started], daemon=True).start()
@@ -48,6 +57,11 @@ class Threads:
             if isinstance(outcome, BaseException):
                 raise outcome
             then(outcome)
+
+
+def _help(index: int) -> None:
+    confine(0, index, _HELPERS)
+    help_fold()
 
 
 def _attempt(work: Work, then: Then) -> tuple[Then, int | BaseException]:

@@ -10,6 +10,7 @@
 #include <fenv.h>
 
 #include "_loops.h"
+#include "_sharing.h"
 
 enum {
     RELEASE_GIL_BYTES = 256 << 10, /* Less takes about as long as handing the GIL over. */
@@ -127,13 +128,18 @@ static void regain_gil(PyThreadState *thread) {
     if (thread) PyEval_RestoreThread(thread);
 }
 
-static uint64_t run_fold(const struct fold *job) {
-    PyThreadState *thread = release_gil(job->count * job->length * SIZE[job->partial]);
+static uint64_t fold_exactly(const struct fold *job) {
     fenv_t callers; /* Any import may have turned on flush-to-zero. */
     fegetenv(&callers);
     fesetenv(FE_DFL_ENV);
     uint64_t sum = level.fold(job);
     fesetenv(&callers);
+    return sum;
+}
+
+static uint64_t run_fold(const struct fold *job) {
+    PyThreadState *thread = release_gil(job->count * job->length * SIZE[job->partial]);
+    uint64_t sum = share(job, fold_exactly);
     regain_gil(thread);
     return sum;
 }
@@ -198,6 +204,24 @@ static PyObject *py_checksum(PyObject *module, PyObject *args) {
     return result;
 }
 
+static PyObject *py_checksums(PyObject *module, PyObject *args) {
+    Py_buffer out, data, bounds;
+    if (!PyArg_ParseTuple(args, "w*y*y*", &out, &data, &bounds)) return NULL;
+    bool valid = bounds.len == 2 * out.len;
+    PyThreadState *thread = release_gil(data.len);
+    for (Py_ssize_t i = 0; valid && i < out.len / 8; i++) {
+        const u64 *row = (const u64 *)bounds.buf + 2 * i;
+        uint64_t start = row[0], stop = row[1];
+        valid = start <= stop && stop <= (uint64_t)data.len;
+        if (valid) ((u64 *)out.buf)[i] = level.checksum((char *)data.buf + start, stop - start, 0);
+    }
+    regain_gil(thread);
+    PyBuffer_Release(&out);
+    PyBuffer_Release(&data);
+    PyBuffer_Release(&bounds);
+    return require(valid, "the bounds do not fit the buffer") ? Py_NewRef(Py_None) : NULL;
+}
+
 static PyObject *py_copy(PyObject *module, PyObject *args) {
     Py_buffer out, source;
     if (!PyArg_ParseTuple(args, "w*y*", &out, &source)) return NULL;
@@ -214,10 +238,18 @@ static PyObject *py_copy(PyObject *module, PyObject *args) {
     return valid ? Py_NewRef(Py_None) : NULL;
 }
 
+static PyObject *py_help(PyObject *module, PyObject *unused) {
+    PyEval_SaveThread();
+    help_for_ever();
+    return NULL;
+}
+
 static PyMethodDef functions[] = {
     {"fold", py_fold, METH_VARARGS},
     {"checksum", py_checksum, METH_VARARGS},
+    {"checksums", py_checksums, METH_VARARGS},
     {"copy", py_copy, METH_VARARGS},
+    {"help", py_help, METH_NOARGS},
     {"limit_level", py_limit_level, METH_VARARGS},
     {NULL},
 };

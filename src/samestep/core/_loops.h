@@ -49,7 +49,7 @@ struct fold {
     char *out;
     const char **inputs;
     const uint8_t *types, *merges;
-    size_t count, length;
+    size_t count, first, length; /* Elements from `first` up to `length` are folded. */
     enum type partial, result;
     enum op op;
     uint64_t divisor, offset;
@@ -273,7 +273,7 @@ INLINE uint64_t fold(const struct fold *job) {
     const char *stack[MAX_DEPTH] = {0};
     uint64_t sum = 0;
 
-    for (size_t start = 0; start < job->length; start += BLOCK) {
+    for (size_t start = job->first; start < job->length; start += BLOCK) {
         size_t n = job->length - start < BLOCK ? job->length - start : BLOCK, depth = 0;
         for (size_t next = 0; next < job->count;) {
             size_t width = n == BLOCK ? subtree_width(job, next) : 1;

@@ -7,7 +7,7 @@ raise ValueError if the buffers do not fit each other.
 
 from collections.abc import Sequence
 from mmap import mmap
-from typing import Any
+from typing import Any, NoReturn
 
 import ml_dtypes
 import numpy as np
@@ -74,6 +74,11 @@ def fold(
     return _kernels.fold(out, tuple(inputs), merges, op_code, leaves, offset, _DTYPE_CODES)
 
 
+def help_fold() -> NoReturn:
+    """Gives this thread, for good, to the long folds of the process's other threads."""
+    _kernels.help()
+
+
 def checksum(buffer: Bytes, offset: int = 0) -> int:
     """64 bits for a piece that starts at byte `offset`, a multiple of 8, of a longer vector.
 
@@ -82,6 +87,13 @@ def checksum(buffer: Bytes, offset: int = 0) -> int:
     the whole's. A change within one word always shows. It guards against accidents, not attacks.
     """
     return _kernels.checksum(buffer, offset)
+
+
+def checksums(buffer: Bytes, bounds: NDArray[np.uint64]) -> list[int]:
+    """The `checksum` of `buffer[start:stop]`, in bytes, for each row of `bounds`."""
+    found = np.empty(len(bounds), np.uint64)
+    _kernels.checksums(found, buffer, bounds)
+    return list(found.tolist())
 
 
 def copy(out: Bytes, source: Bytes) -> None:

@@ -156,6 +156,15 @@ class Chunk(Record, frozen=True, tag=True):
     checksum: int
 
 
+class Packed(Record, frozen=True, tag=True):
+    """The sender's pack `number` has this key. With None, ranks differ from that pack on."""
+
+    view: int
+    step: int
+    number: int
+    key: str | None
+
+
 class Fetch(Record, frozen=True, tag=True):
     """Asks for share `share` of `shares` of the state as of `step`."""
 
@@ -192,5 +201,5 @@ class Accepted(Record, frozen=True, tag=True):
 
 ToLeader = Beat | Vote | Ask
 FromLeader = Standing | Briefing | Evict | Farewell | Grant | Answer
-OfAttempt = Chunk | Vote | Fetch | Piece
+OfAttempt = Chunk | Packed | Vote | Fetch | Piece
 BetweenAgents = Greeting | Standing | OfAttempt

@@ -34,6 +34,7 @@ class Result(Record, frozen=True, tag=True):
     """Comes with the result's bytes."""
 
     spec: Spec
+    more: bool = False  # Another follows at once, so there is no need to ask for it.
 
 
 class Committed(Record, frozen=True, tag=True):
@@ -64,7 +65,7 @@ class Contribution(Record, frozen=True, tag=True):
     run: int
     spec: Spec
     span: tuple[int, int]
-    fields: bytes = b""  # If it is a pack of keys: see `packing`.
+    listing: bytes = b""  # If it is a pack of keys: see `packing`.
 
 
 class Waiting(Record, frozen=True, tag=True):
@@ -96,7 +97,7 @@ class Crashing(Record, frozen=True, tag=True):
     detail: str
     code: Exit | None = None
     traceback: str = ""
-    line: int | None = None  # Of the program, if that code is not retried: it is outside a body.
+    line: int | None = None  # A digest of its file and number, if outside a body: not retried.
 
 
 ToWorker = Go | Result | Committed | Donate | Admit | Farewell | Grant | Answer

@@ -14,7 +14,7 @@ from samestep.core.tree import Span, cut
 DIRECT_MACHINES = 64
 MIN_SLICE_BYTES = 64 << 10  # So a small vector has few owners.
 CHUNK_BYTES = 256 << 10
-LOCAL_CHUNK_BYTES = 2 << 20  # With one machine, chunks only spread the sum over threads.
+LOCAL_CHUNK_BYTES = 8 << 20  # With one machine, chunks only spread a copy over threads.
 _GRAIN = 64  # Elements. Chunks start on multiples of it, as checksums need.
 
 
@@ -37,9 +37,7 @@ def routes(spans: Sequence[Span], me: int, elements: int, itemsize: int, salt: i
     """
     machines, size = len(spans), elements * itemsize
     slices = min(max(size // MIN_SLICE_BYTES, 1), machines)
-    chunk_bytes = CHUNK_BYTES
-    if machines == 1:
-        chunk_bytes = min(max(size // 16, LOCAL_CHUNK_BYTES // 2), LOCAL_CHUNK_BYTES)
+    chunk_bytes = LOCAL_CHUNK_BYTES if machines == 1 else CHUNK_BYTES
     waves = max(1, -(-size // (slices * chunk_bytes)))
     roles = [_role(spans, me, (salt + i * machines // slices) % machines) for i in range(slices)]
     found = []

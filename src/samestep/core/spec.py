@@ -12,16 +12,14 @@ import numpy as np
 from samestep.core import arithmetic
 from samestep.core.entries import Record
 
-Op = Literal["sum", "mean", "min", "max", "broadcast", "gather"]
+Op = Literal["sum", "mean", "min", "max", "broadcast", "gather", "agree"]
+"""`agree` is the library's own barrier, which makes all slots name one root for a broadcast."""
 
 Name = tuple[str, str]
 """A group's name and a key. The group of all ranks has the empty name."""
 
 KEY_LIST: Name = ("", "")
 """Where `map_reduce` lists its keys for ranks that have no records."""
-
-ROOT_CHECK = " (broadcast from slot "
-"""Marks the key of the barrier by which all slots agree on a broadcast's root."""
 
 
 class Spec(Record, frozen=True, cache_hash=True, dict=True):
@@ -42,7 +40,7 @@ class Spec(Record, frozen=True, cache_hash=True, dict=True):
     @property
     def internal(self) -> bool:
         """Whether the library made it for its own ends, so that no digest includes it."""
-        return self.name == KEY_LIST or (self.shape == (0,) and ROOT_CHECK in self.key)
+        return self.name == KEY_LIST or self.op == "agree"
 
     @property
     def result_shape(self) -> tuple[int, ...]:

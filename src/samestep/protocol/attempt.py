@@ -5,7 +5,8 @@ or that it delivered in an earlier attempt at this step. Those must come out the
 """
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection
+from typing import Any, NamedTuple
 
 from samestep.core import arithmetic, packing
 from samestep.core.combine import Bytes
@@ -17,8 +18,15 @@ from samestep.core.spec import Name, Spec, label, spell
 from samestep.protocol.crew import Crew, Seat
 from samestep.protocol.exchange import Exchange
 from samestep.protocol.layout import Layout, vote_team
+from samestep.protocol.packs import Packs
 from samestep.protocol.ports import MemberPort
 from samestep.protocol.tally import Tally, Verdict
+
+
+class _Result(NamedTuple):
+    spec: Spec
+    data: Bytes
+    names: set[Name]  # Several, for a pack.
 
 
 class Attempt:
@@ -36,11 +44,11 @@ class Attempt:
         self.layout, self.step = layout, step
         self.vote: Vote | None = None
         self.exchange = Exchange(port, layout, step, self._completed)
+        self.packs = Packs(port.network, layout, step, self.exchange.contribute)
         self._port, self._crew, self._earlier, self._fail = port, crew, earlier, fail
-        self._results: dict[Name, tuple[Spec, Bytes]] = {}
+        self._complete: set[Name] = set()
         self._outcomes: dict[Spec, Outcome] = {}
-        self._packs: dict[Spec, list[packing.Packed]] = {}
-        self._undelivered: list[list[Name]] = [[] for _ in layout.ranks]
+        self._undelivered: list[list[_Result]] = [[] for _ in layout.ranks]
         self._pending: set[Spec] = set()
         self._recomputed: list[int] = []
         self._contributed_at = self._completed_at = 0.0
@@ -55,7 +63,7 @@ class Attempt:
             self._pending.update(spec for spec in specs if spec.reaches(self.layout.own_slots))
         runs = [seat.run for seat in self._crew.seats if seat.run is not None]
         kept = [each for run in runs for each in run.contributions]
-        self._pending.update(contribution.spec for contribution, _ in kept)
+        self._pending.update(*(_specs(contribution) for contribution, _ in kept))
         for contribution, data in kept:
             self._contribute(contribution, data)
         self.try_vote()
@@ -75,17 +83,16 @@ class Attempt:
 
     def _contribute(self, contribution: Contribution, data: Bytes) -> None:
         self._contributed_at = self._port.now()
-        self._pending.add(contribution.spec)
-        if contribution.fields:
-            self._packs[contribution.spec] = packing.contents(
-                contribution.spec, contribution.fields
-            )
-        self.exchange.contribute(contribution.spec, contribution.span, data)
+        self._pending.update(_specs(contribution))
+        if contribution.listing:
+            self.packs.add(packing.described(contribution.listing), contribution.span, data)
+        else:
+            self.exchange.contribute(contribution.spec, contribution.span, data)
 
     def _deliver_if_awaited(self, seat: Seat) -> None:
         run = seat.run
         if run is not None and run.waiting is not None:
-            if run.waiting in self._results:
+            if run.waiting in self._complete:
                 self.deliver(seat)
             if run.waiting in run.delivered:
                 run.waiting = None
@@ -93,12 +100,12 @@ class Attempt:
     def deliver(self, seat: Seat) -> None:
         """Results wait until a worker needs one, so that it is woken no more than it must be."""
         assert seat.run is not None
-        names, self._undelivered[seat.index] = self._undelivered[seat.index], []
-        for name in names:
-            if name not in seat.run.delivered:
-                seat.run.delivered.add(name)
-                spec, data = self._results[name]
-                self._port.workers.send(seat.index, Result(spec), data)
+        ready, self._undelivered[seat.index] = self._undelivered[seat.index], []
+        fresh = [result for result in ready if not result.names <= seat.run.delivered]
+        for result in fresh:
+            seat.run.delivered |= result.names
+            message = Result(result.spec, more=result is not fresh[-1])
+            self._port.workers.send(seat.index, message, result.data)
 
     def try_vote(self) -> None:
         if self.vote is not None or self._pending:
@@ -119,6 +126,7 @@ class Attempt:
             self._fail(verdict)
             return
         self.vote = own.vote()
+        self.packs.let_go()
         if self.layout.place == self._team[0]:
             self.collect(self.vote)
         else:
@@ -138,17 +146,13 @@ class Attempt:
 
     def stall(self) -> Stall:
         contributed: dict[Spec, dict[int, bool]] = {}
-        packed = [each.spec for spec in self._pending for each in self._packs.get(spec, ())]
-        awaited: dict[Name, set[int]] = {spec.name: set() for spec in (*packed, *self._pending)}
+        awaited: dict[Name, set[int]] = {spec.name: set() for spec in self._pending}
         seats = self._crew.seats
         for rank, run in ((seat.rank, seat.run) for seat in seats if seat.run is not None):
             slots = self.layout.slots_by_seat[rank - self.layout.ranks.start]
             sent: Counter[Spec] = Counter()
             for contribution, _ in run.contributions:
-                packed = [each.spec for each in self._packs.get(contribution.spec, ())]
-                sent.update(
-                    dict.fromkeys([contribution.spec, *packed], len(range(*contribution.span)))
-                )
+                sent.update(dict.fromkeys(_specs(contribution), len(range(*contribution.span))))
             for spec, leaves in sent.items():
                 contributed.setdefault(spec, {})[rank] = leaves == len(
                     range(*spec.leaves_of(slots))
@@ -164,26 +168,23 @@ class Attempt:
         )
 
     def _completed(self, spec: Spec, data: Bytes, checksum: int) -> None:
-        name = spec.name
-        if name in self._results:
+        if spec.name in self._complete:
             self._pending.add(spec)  # Two specs under one name: never vote, and let the leader ask.
             return
-        outcomes = [_outcome(spec, data, checksum)]
-        if spec in self._packs:
-            pieces = ((each.spec, data[each.start : each.stop]) for each in self._packs[spec])
-            outcomes = [_outcome(each, piece, arithmetic.checksum(piece)) for each, piece in pieces]
+        pack = self.packs.by_spec.get(spec)
+        outcomes = _outcomes(pack, data) if pack else [_outcome(spec, data, checksum)]
         for outcome in () if spec.internal else outcomes:
             if self._earlier.setdefault(outcome.spec.name, outcome).checksum != outcome.checksum:
                 self._fail(self._not_reproducible(outcome.spec.name))
                 return
             self._outcomes[outcome.spec] = outcome
-            self._pending.discard(outcome.spec)
         self._completed_at = self._port.now()
-        self._results[name] = spec, data
-        self._pending.discard(spec)
+        result = _Result(spec, data, set(pack.places) if pack else {spec.name})
+        self._complete |= result.names
+        self._pending -= pack.specs if pack else {spec}
         for seat, slots in zip(self._crew.seats, self.layout.slots_by_seat, strict=True):
             if spec.reaches(slots):
-                self._undelivered[seat.index].append(name)
+                self._undelivered[seat.index].append(result)
                 self._deliver_if_awaited(seat)
         self.try_vote()
 
@@ -197,8 +198,23 @@ class Attempt:
         )
 
 
+def _specs(contribution: Contribution) -> Collection[Spec]:
+    listing = contribution.listing
+    return packing.described(listing).specs if listing else (contribution.spec,)
+
+
+def _outcomes(pack: packing.Pack, data: Bytes) -> list[Outcome]:
+    values, checksums = data.view(pack.spec.result_dtype), arithmetic.checksums(data, pack.bounds)
+    return [
+        Outcome(spec, checksum, None if spec.shape else _scalar(values[start]))
+        for (spec, start, _), checksum in zip(pack.places.values(), checksums, strict=True)
+    ]
+
+
 def _outcome(spec: Spec, data: Bytes, checksum: int) -> Outcome:
-    if len(data) > 8 or spec.result_shape:
-        return Outcome(spec, checksum, None)
-    value = data.view(spec.result_dtype)[0]
-    return Outcome(spec, checksum, int(value) if spec.result_dtype.kind in "iub" else float(value))
+    scalar = None if spec.result_shape else _scalar(data.view(spec.result_dtype)[0])
+    return Outcome(spec, checksum, scalar)
+
+
+def _scalar(value: Any) -> int | float:
+    return int(value) if value.dtype.kind in "iub" else float(value)

@@ -23,6 +23,7 @@ from samestep.core.messages import (
     FromLeader,
     OfAttempt,
     Outcome,
+    Packed,
     Piece,
     Policy,
     Saved,
@@ -319,6 +320,8 @@ class Member:
             match message:
                 case Chunk() if current and attempt:
                     attempt.exchange.receive(message, payload)
+                case Packed() if current and attempt:
+                    attempt.packs.hear(message)
                 case Vote() if current and attempt:
                     attempt.collect(message)
                 case Piece() if current and healer:

@@ -6,6 +6,7 @@ view of it. Each region's descriptor is sent once, and stays mapped until the se
 
 import weakref
 from collections import deque
+from functools import partial
 from itertools import count
 from typing import Generic, TypeVar
 
@@ -33,7 +34,8 @@ class Post:
         self._lent: dict[int, Bytes] = {}
         self._introduced: weakref.WeakKeyDictionary[Region, Lease] = weakref.WeakKeyDictionary()
         self._borrowed: dict[int, Region] = {}
-        self._returned: deque[int] = deque()  # These two are filled from any thread.
+        self._returned: deque[int] = deque()  # These three are filled from any thread.
+        self._used: deque[Region] = deque()
         self._freed: deque[int] = deque()
 
     def wrap(self, message: Message, data: Bytes | None) -> tuple[Envelope[Message], Region | None]:
@@ -60,16 +62,26 @@ class Post:
             del self._borrowed[region_id]
         if not isinstance(envelope.data, tuple):
             return None if envelope.data is None else np.frombuffer(envelope.data, np.uint8)
-        (ticket, region_id, size), returned = envelope.data, self._returned
+        ticket, region_id, size = envelope.data
         region = self._borrowed.get(region_id)
         if region is None:
             if not descriptors:
                 raise MemoryError("this process has too many open files to map shared memory")
             region = Region(descriptors.popleft(), private=self._private)
             self._borrowed[region_id] = region
-        elif self._private:
-            region.forget_writes()
-        return region.lend(size, Lease(lambda: returned.append(ticket)), writable=not self._private)
+        self.tidy()
+        lease = Lease(partial(self._give_back, ticket, region))
+        return region.lend(size, lease, writable=not self._private)
+
+    def tidy(self) -> None:
+        """Undoes writes to what was given back. It takes time, so call it when there is some."""
+        while self._used:
+            self._used.popleft().forget_writes()
+
+    def _give_back(self, ticket: int, region: Region) -> None:
+        if self._private:
+            self._used.append(region)
+        self._returned.append(ticket)
 
 
 def _drain(queue: deque[int]) -> tuple[int, ...]:

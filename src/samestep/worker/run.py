@@ -1,26 +1,29 @@
 """One run of the body on one rank: what it sends, and the results that it has been given."""
 
 import math
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from samestep.core import packing
-from samestep.core.arithmetic import DTYPES
+from samestep.core.arithmetic import DTYPES, OPS
 from samestep.core.errors import UsageError
 from samestep.core.orders import Committed, Contribution, Done, Go, Result, Waiting
+from samestep.core.packing import Pack, Place
 from samestep.core.spec import Name, Op, Spec, label
 from samestep.core.tree import Span, cut
 from samestep.transport import memory
 from samestep.transport.memory import Bytes
+from samestep.worker.packer import SMALL_BYTES, Packer
 from samestep.worker.session import Abandoned, Session
 from samestep.worker.subtrees import Subtrees
 from samestep.worker.tensors import as_array, is_tensor, tensor_copy
 
 MAX_BYTES = 64 << 30
 MAX_KEY_LENGTH = 1000
-_FLUSH_BYTES = 512 << 10  # Smaller contributions wait for company, or until the rank blocks.
+_FLUSH_BYTES = 64 << 10  # Smaller ones that are not packed wait for company.
+_POOLED_BYTES = 64 << 10  # A smaller buffer is a plain array.
 _OWN_COPY_BYTES = 16 << 10  # Keeping such a result must not keep the whole of its pack.
 _DTYPE_NAMES = {dtype: name for name, dtype in DTYPES.items()}
 
@@ -41,20 +44,26 @@ class Run:
         self.open = True
         self.read_s = 0.0
         self._session, self._number = session, go.run
-        self._abandoned = False
-        self._unsent_bytes = 0
-        self._packs: dict[Name, list[packing.Packed]] = {}
-        self._sums: dict[Spec, Subtrees] = {}
+        self._abandoned = self._more_results = False
+        self._last_rank = cut(assignment.slots, assignment.world_size, assignment.world_size - 1)
+        self._packer = Packer(session.pool)
+        self._packs: dict[Name, Pack] = {}
+        self._sums: dict[Name, dict[Spec, Subtrees]] = {}  # Several, if its own slots disagree.
+        self._unmatched: set[Name] = set()  # Packs that came since the last wait.
         self._given: set[tuple[int, Name]] = set()
         self._buffers: dict[tuple[int, int], Bytes] = {}  # By address and size.
-        self._results: dict[Name, tuple[Spec, Bytes]] = {}
+        self._results: dict[Name, tuple[Place, NDArray[Any]]] = {}
 
     def buffer(self, shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[Any]:
         size = math.prod(shape) * dtype.itemsize
-        if size > MAX_BYTES or min(shape, default=0) < 0:
+        if size > MAX_BYTES or (shape and min(shape) < 0):
             raise UsageError(f"a buffer holds 0 to {MAX_BYTES} bytes, so shape {shape} is refused")
-        raw = self._session.pool.allocate(size)
-        if memory.region_of(raw):
+        if size < _POOLED_BYTES:
+            return np.empty(shape, dtype)
+        if size < SMALL_BYTES:  # It will be copied, so the next of about its size can reuse it.
+            raw = self._session.pool.allocate(1 << (size - 1).bit_length())[:size]
+        else:
+            raw = self._session.pool.allocate(size)
             self._buffers[raw.ctypes.data, size] = raw
         return raw.view(dtype).reshape(shape)
 
@@ -66,60 +75,59 @@ class Run:
         op: Op,
         members: tuple[tuple[int, int], ...],
         leaves: range,
-        fields: bytes = b"",
     ) -> None:
-        """Queues the value of one of `leaves`, which count the group's slots from 0."""
+        """Takes the value of one of `leaves`, which count the group's slots from 0."""
         self._check_open()
         if (slot, name) in self._given:
             raise UsageError(f"slot {slot} contributed key {label(name)!r} twice in one step")
         array = as_array(value)
-        dtype = dtype_name(name, array)
-        if array.nbytes * (len(leaves) if op == "gather" else 1) > MAX_BYTES:
+        dtype, size = dtype_name(name, array), array.nbytes
+        if size * (len(leaves) if op == "gather" else 1) > MAX_BYTES:
             raise UsageError(f"key {label(name)!r} is over the limit of {MAX_BYTES} bytes")
         self._given.add((slot, name))
-        spec = Spec(
-            *name, op, dtype, array.shape, is_tensor(value), members, leaves.start, len(leaves)
-        )
-        sums = self._sums.get(spec)
-        if sums is None:
-            session, number = self._session, self._number
-            if fields:
-                self._packs[name] = packing.contents(spec, fields)
-
-            def send(span: Span, data: Bytes) -> None:
-                session.queue(Contribution(number, spec, span, fields), data)
-
-            sums = self._sums[spec] = Subtrees(spec, spec.leaves_of(self.held), session.pool, send)
-        sums.add(spec.members_below(slot) - leaves.start, array, self._frozen(array))
-        self._unsent_bytes += array.nbytes
-        if self._unsent_bytes >= _FLUSH_BYTES:
-            self.flush()
-
-    def flush(self) -> None:
-        self._unsent_bytes = 0
-        self._session.flush()
+        tensor = array is not value and is_tensor(value)
+        # All ranks must choose alike, and a rank that contributes nothing could not read a pack.
+        if 0 < size < SMALL_BYTES and op in OPS and not members and self._last_rank.start in leaves:
+            self._packer.add(slot, (op, dtype, len(leaves)), (name[1], array.shape, tensor), array)
+            if self._packer.ended:
+                self._send_packs()
+                self._session.flush()
+            return
+        spec = Spec(*name, op, dtype, array.shape, tensor, members, leaves.start, len(leaves))
+        self._sum(spec).add(spec.members_below(slot) - leaves.start, array, self._frozen(array))
+        if not 0 < size < _FLUSH_BYTES or op not in OPS:  # Others may be waiting for just this.
+            self._session.flush()
 
     def wait_for(self, name: Name) -> None:
         self._check_open()
+        while self._more_results and name not in self._results:
+            self._receive()
         if name not in self._results:
-            for spec in self._sums if len(self.held) > 1 else ():
-                if spec.name == name:
-                    self._sums[spec].give_up()
+            self._packer.end_all()
+            self._send_packs()
+            self._give_up([name, *self._unmatched])
             self._session.queue(Waiting(self._number, name))
         while name not in self._results:
             self._receive()
 
     def result(self, name: Name) -> Any:
-        spec, data = self._results[name]
-        array = data.view(spec.result_dtype).reshape(spec.result_shape)
-        return tensor_copy(array) if spec.tensor else array[()] if not array.shape else array
+        (spec, start, stop), values = self._results[name]
+        array = values[start:stop].reshape(spec.result_shape)
+        if spec.tensor:
+            return tensor_copy(array)
+        if not array.shape:
+            return array[()]
+        if array.nbytes < _OWN_COPY_BYTES:
+            return np.ndarray(array.shape, array.dtype, array.tobytes())
+        return array
 
     def finish(self, state: dict[str, int], sample: int, busy_s: float) -> None:
         """Says that the body has returned, and waits for the commit."""
         self._check_open()
         self.open = False
-        for sums in self._sums.values():
-            sums.give_up()
+        self._packer.end_all()
+        self._send_packs()
+        self._give_up(self._sums)
         self._sums.clear()
         self._buffers.clear()
         read_us, compute_us = round(self.read_s * 1e6), round((busy_s - self.read_s) * 1e6)
@@ -131,6 +139,31 @@ class Run:
         """The program may keep a step, but that must not keep its memory."""
         self.open = False
         self._sums, self._buffers, self._results = {}, {}, {}
+        self._packer = Packer(self._session.pool)
+
+    def _send_packs(self) -> None:
+        while self._packer.ended:
+            slot, pack, data = self._packer.ended.popleft()
+            self._packs[pack.spec.name] = pack
+            self._unmatched.add(pack.spec.name)
+            self._sum(pack.spec, pack.listing).take(slot, data)
+
+    def _sum(self, spec: Spec, listing: bytes = b"") -> Subtrees:
+        variants = self._sums.setdefault(spec.name, {})
+        if spec not in variants:
+            session, number = self._session, self._number
+
+            def send(span: Span, data: Bytes) -> None:
+                session.queue(Contribution(number, spec, span, listing), data)
+
+            variants[spec] = Subtrees(spec, spec.leaves_of(self.held), session.pool, send)
+        return variants[spec]
+
+    def _give_up(self, names: Iterable[Name]) -> None:
+        for name in names:
+            for sums in self._sums.get(name, {}).values():
+                sums.give_up()
+        self._unmatched.clear()
 
     def _frozen(self, array: NDArray[Any]) -> Bytes | None:
         if not self._buffers or not array.flags.c_contiguous:
@@ -145,12 +178,12 @@ class Run:
             self._abandoned = True
             raise
         if isinstance(message, Result) and data is not None:
-            self._results[message.spec.name] = message.spec, data
-            for spec, start, stop in self._packs.get(message.spec.name, ()):
-                piece = data[start:stop]
-                if stop - start < _OWN_COPY_BYTES:
-                    piece = np.frombuffer(piece.tobytes(), np.uint8)
-                self._results[spec.name] = spec, piece
+            spec, self._more_results = message.spec, message.more
+            values = data.view(spec.result_dtype)
+            if pack := self._packs.get(spec.name):
+                self._results |= {name: (place, values) for name, place in pack.places.items()}
+            else:
+                self._results[spec.name] = Place(spec, 0, len(values)), values
         return message
 
     def _check_open(self) -> None:

@@ -12,12 +12,12 @@ from numpy.typing import NDArray
 from samestep.core.arithmetic import OPS
 from samestep.core.errors import UsageError
 from samestep.core.order import Order
-from samestep.core.spec import ROOT_CHECK, Name, Op
+from samestep.core.spec import Name, Op
 from samestep.data.feed import Feed
 from samestep.worker.group import Group
 from samestep.worker.run import MAX_KEY_LENGTH, Run
 from samestep.worker.seeding import part_seed, seed_generators
-from samestep.worker.tensors import as_dtype, is_torch_dtype, tensor_view
+from samestep.worker.tensors import as_dtype, empty_like, is_torch_dtype
 
 _NO_VALUES = np.empty(0, np.uint8)
 BEFORE_PARTS, AFTER_PARTS = -1, -2
@@ -117,11 +117,11 @@ class Part:
         return self._feed.sources(*self._place)
 
     def buffer(self, key: str, shape: int | Sequence[int], dtype: Any) -> Any:
-        """An uninitialised array, or tensor, that `contribute` takes with no copy."""
+        """An uninitialised array, or tensor, that `contribute` takes with no copy if large."""
         name_of(key, None)
-        lengths = shape if isinstance(shape, Sequence) else (shape,)
+        lengths = shape if isinstance(shape, (tuple, Sequence)) else (shape,)
         array = self._run.buffer(tuple(map(operator.index, lengths)), as_dtype(dtype))
-        return tensor_view(array) if is_torch_dtype(dtype) else array
+        return empty_like(array) if is_torch_dtype(dtype) else array
 
     def contribute(
         self, key: str, array: Any, *, op: Op = "sum", group: Group | None = None
@@ -146,7 +146,7 @@ class Part:
             raise UsageError(f"key {key!r}: the root, slot {root}, is not in the group")
         name = name_of(key, group)
         # Only the root sends the array, so without this a disagreement could pass unseen.
-        self._give((name[0], f"{key}{ROOT_CHECK}{root})"), _NO_VALUES, "max", group)
+        self._give((name[0], f"{key} (broadcast from slot {root})"), _NO_VALUES, "agree", group)
         if self.slot == root:
             leaf = slots.index(root)
             self._give(name, array, "broadcast", group, range(leaf, leaf + 1))
@@ -162,8 +162,6 @@ class Part:
             )
         leaves = leaves or range(slots if group is None else len(group.slots))
         self._run.contribute(self.slot, name, array, op, group.runs if group else (), leaves)
-        if op not in OPS or array is _NO_VALUES:  # Others may be waiting for just this.
-            self._run.flush()
 
     def _begin(self) -> None:
         """A program may list its parts first and use them later, and must draw the same numbers."""

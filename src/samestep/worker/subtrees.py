@@ -32,14 +32,27 @@ class Subtrees:
         self, spec: Spec, own: Span, pool: Pool, send: Callable[[Span, Bytes], None]
     ) -> None:
         self._spec, self._pool, self._send = spec, pool, send
+        self._dtype = arithmetic.DTYPES[spec.dtype]
         self._final = tree.cover(*own, spec.leaves)
         self._waiting: list[_Node] = []
 
     def add(self, leaf: int, array: NDArray[Any], frozen: Bytes | None) -> None:
         """`frozen` is the array's bytes, if they are in shared memory and can no longer change."""
-        node = _Node(
-            (leaf, leaf + 1), array if frozen is None else frozen.view(array.dtype), frozen, False
-        )
+        values = array if frozen is None else frozen.view(array.dtype)
+        self._add(_Node((leaf, leaf + 1), values, frozen, False))
+
+    def take(self, leaf: int, data: Bytes) -> None:
+        """Like `add`, for memory that the program never saw, and so may be overwritten."""
+        self._add(_Node((leaf, leaf + 1), data.view(self._dtype), data, True))
+
+    def give_up(self) -> None:
+        """Sends what still waits for a slot that will not come, so that the step cannot commit."""
+        while self._waiting:
+            node = self._waiting.pop()
+            assert node.memory is not None
+            self._send(node.span, node.memory)
+
+    def _add(self, node: _Node) -> None:
         while not (self._spec.copies or node.span in self._final):
             sibling = next((each for each in self._waiting if self._pair(each, node)), None)
             if sibling is None:
@@ -50,13 +63,6 @@ class Subtrees:
         memory = self._kept(node).memory
         assert memory is not None
         self._send(node.span, memory)
-
-    def give_up(self) -> None:
-        """Sends what still waits for a slot that will not come, so that the step cannot commit."""
-        while self._waiting:
-            node = self._waiting.pop()
-            assert node.memory is not None
-            self._send(node.span, node.memory)
 
     def _pair(self, a: _Node, b: _Node) -> bool:
         return tree.siblings(min(a.span, b.span), max(a.span, b.span), self._spec.leaves)
@@ -73,7 +79,7 @@ class Subtrees:
         return _Node(node.span, values, memory, True)
 
     def _added(self, left: _Node, right: _Node) -> _Node:
-        dtype = arithmetic.partial_dtype(arithmetic.DTYPES[self._spec.dtype], self._spec.op)
+        dtype = arithmetic.partial_dtype(self._dtype, self._spec.op)
         reusable = (each for each in (left, right) if each.scratch and each.values.dtype == dtype)
         memory = next((each.memory for each in reusable), None)
         if memory is None:

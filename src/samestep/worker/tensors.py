@@ -69,6 +69,12 @@ def tensor_view(array: NDArray[Any]) -> Any:
     return torch.from_numpy(array)
 
 
+def empty_like(array: NDArray[Any]) -> Any:
+    """A tensor in place of an uninitialised array: on its memory, if that is aligned."""
+    aligned = array.ctypes.data % _ALIGNMENT == 0
+    return tensor_view(array) if aligned else empty_tensor(array.shape, array.dtype)
+
+
 def tensor_copy(array: NDArray[Any]) -> Any:
     """A private, writable tensor."""
     tensor = empty_tensor(array.shape, array.dtype)

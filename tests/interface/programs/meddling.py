@@ -1,12 +1,13 @@
 """Does all that it can to its arrays after handing them over, and to its results."""
 
 import ctypes
+import sys
 
 import numpy as np
 
 import samestep
 
-SIZE = 600_000
+SIZE = int(sys.argv[1])
 kept = []
 
 

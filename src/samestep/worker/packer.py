@@ -1,0 +1,83 @@
+"""Copying one worker's small contributions into packs, in the order of the calls.
+
+A pack ends when it is full, when another slot contributes, or when the rank is about to wait. So
+ranks that run the same code make the same packs with no talk, and no pack holds back a key that
+another rank is blocked on for longer than this one computes.
+"""
+
+from collections import deque
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core import arithmetic, packing
+from samestep.core.packing import Field, Pack
+from samestep.core.spec import Op
+from samestep.transport.memory import Bytes, Pool
+
+SMALL_BYTES = 2 << 20  # Copying less than this takes less time than a reduction of its own.
+_PACK_BYTES = 4 << 20  # Then a pack is being summed while the next is filled.
+_MAX_REMEMBERED = 1024
+
+_Kind = tuple[Op, str, int]  # With the dtype and the number of leaves.
+
+# By its first key, the bytes that each pack came to last time. A wrong guess only costs a copy.
+_sizes: dict[str, int] = {}
+
+
+class _Open:
+    def __init__(self, data: Bytes, dtype: np.dtype[Any]) -> None:
+        self.fields: list[Field] = []
+        self.data, self.values, self.used = data, data.view(dtype), 0
+
+    def move_to(self, data: Bytes) -> None:
+        values = data.view(self.values.dtype)
+        values[: self.used] = self.values[: self.used]
+        self.data, self.values = data, values
+
+
+class Packer:
+    def __init__(self, pool: Pool) -> None:
+        self.ended: deque[tuple[int, Pack, Bytes]] = deque()  # With their slots, to be sent.
+        self._pool = pool
+        self._slot = -1
+        self._open: dict[_Kind, _Open] = {}
+        self._last: dict[int, Pack] = {}  # By slot.
+
+    def add(self, slot: int, kind: _Kind, field: Field, array: NDArray[Any]) -> None:
+        if slot != self._slot:
+            self.end_all()
+            self._slot = slot
+        pack, length = self._open.get(kind), packing.padded(array.size)
+        if pack is None or pack.used + length > len(pack.values):
+            pack = self._with_room(kind, field[0], length, array.dtype)
+        arithmetic.copy(pack.values[pack.used : pack.used + array.size], array.ravel())
+        pack.fields.append(field)
+        pack.used += length
+
+    def end_all(self) -> None:
+        for kind in sorted(self._open):
+            self._end(kind)
+
+    def _with_room(self, kind: _Kind, key: str, length: int, dtype: np.dtype[Any]) -> _Open:
+        """Where packs end must not depend on `_sizes`, which a new worker lacks."""
+        if pack := self._open.get(kind):
+            if (pack.used + length) * dtype.itemsize <= _PACK_BYTES:
+                pack.move_to(self._pool.allocate(_PACK_BYTES))
+                return pack
+            self._end(kind)
+        size = max(_sizes.get(key, 0), length * dtype.itemsize)
+        pack = self._open[kind] = _Open(self._pool.allocate(size), dtype)
+        return pack
+
+    def _end(self, kind: _Kind) -> None:
+        ended, slot = self._open.pop(kind), self._slot
+        pack = packing.following(self._last.get(slot), *kind, tuple(ended.fields))
+        self._last[slot] = pack
+        if len(_sizes) == _MAX_REMEMBERED:
+            _sizes.clear()
+        size = _sizes[ended.fields[0][0]] = ended.used * ended.values.itemsize
+        if size < len(ended.data):
+            ended.move_to(self._pool.allocate(size))
+        self.ended.append((slot, pack, ended.data))
