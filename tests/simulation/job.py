@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from samestep.core import schedule
 from samestep.core.errors import Exit
 from samestep.core.messages import Policy
-from samestep.protocol import healer, layout
+from samestep.protocol import balance, healer, layout
 
 from . import program
 from .consensus import small_blocks
@@ -184,6 +184,8 @@ def shrunk(random):
     """Limits so low that a few machines and a short vector take every path of a large job."""
     stack = ExitStack()
     stack.enter_context(small_blocks())
+    stack.enter_context(patch.object(balance, "_STEPS", 1))
+    stack.enter_context(patch.object(schedule, "BALANCED_SLICE_BYTES", 256))
     for module, name, choices in [
         (schedule, "MIN_SLICE_BYTES", [256, 512, 65536]),
         (schedule, "CHUNK_BYTES", [512, 65536]),

@@ -21,6 +21,7 @@ MUST_HAPPEN = {
         *("agent crash", "worker crash", "eviction", "checkpoint rot", "new world size"),
         *("View from LIVE", "View from CHECKPOINT", "replayed by a worker", "extension"),
         *("Halt with FINISHED", "Halt with STOPPED", "packed keys", "keys taken out of packs"),
+        "uneven shares",
     },
 }
 _QUICKLY_FOUND = {

@@ -6,6 +6,8 @@ lost or repeated: each heartbeat and its reply repeat all that matters.
 
 from enum import IntEnum
 
+from msgspec import field
+
 from samestep.core.entries import Machine, Record, Start, Timing, View
 from samestep.core.errors import Exit
 from samestep.core.evaluation import Answer, Ask, Grant
@@ -53,6 +55,7 @@ class Standing(Record, frozen=True, tag=True):
     save: bool = False  # Checkpoint the state of this step.
     oldest_kept: int = 0  # Checkpoints below this step may go, except the initial one.
     inquire: bool = False  # Nothing moves, so explain what you wait for.
+    shares: bytes = b""  # Each place's weight as an owner of slices. It is fixed for an attempt.
 
 
 class Briefing(Record, frozen=True, tag=True):
@@ -90,6 +93,7 @@ class Vote(Record, frozen=True, tag=True):
     state: dict[str, tuple[int, int]]  # For each checked key: its digest, and a rank that has it.
     state_sample: int
     timing: Timing
+    arrivals: dict[int, list[float]] = field(default_factory=dict)  # See `balance`.
 
 
 class Stall(Record, frozen=True):

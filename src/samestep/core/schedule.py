@@ -8,11 +8,13 @@ neighbours first add up in teams, so that a machine talks to about 2 sqrt(M) oth
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import accumulate
 
-from samestep.core.tree import Span, cut
+from samestep.core.tree import Span
 
 DIRECT_MACHINES = 64
 MIN_SLICE_BYTES = 64 << 10  # So a small vector has few owners.
+BALANCED_SLICE_BYTES = 256 << 10  # Smaller slices wait for hops, not for the wire.
 CHUNK_BYTES = 256 << 10
 LOCAL_CHUNK_BYTES = 8 << 20  # With one machine, chunks only spread a copy over threads.
 _GRAIN = 64  # Elements. Chunks start on multiples of it, as checksums need.
@@ -30,22 +32,29 @@ class Route:
     span: Span  # The leaves at and below this machine.
 
 
-def routes(spans: Sequence[Span], me: int, elements: int, itemsize: int, salt: int) -> list[Route]:
+def routes(
+    spans: Sequence[Span], me: int, elements: int, itemsize: int, salt: int, shares: bytes
+) -> list[Route]:
     """Machine `me`'s route for each chunk. `spans` has each machine's leaves, possibly none.
 
     Neighbouring chunks in the list have different owners. `salt` spreads small vectors' owners.
+    Slices are in proportion to their owners' `shares`, or equal if there are none.
     """
     machines, size = len(spans), elements * itemsize
     slices = min(max(size // MIN_SLICE_BYTES, 1), machines)
     chunk_bytes = LOCAL_CHUNK_BYTES if machines == 1 else CHUNK_BYTES
     waves = max(1, -(-size // (slices * chunk_bytes)))
-    roles = [_role(spans, me, (salt + i * machines // slices) % machines) for i in range(slices)]
-    found = []
-    for index in range(waves * slices):
-        grains = cut(-(-elements // _GRAIN), waves * slices, index)
-        start, stop = (min(grain * _GRAIN, elements) for grain in (grains.start, grains.stop))
-        found.append(Route(start, stop, *roles[index % slices]))
-    return found
+    owners = [(salt + i * machines // slices) % machines for i in range(slices)]
+    roles = [_role(spans, me, owner) for owner in owners]
+    ends = [0, *accumulate([shares[owner] if shares else 1 for owner in owners] * waves)]
+    grains = -(-elements // _GRAIN)
+    bounds = [min(grains * end // ends[-1] * _GRAIN, elements) for end in ends]
+    return [Route(bounds[i], bounds[i + 1], *roles[i % slices]) for i in range(waves * slices)]
+
+
+def can_balance(machines: int, size: int) -> bool:
+    """Whether a smaller slice would spare its owner any time. Two machines move the same anyway."""
+    return 2 < machines <= DIRECT_MACHINES and size >= machines * BALANCED_SLICE_BYTES
 
 
 def team_size(machines: int) -> int:

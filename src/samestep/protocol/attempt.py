@@ -115,7 +115,7 @@ class Attempt:
             return
         own = Tally(self._tally.view, self.step)
         own.machines.add(self.layout.place)
-        own.outcomes = self._outcomes
+        own.outcomes, own.arrivals = self._outcomes, self.exchange.arrivals
         reduce_us = max(0, round((self._completed_at - self._contributed_at) * 1e6))
         try:
             for rank, done in zip(self.layout.ranks, dones, strict=True):

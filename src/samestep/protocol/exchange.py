@@ -59,6 +59,16 @@ class Exchange:
         self._port, self._layout, self._step = port, layout, step
         self._on_result: Callable[[Spec, Bytes, int], None] | None = on_result
         self._reductions: dict[Spec, _Reduction] = {}
+        self._began_at = port.now()
+        self._heard_s: dict[int, float] = {}
+
+    @property
+    def arrivals(self) -> dict[int, list[float]]:
+        """This machine's part of `balance.Arrivals`, if it took part in a large reduction."""
+        heard, places = self._heard_s, range(len(self._layout.view.machines))
+        if len(heard) < len(places):
+            return {}
+        return {self._layout.place: [heard[place] for place in places]}
 
     def close(self) -> None:
         """Lets go of all memory. Sums that are under way will be ignored."""
@@ -70,6 +80,7 @@ class Exchange:
         reduction.own[span] = data
         reduction.missing_leaves -= span[1] - span[0]
         if not reduction.missing_leaves:
+            self._hear(reduction.plan, reduction.plan.me)
             count, machines = len(reduction.plan.routes), len(reduction.plan.machines)
             # Begin with another owner on each machine, so that no receiver is everyone's first.
             for wave in range(0, count, machines):
@@ -95,10 +106,15 @@ class Exchange:
         if chunk.span is None:
             if chunk.index not in reduction.finished:
                 reduction.result_of(route)[:] = payload  # Free if it is there already.
+                self._hear(reduction.plan, route.parent)
                 self._finish(reduction, chunk.index, chunk.checksum)
         elif chunk.index not in reduction.started:
             reduction.received[chunk.index][chunk.span] = payload
             self._try(reduction, chunk.index)
+
+    def _hear(self, plan: Plan, place: int | None) -> None:
+        if plan.balanced and place is not None:
+            self._heard_s[place] = self._port.now() - self._began_at
 
     def _reduction(self, spec: Spec) -> _Reduction:
         reduction = self._reductions.get(spec)

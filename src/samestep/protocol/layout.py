@@ -43,6 +43,7 @@ class Plan:
     routes: list[schedule.Route]
     combiner: Adding | Copying
     result_bytes: int
+    balanced: bool  # Whether all the view's machines own a slice, sized by their shares.
 
 
 class Layout:
@@ -61,6 +62,13 @@ class Layout:
         ]
         self.own_slots = self._slots_by_place[place]
         self._plans: dict[Spec, Plan] = {}
+        self._shares = b""
+
+    def share_out(self, shares: bytes) -> None:
+        """Call between attempts."""
+        if shares != self._shares:
+            self._shares = shares
+            self._plans = {spec: plan for spec, plan in self._plans.items() if not plan.balanced}
 
     def plan(self, spec: Spec) -> Plan:
         """Only for a spec that reaches this machine."""
@@ -75,11 +83,16 @@ class Layout:
         places = [place for place, held in enumerate(self._slots_by_place) if spec.reaches(held)]
         spans = [spec.leaves_of(self._slots_by_place[place]) for place in places]
         me, how = places.index(self.place), combiner(spec)
+        size, salt = how.elements * how.itemsize, digest_of(spec.name)
+        everyone = len(places) == len(self.view.machines)
+        balanced = everyone and schedule.can_balance(len(places), size)
+        shares = self._shares if balanced else b""
         return Plan(
             machines=[self.view.machines[place] for place in places],
             me=me,
             own_leaves=spans[me][1] - spans[me][0],
-            routes=schedule.routes(spans, me, how.elements, how.itemsize, digest_of(spec.name)),
+            routes=schedule.routes(spans, me, how.elements, how.itemsize, salt, shares),
             combiner=how,
             result_bytes=spec.result_bytes,
+            balanced=balanced,
         )

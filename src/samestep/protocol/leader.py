@@ -11,6 +11,7 @@ from samestep.core.entries import Commit, Entry, Finish, Halt, Machine, Resize, 
 from samestep.core.errors import Exit
 from samestep.core.messages import Beat, Briefing, Evict, Farewell, Standing, Task, Vote
 from samestep.protocol.agreement import start_to_record
+from samestep.protocol.balance import Balance
 from samestep.protocol.commits import make_commit, replay_mismatch
 from samestep.protocol.diagnosis import diagnose
 from samestep.protocol.history import History
@@ -30,7 +31,7 @@ class Leader:
         view = history.view.number if history.view else 0
         self.standing = Standing(term, 1, view, history.step_in_view, Task.WAIT)
         self._port, self._history = port, history
-        self._watch, self._saving = Watch(), Saving(history)
+        self._watch, self._saving, self._balance = Watch(), Saving(history), Balance()
         self._tally = Tally(0, 0)
         self._members: dict[int, Machine] = {}
         self._exited: set[int] = set()
@@ -263,6 +264,7 @@ class Leader:
         """The step is saved, or its replay has matched."""
         self._watch.passed(self._port.now() - self._opened_at, self.roster.policy)
         self.roster.forgive()
+        self._balance.learn(self._tally.arrivals)
         if self._resizing and step + 1 == self._history.cursor:
             self._announce(replace(self.standing, step=step + 1))
             self._call_roll(f"resizing to {self.wanted_machines} machines", resize=True)
@@ -304,6 +306,7 @@ class Leader:
             start_digest=history.start_digest,
             save=self._saving.step == step,
             oldest_kept=min(step, self._saving.oldest_kept(self.roster.policy)),
+            shares=self._balance.shares,
         )
 
     def _call_roll(self, reason: str, *, resize: bool = False) -> None:
@@ -344,6 +347,7 @@ class Leader:
         view = None if self._history.halt else self._history.view
         self._members = {machine.id: machine for machine in view.machines} if view else {}
         self._world = view.world_size if view else 0
+        self._balance.seat(view.machines if view else ())
         self._exited.clear()
         self._resizing = False
 

@@ -274,6 +274,7 @@ class Member:
             self._layout = Layout(view, place, standing.slots)
         layout, attempt = self._layout, self._attempt
         if attempt is None:
+            layout.share_out(standing.shares)
             attempt = Attempt(self._port, self.crew, layout, self.step, self._earlier, self.fail)
         check_all = standing.save or self.step - view.start < FULLY_CHECKED_STEPS
         for seat in self.crew.assign(self.step, standing, check_all=check_all):

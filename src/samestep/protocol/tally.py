@@ -23,6 +23,7 @@ class Tally:
         self.outcomes: dict[Spec, Outcome] = {}
         self.state_sample = 0
         self.timing: Timing | None = None
+        self.arrivals: dict[int, list[float]] = {}
         self._state: dict[str, tuple[int, int]] = {}
 
     def add(self, vote: Vote) -> None:
@@ -47,6 +48,7 @@ class Tally:
                     f"{label(outcome.spec.name)!r}. Suspect their memory.",
                 )
         self.machines.update(vote.machines)
+        self.arrivals.update(vote.arrivals)
         self.state_sample = vote.state_sample
         self.timing = _slower(self.timing, vote.timing) if self.timing else vote.timing
 
@@ -59,6 +61,7 @@ class Tally:
             self._state,
             self.state_sample,
             self.timing or Timing(),
+            self.arrivals,
         )
 
 
