@@ -17,6 +17,7 @@ from samestep.protocol.consensus import TICK_S, Listener, Message, Node, Write
 from samestep.storage.ledger import CorruptLedger, Ledger
 from samestep.storage.mark import Mark
 from samestep.transport.tcp import Line
+from samestep.transport.vigil import Vigil
 
 log = logging.getLogger(__name__)
 _RETRY_S = 0.5
@@ -44,6 +45,7 @@ class Replica:
         self._coordinators, self._listener = coordinators, listener
         self._closed = False
         self._waited: tuple[str | None, int] = (None, 0)
+        self._vigil = Vigil(loop)
         self._start(learned=0)
         self._lines = {address: self._dial(address) for address in coordinators if address != me}
         self._timer = loop.call_later(0, self._tick)
@@ -108,13 +110,13 @@ class Replica:
     def _start(self, learned: int) -> None:
         def report(count: int, error: DataError | None) -> None:
             if error is None:
-                self._post(node, lambda: node.synced(count))
+                self._post(node, lambda: self._synced(count))
             elif isinstance(error, CorruptLedger):
                 self._post(node, lambda: self._restart(node, error))
             else:
                 self._post(node, lambda: node.disk_stuck(str(error)))
 
-        self._disk = _Disk(self._me, self._folder, len(self._coordinators), report)
+        self._disk = _Disk(self._me, self._folder, len(self._coordinators), report, self._vigil)
         self._node = node = Node(
             me=self._me,
             coordinators=self._coordinators,
@@ -125,6 +127,11 @@ class Replica:
             random=SystemRandom(),
             learned=learned,
         )
+
+    def _synced(self, count: int) -> None:
+        self._node.synced(count)
+        if not self._node.log.unsynced:
+            self._vigil.step_passed()
 
     def _restart(self, node: Node, error: CorruptLedger) -> None:
         """Take a new boot id, as a new process would. Opening the ledger sets the bad one aside."""
@@ -166,6 +173,7 @@ class _Disk:
         folder: Path,
         coordinators: int,
         report: Callable[[int, DataError | None], None],
+        vigil: Vigil,
     ) -> None:
         self._ledger = ledger = Ledger(folder, coordinators=coordinators)
         position = ledger.outline.position
@@ -175,7 +183,7 @@ class _Disk:
             ledger.close()
             raise DataError(f"{address} needs a few KB in a writable /dev/shm: {error}") from error
         self.found = Write(ledger.promised, ledger.outline, self._mark.vouches)
-        self._report = report
+        self._report, self._vigil = report, vigil
         self._queue: SimpleQueue[Write | None] = SimpleQueue()
         self._closing = threading.Event()
         self._thread = threading.Thread(target=self._serve, name="ledger", daemon=True)
@@ -183,6 +191,7 @@ class _Disk:
 
     def write(self, write: Write) -> None:
         self._queue.put(write)
+        self._vigil.rest()
 
     def read(self, term: int, start: int, stop: int) -> Iterator[bytes]:
         return self._ledger.read(term, start, stop)

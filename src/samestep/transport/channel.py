@@ -1,6 +1,5 @@
 """A worker's end of the link to its agent. It blocks, since a worker has no event loop."""
 
-import os
 import select
 import socket
 import time
@@ -9,6 +8,7 @@ from typing import Any
 
 from samestep.transport.frames import Parser, encode
 from samestep.transport.link import File, receive_with_files
+from samestep.transport.vigil import Courtesy
 
 
 class Channel:
@@ -20,6 +20,7 @@ class Channel:
         self._socket.setblocking(True)
         self._poll = select.poll()
         self._poll.register(descriptor, select.POLLIN)
+        self._courtesy = Courtesy()
         self._parser = Parser(message_type)
         self._inbox: deque[tuple[Any, Any]] = deque()
         self._outbox: list[bytes] = []
@@ -48,6 +49,6 @@ class Channel:
 
     def _read(self) -> bytes:
         give_up = time.monotonic() + self.spin_s
-        while time.monotonic() < give_up and not self._poll.poll(0):
-            os.sched_yield()
+        while self.spin_s and not self._poll.poll(0) and self._courtesy.may_poll(give_up):
+            pass
         return receive_with_files(self._socket, self.descriptors)
