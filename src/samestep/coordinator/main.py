@@ -66,7 +66,7 @@ def serve(
         loop.add_signal_handler(signal.SIGTERM, leave, _LINGER_S)
         try:
             while loop.time() < leave_at and (leave_at == float("inf") or coordinator.needed):
-                await asyncio.sleep(_TICK_S)
+                await asyncio.sleep(coordinator.rest_s)
                 coordinator.tick()
         finally:
             coordinator.close()
@@ -112,6 +112,13 @@ class Coordinator:
         if self.agents.keys() - self._history.farewells.keys():
             return True
         return bool(self.agents) and self.now() - self._halted_at < _FAREWELL_S
+
+    @property
+    def rest_s(self) -> float:
+        """Until the next tick, which comes early for a machine's time-out."""
+        if self._leader is None:
+            return _TICK_S
+        return min(max(self._leader.roster.next_expiry - self.now(), 0.0) + 0.001, _TICK_S)
 
     def tick(self) -> None:
         self.now()

@@ -24,10 +24,11 @@ from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
 from samestep.worker.environment import describe
 from samestep.worker.evaluation import Evaluator, Function
+from samestep.worker.imports import record_imports
 from samestep.worker.mapping import map_slots
 from samestep.worker.run import Run
 from samestep.worker.seeding import loop_seed, seed_generators
-from samestep.worker.session import Abandoned, Session, record_imports, session
+from samestep.worker.session import Abandoned, Session, session
 from samestep.worker.state import State
 from samestep.worker.state_guard import watch_optimizers
 from samestep.worker.step import BEFORE_PARTS, Part, Step
