@@ -1,6 +1,6 @@
 """Faults on machines of a few cores: each agent and its workers are confined to their own.
 
-For each fault it prints the gap, the steps after it, and then the median step and CPU time a step.
+For each fault it prints the gap, the steps after it, the median step and each process's CPU.
 To time another version, point PYTHONPATH at its source.
 """
 
@@ -50,6 +50,10 @@ def send(processes, number):
             process.send_signal(number)
 
 
+def cpu_s(processes):
+    return np.array([sum(each.cpu_times()[:2]) if each.is_running() else 0 for each in processes])
+
+
 def free_address():
     with socket.create_server(("127.0.0.1", 0)) as server:
         return f"127.0.0.1:{server.getsockname()[1]}"
@@ -69,11 +73,11 @@ def run(folder):
     def rest():
         time.sleep(given.rest * 0.6)
         processes, first = family(*agents), len(ticks())
-        before = sum(sum(each.cpu_times()[:2]) for each in processes if each.is_running())
+        before = cpu_s(processes)
         time.sleep(given.rest * 0.4)
-        after = sum(sum(each.cpu_times()[:2]) for each in processes if each.is_running())
-        steps = np.diff(ticks()[first - 1 :])
-        print(f"  step {np.median(steps):.3f} s, CPU {(after - before) / len(steps):.3f} s a step")
+        used, steps = cpu_s(processes) - before, np.diff(ticks()[first - 1 :])
+        each_ms = " ".join(f"{each:.0f}" for each in used / len(steps) * 1000)
+        print(f"  step {np.median(steps):.3f} s; ms of CPU, oldest process first: {each_ms}")
 
     times, addresses = folder / "times", [free_address() for _ in range(3)]
     times.touch()
@@ -113,6 +117,7 @@ def run(folder):
         print("  steps:", *(f"{step:.2f}" for step in np.diff(ticks()[first - 1 :])[:7]))
         send(victims, signal.SIGCONT)
         rest()
+    print([each.num_fds() for each in agents], "descriptors")
     print([round(sum(p.memory_full_info().pss for p in family(a)) / 2**20) for a in agents], "MiB")
 
 

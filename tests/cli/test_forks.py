@@ -51,12 +51,12 @@ def children(pid):
 
 def test_workers_share_a_library_but_not_their_draws_or_their_own_modules(shell):
     env = stand_in_for_torch(shell, "seen = [os.getenv('SET'), os.getenv('UNSET')]")
-    own = "import os; importer = os.getpid(); os.putenv('PUT', '1')"
-    write(shell.folder / "own.py", f"{own}; os.environ['SET'] = 'a'; del os.environ['UNSET']")
+    write(shell.folder / "own.py", "import os; importer = os.getpid(); del os.environ['UNSET']")
     program = """
         import json, os, random
-        import own
-        import torch, numpy, samestep
+        import own, numpy
+        os.environ["SET"] = "a"
+        import torch, samestep
         shared = [each.importer != os.getpid() for each in (torch, own)]
         print(json.dumps([shared, torch.seen, random.random(), numpy.random.random()]))
     """
@@ -64,6 +64,18 @@ def test_workers_share_a_library_but_not_their_draws_or_their_own_modules(shell)
     first, second = said(shell.run(*RUN, "--workers", 2, script, env=env | {"UNSET": "b"}))
     assert first[:2] == second[:2] == [[True, False], ["a", None]]
     assert first[2] != second[2] and first[3] != second[3]
+
+
+def test_an_import_that_follows_a_look_at_the_rank_is_not_shared(shell):
+    program = """
+        import json, os
+        os.environ["DEVICE"] = os.environ.get("LOCAL_RANK", "0")
+        import torch, samestep
+        print(json.dumps(torch.device))
+    """
+    script = write(shell.folder / "job.py", program, steps=1)
+    env = stand_in_for_torch(shell, "device = os.environ['DEVICE']")
+    assert said(shell.run(*RUN, "--workers", 2, script, env=env)) == ["0", "1"]
 
 
 @pytest.mark.parametrize(
@@ -87,7 +99,7 @@ def test_a_new_spare_learns_the_imports_until_the_program_needs_a_rank_or_writes
     shell, then, learned
 ):
     program = f"""
-        import os, samestep
+        import numpy, os, samestep
         print('"started"')
         import wave
         {then}

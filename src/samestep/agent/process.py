@@ -157,9 +157,8 @@ class Fork(Process):
             self._once_born = lambda: self.begin(variables, prepare)
             return
         prepare(self.pid)
-        with suppress(OSError):  # Its exit will tell more.
+        with suppress(OSError), self._input:  # Its exit will tell more.
             self._input.sendall(json.dumps(variables).encode())
-            self._input.shutdown(socket.SHUT_WR)
 
     def kill(self, *, show_stack: bool = False) -> None:
         if self.pid or self.exited.done():

@@ -1,7 +1,7 @@
 """What an agent runs: a template, which loads NumPy and PyTorch once and forks every worker.
 
 A fork becomes the agent's own child, waits for a rank, and runs the user's program as `__main__`.
-It must not be able to tell that it was forked: the template runs none of the program's code, and
+It must not be able to tell that it was forked: the template itself runs none of the program, and
 if an import has left it with a thread or an open file, each fork starts a new interpreter.
 """
 
@@ -15,7 +15,6 @@ import signal
 import socket
 import sys
 import time
-from functools import partial
 from pathlib import Path
 
 from samestep.worker import imports
@@ -35,24 +34,27 @@ def main() -> None:
     sys.path.insert(0, str(script.parent))
     role = os.environ.pop("SAMESTEP_ROLE", None) or _serve(script, int(agent))
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
-    program = partial(runpy.run_path, sys.argv[0], run_name="__main__")
     if role == "rehearsal":
-        rehearse(program, _record_rehearsal)
+        rehearse(_program, _record_rehearsal)
     if role == "standby":
         imports.load_all(script)
     os.environ.update(json.load(sys.stdin))
     try:
-        program()
+        _program()
     except Exception as error:
         from samestep.worker.session import report_crash
 
         report_crash(error)
 
 
+def _program() -> None:
+    runpy.run_path(sys.argv[0], run_name="__main__")
+
+
 def _serve(script: Path, agent: int) -> str:
     """Forks on each request. Returns only in a fork, with its role."""
     requests, at_start = socket.socket(fileno=os.dup(0)), _holdings()
-    imports.load_leading(script, _fork)
+    imports.load_first(script, _program, _fork)
     while True:
         role, descriptors, _, _ = socket.recv_fds(requests, 100, 4)
         if not role:

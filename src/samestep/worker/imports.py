@@ -10,6 +10,7 @@ import importlib
 import importlib.util
 import json
 import os
+import signal
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -24,6 +25,9 @@ Variables = dict[str, str | None]  # None for one that is unset.
 SHARED = "numpy", "torch", "torch._dynamo"
 """All that is loaded before a fork, with samestep itself. Any other library might keep a file, a
 random name or its rank from the time of its import, so each worker imports its own."""
+
+_IMPORTS = ast.Import, ast.ImportFrom
+_SCOUT_S = 3  # The start of the job waits for a scout, so one that takes longer is ended.
 
 
 def notes() -> Path:
@@ -45,30 +49,31 @@ def record_imports(path: Path | None = None, also: Iterable[str] = ()) -> None:
 
 
 def load_shared(script: Path, path: Path) -> bool:
-    """Imports those of `SHARED` that the notes name. Returns whether any was new."""
+    """Imports those of `SHARED` that the notes name. Returns whether they were new, and loaded."""
     variables, modules = _read(path)
     names = [name for name in modules if name in SHARED and name not in sys.modules]
     if names:
         _load(script, variables, [*names, "numpy.random", "samestep.worker.job"])
-    return bool(names)
+    return bool(names) and all(name in sys.modules for name in names)
 
 
 def load_all(script: Path) -> None:
     """Imports every library that the program is known to need, but none of its own modules."""
     variables, modules = _read(notes())
-    leading = takewhile(lambda name: _is_library(name, script), _names(_leading_imports(script)))
-    _load(script, variables, [*leading, *modules])
+    # The notes list modules as their imports ended. These come first, in the program's own order.
+    leading = takewhile(lambda node: isinstance(node, _IMPORTS), _statements(script))
+    first = takewhile(lambda name: _is_library(name, script), _imported(leading))
+    _load(script, variables, [*first, *modules])
 
 
-def load_leading(script: Path, fork: Callable[[], int]) -> None:
-    """Imports those of `SHARED` that the script's first lines would, just as they would.
+def load_first(script: Path, program: Callable[[], object], fork: Callable[[], int]) -> None:
+    """Imports NumPy, and torch if the script's top level does, just as the program would.
 
-    An earlier import may set variables for them. So a fork runs those lines up to each one.
+    It may set variables for them first. So a fork rehearses it, up to the import of each.
     """
-    statements, path = _leading_imports(script), notes().with_suffix(".first")
-    named = {name.partition(".")[0] for name in _names(statements)}
-    wanted = {"numpy" if name == "samestep" else name for name in named}.intersection(SHARED)
-    code = compile(ast.Module(statements, []), sys.argv[0], "exec")
+    wanted, path = {"numpy"}, notes().with_suffix(".first")
+    if any("torch" in name.split(".") for name in _imported(_statements(script))):
+        wanted.add("torch")
     search_path = list(sys.path)
 
     def stop_at_shared(name: str, *_: object) -> None:
@@ -76,15 +81,16 @@ def load_leading(script: Path, fork: Callable[[], int]) -> None:
             end(lambda: record_imports(path, [name]) if sys.path == search_path else None)
 
     def scout() -> None:
+        signal.alarm(_SCOUT_S)
         sys.meta_path.insert(0, SimpleNamespace(find_spec=stop_at_shared))
-        exec(code, {"__name__": "__main__", "__file__": sys.argv[0]})
+        program()
 
-    while wanted - sys.modules.keys():
+    while wanted:
         path.unlink(missing_ok=True)
         os.waitpid(fork() or rehearse(scout, lambda: None), 0)
         if not load_shared(script, path):
             break
-        wanted -= set(_read(path)[1])  # Also if its import failed.
+        wanted -= sys.modules.keys()
     path.unlink(missing_ok=True)
 
 
@@ -121,18 +127,14 @@ def _set(variables: Variables) -> Iterator[None]:
     assign(before)
 
 
-def _leading_imports(script: Path) -> list[ast.stmt]:
-    """The imports that come before any other statement."""
+def _statements(script: Path) -> list[ast.stmt]:
     with suppress(OSError, SyntaxError, ValueError):  # The program's own run will report it.
         module = ast.parse(script.read_bytes())
-        statements = module.body[ast.get_docstring(module) is not None :]
-        return list(
-            takewhile(lambda node: isinstance(node, ast.Import | ast.ImportFrom), statements)
-        )
+        return module.body[ast.get_docstring(module) is not None :]
     return []
 
 
-def _names(statements: list[ast.stmt]) -> Iterator[str]:
+def _imported(statements: Iterable[ast.stmt]) -> Iterator[str]:
     for node in statements:
         if isinstance(node, ast.Import):
             yield from (alias.name for alias in node.names)
