@@ -26,6 +26,7 @@ from samestep.storage.lock import lock_folder
 from samestep.transport import memory
 from samestep.transport.loop import SteadyClock, run
 from samestep.transport.memory import Bytes
+from samestep.transport.vigil import Vigil
 
 log = logging.getLogger(__name__)
 _INLINE_BYTES = 2 << 20  # Smaller sums take less time than waking a thread does.
@@ -89,7 +90,7 @@ class Agent:
         self.network, self.workers, self.disk = network, workers, disk
         self.now = SteadyClock()
         self._loop = loop
-        self._threads = Threads(loop)
+        self._threads, self._vigil = Threads(loop), Vigil(loop)
         self._pool, self._pool_step = memory.Pool(), 0
         self._farewell: asyncio.Future[Farewell] = loop.create_future()
 
@@ -120,12 +121,14 @@ class Agent:
         if self._pool_step != self._member.step:
             self._pool_step = self._member.step
             self._pool.age()
+            self._vigil.step_passed()
         return self._pool.allocate(size) if reused else memory.allocate(size)
 
     def compute(self, work: Callable[[], int], size: int, then: Callable[[int], None]) -> None:
         if size < _INLINE_BYTES:
             then(work())
         else:
+            self._vigil.rest()
             self._threads.submit(work, then)
 
     def leave(self, farewell: Farewell) -> None:
