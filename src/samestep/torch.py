@@ -6,6 +6,7 @@ so neither depends on which rank ran which slot.
 """
 
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass
 from functools import partial
@@ -25,6 +26,7 @@ from samestep.worker.tensors import as_array, as_dtype, empty_tensor, tensor_vie
 LossFunction = Callable[[Part], Tensor | tuple[Tensor, float | Tensor]]
 
 _BUCKET_BYTES = 8 << 20
+_THREADED_BYTES = 1 << 20  # A smaller copy takes less time than starting a thread does.
 _TALLY = "torch.tally"  # A slot's weight, and its loss times that weight.
 _USED = "torch.used"  # For each parameter, 1 if the slot gave it a gradient.
 _BUFFERS = "torch.buffers"
@@ -165,20 +167,51 @@ class _Buffers:
             module._buffers[name] = original
 
 
+class _Means:
+    """Private copies of the buckets' sums, divided on the way.
+
+    The vote does not depend on them, so a thread makes the large ones while the step commits.
+    """
+
+    def __init__(self, step: Step, buckets: list[_Bucket], weight: float) -> None:
+        self._gradients: list[tuple[nn.Parameter, Tensor]] = []
+        self._copies: list[Future[None]] = []
+        thread = ThreadPoolExecutor(1)
+        try:
+            for bucket in buckets:
+                total = step.result(bucket.key)
+                vector = empty_tensor(total.shape, total.dtype)
+                if total.nbytes < _THREADED_BYTES:
+                    _divide(total, weight, vector)
+                else:
+                    self._copies.append(thread.submit(_divide, total, weight, vector))
+                self._gradients += [(each, bucket.view(vector, each)) for each in bucket.offsets]
+        finally:
+            thread.shutdown(wait=False)
+
+    def take(self) -> list[tuple[nn.Parameter, Tensor]]:
+        """Lets go of them, so that the next step can reuse their memory."""
+        for copy in self._copies:
+            copy.result()
+        gradients, self._gradients = self._gradients, []
+        return gradients
+
+
 @dataclass(frozen=True)
 class _Outcome:
     """What a step will do to the model, if it commits."""
 
     loss: Tensor
-    gradients: list[tuple[nn.Parameter, Tensor]]
+    means: _Means
+    used: set[nn.Parameter]
     buffers: _Buffers
     new_buffers: NDArray[np.int64]
 
     def apply(self) -> None:
         self.buffers.load(self.new_buffers)
-        while self.gradients:  # Let go of each, so that the next step can reuse its memory.
-            parameter, gradient = self.gradients.pop()
-            parameter.grad = gradient
+        for parameter, gradient in self.means.take():
+            if parameter in self.used:
+                parameter.grad = gradient.to(parameter.dtype)
 
 
 def _run_step(model: nn.Module, loss: LossFunction, step: Step) -> _Outcome:
@@ -205,16 +238,10 @@ def _run_step(model: nn.Module, loss: LossFunction, step: Step) -> _Outcome:
     mean_loss = total_loss / total_weight if total_weight else float("nan")
     for part in step.parts:
         part.broadcast(_LOSS, mean_loss, root=0)
-    gradients = []
-    for bucket in buckets:
-        vector = _divided(step.result(bucket.key), total_weight or 1.0)
-        gradients += [
-            (parameter, bucket.view(vector, parameter).to(parameter.dtype))
-            for parameter in bucket.offsets
-        ]
     return _Outcome(
         loss=torch.tensor(mean_loss, dtype=torch.float64),
-        gradients=list(compress(gradients, step.result(_USED))),
+        means=_Means(step, buckets, total_weight or 1.0),
+        used=set(compress(parameters, step.result(_USED))),
         buffers=buffers,
         new_buffers=np.array(step.result(_BUFFERS)) if old_buffers.size else old_buffers,
     )
@@ -237,14 +264,12 @@ def _weighted_loss(loss: LossFunction, part: Part) -> tuple[Tensor | None, float
     return (mean if weight else None), weight  # A mean over nothing is NaN, and must not spread.
 
 
-def _divided(total: NDArray[Any], weight: float) -> Tensor:
-    """A private copy of a sum, divided on the way."""
-    vector: Tensor = empty_tensor(total.shape, total.dtype)
+def _divide(total: NDArray[Any], weight: float, vector: Tensor) -> None:
     if vector.dtype is torch.bfloat16:  # NumPy's arithmetic on these is not vectorized.
         np.copyto(as_array(vector), total)
-        return vector.div_(weight)
-    np.divide(total, weight, out=as_array(vector))
-    return vector
+        vector.div_(weight)
+    else:
+        np.divide(total, weight, out=as_array(vector))
 
 
 def _is_usable(gradient: Tensor) -> bool:
