@@ -87,6 +87,8 @@ class Session:
                 return message
 
     def _read(self) -> tuple[ToWorker, Bytes | None]:
+        self._channel.flush()
+        self._post.tidy()  # While the agent works on what was just sent.
         envelope = self._channel.receive()
         if isinstance(envelope.message, Farewell):
             _leave(envelope.message)
