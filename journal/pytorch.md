@@ -58,3 +58,26 @@ as all of samestep's figure. A third run, at a load of 5 to 17, gave 0.25. On 32
 gave 0.44 and 0.55. The table in `docs/pytorch.md` is a later run of three rounds, with the same
 `malloc` settings for every system, which gave 0.68 and 0.65. We count the aim as missed. What is
 left above the barrier is probably the two passes over the gradient, into shared memory and out.
+
+## A profile
+
+Timers around each phase, on 8 workers with 20 cores, in ms a step. The step took 230, and 182 in
+processes that exchange nothing.
+
+| Phase | ms |
+| --- | --- |
+| Waiting: for the slowest rank, the last bucket's sum and the commit | 13 to 34, by rank |
+| Scaling the gradients into shared memory, and sending them | 11 |
+| Dividing them out of it | 6 |
+| Clipping and the update, beyond what they take alone | about 5 |
+| The state's digest, and planning the buckets | 1 |
+
+So the guess above was half right: the two passes are a third of it, and waiting is more. Clipping
+and the update are probably slower because every rank now asks for memory bandwidth at once.
+
+| Change | Result |
+| --- | --- |
+| **Divide on a thread, during the vote and the commit** | From the last gradient to the last optimizer's start (`journal/experiments/gpt_tail.py`): 13.3 and 13.4 ms became 9.7 and 10.4 |
+| Scale in place, then copy around the cache | The pass took 12 to 17 ms, against 10 to 14. Dropped |
+
+Whole steps varied from 212 to 260 ms between runs of the same code, so the 3 ms do not show there.
