@@ -1,5 +1,6 @@
 """A program's mistake stops the job before the step commits, with no retry, and is named."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -75,6 +76,22 @@ def test_a_line_of_the_loop_that_keeps_raising_on_one_rank_fails_the_job(shell):
     done = shell.run("run", "--workers", 4, "--dir", "run", PROGRAM, "typo", code=1)
     assert "3 times" in done.err
     assert "NameError: at step 5" in done.err
+
+
+UNEVEN_JOB = """
+import samestep
+
+data = samestep.Manifest.from_counts([8])
+with samestep.join(data, seed=1, global_batch=4, slots=4, state=None) as job:
+    list(job.map_reduce(lambda part: dict.fromkeys("xbyz" if part.slot == 1 else "cbaz", 1.0)))
+"""
+
+
+@pytest.mark.slow
+def test_slots_with_other_packs_are_told_of_their_own_keys_only_and_in_order(shell):
+    (shell.folder / "job.py").write_text(UNEVEN_JOB)
+    done = shell.run("run", "--workers", 2, "--dir", "run", "job.py", code=3)
+    assert re.findall(r"key (\S+)", done.err.splitlines()[-1]) == ["'a'", "'c'", "'x'", "'y'"]
 
 
 RAISING_JOB = """

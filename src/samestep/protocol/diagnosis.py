@@ -40,7 +40,7 @@ def diagnose(stalls: Sequence[Stall], *, step: int, slots: int, world_size: int)
     held = {rank: cut(slots, world_size, rank) for rank in range(world_size)}
     returned = {rank for stall in stalls for rank in stall.returned}
     complaints, hopeless, coming = [], False, False
-    for name, waiting in awaited.items():
+    for name, waiting in sorted(awaited.items()):
         key = repr(label(name)) if name != KEY_LIST else "the keys of `map_reduce`"
         if name not in specs:
             complaints.append(f"key {key}, which no rank contributed, holds up {_ranks(waiting)}")
