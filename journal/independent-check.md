@@ -175,3 +175,25 @@ simulation were not repeated.
 
 The barrier's name shows in messages, as in `key 'culprit (broadcast from slot 0)' came from rank 0,
 but not from every slot of rank 0`. That gives the key and the root, but not the slot that is missing.
+
+## The slow recoveries
+
+Seeds 105, 107 and 212 were run again with their logs kept, and three runs more with
+`--faults kill_agents kill_everything resize`. Two recoveries took 11 s. In both, the machines that
+had the newest checkpoints came back with empty disks, so the view began at step 0.
+
+| Seed 212 | Seconds |
+| --- | --- |
+| Waiting one machine time-out for a machine that holds a checkpoint | 2 |
+| Replaying 664 steps | About 8 |
+
+So the guess that a wait ran to its time-out was right, but explained a fifth. That wait was
+needless, since every machine that had ever saved was back, and it is now made only for one that is
+away. It cannot go altogether: with an unseeded initial state, a replay from step 0 stops the job.
+The replay is the price of losing every copy, which `--checkpoint-dir` avoids.
+
+One of those runs also found a job that never ended. It had finished, lost its last checkpoint, and
+was replaying in order to write it again. A rank that evaluated in the last pass heard the request for
+its state and the order to finish together. Its small answer was queued until its next wait, and
+there was none. The state left with it, and the replay began again. The checker takes a replay for
+progress. A donation is now sent at once.

@@ -55,3 +55,18 @@ One machine with 32 virtual cores, p50 of three runs:
 
 We had expected about 1.2 ms for 4 KiB and about 30 ms for 300 keys. `small-steps.md` and
 `many-keys.md` say where those guesses went wrong.
+
+## A restart of everything
+
+After a power loss the job took 36 s, of which 53 replayed steps explain about 28 and the outage 1.
+`journal/experiments/restart_phases.py` times the rest on one 32-core host, with four agents of two
+workers, three coordinators and a 64 MiB state. Seconds from the start of the processes:
+
+| A leader | The view | Programs imported | State loaded | First step |
+| --- | --- | --- | --- | --- |
+| 0.28 to 0.32 | 0.38 to 0.42 | 0.45 to 0.50 | 0.57 to 0.62 | 0.74 to 0.88 |
+
+No time-out is in that, so the cluster's other seconds are probably cold imports and reads, which
+this host cannot show. Two short waits were found. A roll call kept a lost member on its list until the
+leader's next tick, and the time-out itself was noticed only at a tick, each up to 50 ms late. Both
+are gone. And agents that start well before the coordinators dial only every 0.5 s, which was left.
