@@ -4,13 +4,11 @@ The agent is heard only while the program is blocked in the library. That is als
 sure to be that of the current step, so that is when it is given to those who ask.
 """
 
-import json
 import os
 import sys
 import time
 import traceback
 from collections import deque
-from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import NoReturn
@@ -24,11 +22,10 @@ from samestep.transport import memory
 from samestep.transport.channel import Channel
 from samestep.transport.memory import Bytes
 from samestep.transport.post import Envelope, Post
+from samestep.transport.vigil import SHORT_STEP_S
 from samestep.worker.own_code import is_own
 from samestep.worker.state import State
 
-_PLACE_VARIABLES = "RANK", "LOCAL_RANK", "WORLD_SIZE"
-_SHORT_STEP_S = 0.004
 _LONGEST_TEXT = 20_000
 
 
@@ -51,7 +48,7 @@ class Session:
 
     def step_took(self, seconds: float) -> None:
         """Waking up costs a fifth of a very short step, so after one, wait awake."""
-        self._channel.spin_s = _SHORT_STEP_S if seconds < _SHORT_STEP_S else 0.0
+        self._channel.spin_s = SHORT_STEP_S if seconds < SHORT_STEP_S else 0.0
 
     def flush(self) -> None:
         self._channel.flush()
@@ -71,6 +68,8 @@ class Session:
 
     def receive_in_run(self) -> tuple[ToWorker, Bytes | None]:
         """Like `receive`, but a new order to run abandons the current run."""
+        self._channel.flush()
+        self._post.tidy()  # While the agent works on what was just sent.
         message, data = self.receive()
         if isinstance(message, Go):
             self._put_back.appendleft((message, data))
@@ -87,8 +86,6 @@ class Session:
                 return message
 
     def _read(self) -> tuple[ToWorker, Bytes | None]:
-        self._channel.flush()
-        self._post.tidy()  # While the agent works on what was just sent.
         envelope = self._channel.receive()
         if isinstance(envelope.message, Farewell):
             _leave(envelope.message)
@@ -104,23 +101,6 @@ def session() -> Session:
             + Path(sys.argv[0]).name
         )
     return Session(int(descriptor))
-
-
-def record_imports() -> None:
-    """Tells the agent's future standbys what to import, and with which variables set."""
-    lines = Path("/proc/self/environ").read_bytes().split(b"\0")
-    inherited = {os.fsdecode(line) for line in lines}
-    variables = {
-        name: value
-        for name, value in os.environ.items()
-        if f"{name}={value}" not in inherited and name not in _PLACE_VARIABLES
-    }
-    path = Path(os.environ["SAMESTEP_IMPORTS"])
-    draft = path.with_suffix(".draft")
-    with suppress(OSError):  # On a full disk, replacements are only slower.
-        draft.touch(0o600)
-        draft.write_text(json.dumps([variables, list(sys.modules)]))
-        draft.replace(path)
 
 
 def report_crash(error: Exception) -> NoReturn:
