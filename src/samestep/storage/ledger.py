@@ -108,6 +108,7 @@ class Ledger:
                 openings_checksum=checksum,
             )
             _write_head(database, head)
+            database.execute("COMMIT")  # Left to `with`, it would be compiled afresh each time.
         self._head, self.outline = head, outline
 
     def read(self, term: int, start: int, stop: int) -> Iterator[bytes]:
