@@ -62,7 +62,7 @@ JOB_BUGS = {
     "an unchecked retry": (Attempt._completed, ".checksum != outcome.checksum", " is None"),
     "a worker of another step is kept": (Crew.arrange, "and seat.step == view.start", ""),
     "a pack's keys stay pending": (Attempt._completed, "pack.specs if pack else {spec}", "{spec}"),
-    "machines never compare their packs": (Packs.add, "not in self._announced", "is None"),
+    "machines never compare their packs": (Packs.add, "self._tell(1,", "(1,"),
     "unchecked drift": (Tally.add, "known != digest", "False"),
 }
 

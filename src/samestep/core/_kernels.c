@@ -15,6 +15,7 @@
 enum {
     RELEASE_GIL_BYTES = 256 << 10, /* Less takes about as long as handing the GIL over. */
     STREAM_BYTES = 256 << 10,
+    STREAM_COPY = 8 << 10, /* A copy's target was last read by other cores, so it is not cached. */
 };
 
 /* ---- Instruction sets ---- */
@@ -228,7 +229,7 @@ static PyObject *py_copy(PyObject *module, PyObject *args) {
     bool valid = require(out.len == source.len, "the buffers' sizes differ");
     if (valid) {
         PyThreadState *thread = release_gil(out.len);
-        if (out.len >= STREAM_BYTES && apart(&out, &source)) stream(out.buf, source.buf, out.len);
+        if (out.len >= STREAM_COPY && apart(&out, &source)) stream(out.buf, source.buf, out.len);
         else memmove(out.buf, source.buf, out.len);
         end_streaming();
         regain_gil(thread);

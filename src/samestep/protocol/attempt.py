@@ -44,7 +44,7 @@ class Attempt:
         self.layout, self.step = layout, step
         self.vote: Vote | None = None
         self.exchange = Exchange(port, layout, step, self._completed)
-        self.packs = Packs(port.network, layout, step, self.exchange.contribute)
+        self.packs = Packs(port.network, layout, step, self.exchange)
         self._port, self._crew, self._earlier, self._fail = port, crew, earlier, fail
         self._complete: set[Name] = set()
         self._outcomes: dict[Spec, Outcome] = {}
@@ -126,7 +126,6 @@ class Attempt:
             self._fail(verdict)
             return
         self.vote = own.vote()
-        self.packs.let_go()
         if self.layout.place == self._team[0]:
             self.collect(self.vote)
         else:
@@ -171,7 +170,7 @@ class Attempt:
         if spec.name in self._complete:
             self._pending.add(spec)  # Two specs under one name: never vote, and let the leader ask.
             return
-        pack = self.packs.by_spec.get(spec)
+        pack = self.packs.whole.get(spec)
         outcomes = _outcomes(pack, data) if pack else [_outcome(spec, data, checksum)]
         for outcome in () if spec.internal else outcomes:
             if self._earlier.setdefault(outcome.spec.name, outcome).checksum != outcome.checksum:

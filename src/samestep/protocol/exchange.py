@@ -88,6 +88,10 @@ class Exchange:
                 for turn in range(width):
                     self._try(reduction, wave + (reduction.plan.me + 1 + turn) % width)
 
+    def withdraw(self, spec: Spec) -> dict[Span, Bytes]:
+        """Gives back this machine's contributions to a reduction that can never complete."""
+        return self._reductions.pop(spec).own
+
     def place(self, chunk: Chunk) -> Bytes | None:
         """Where a chunk of a result belongs, so that it can be received with no copy."""
         if chunk.span is not None:

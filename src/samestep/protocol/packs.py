@@ -9,33 +9,22 @@ ring what it saw. Whoever finds one tells all.
 """
 
 import math
-from collections.abc import Callable
 
 from samestep.core.combine import Bytes
 from samestep.core.messages import Packed
 from samestep.core.packing import Pack
 from samestep.core.spec import Spec
 from samestep.core.tree import Span
+from samestep.protocol.exchange import Exchange
 from samestep.protocol.layout import Layout
 from samestep.protocol.ports import Network
 
 
 class Packs:
-    """`contribute` is the exchange's."""
-
-    def __init__(
-        self,
-        network: Network,
-        layout: Layout,
-        step: int,
-        contribute: Callable[[Spec, Span, Bytes], None],
-    ) -> None:
-        self.by_spec: dict[Spec, Pack] = {}
-        self._network, self._layout, self._step = network, layout, step
-        self._contribute = contribute
+    def __init__(self, network: Network, layout: Layout, step: int, exchange: Exchange) -> None:
+        self.whole: dict[Spec, Pack] = {}  # Those that the exchange has.
+        self._network, self._layout, self._step, self._exchange = network, layout, step, exchange
         self._keys: dict[int, str] = {}  # The first that was seen for each number.
-        self._announced: set[int] = set()
-        self._whole: list[tuple[Pack, Span, Bytes]] = []
         self._differ_from = math.inf
 
     def add(self, pack: Pack, span: Span, data: Bytes) -> None:
@@ -43,19 +32,13 @@ class Packs:
         if pack.number >= self._differ_from:
             self._take_apart(pack, span, data)
             return
-        if pack.number not in self._announced:
-            self._announced.add(pack.number)
+        if pack.spec not in self.whole:
+            self.whole[pack.spec] = pack
             self._tell(1, pack.number, pack.spec.key)
-        self.by_spec[pack.spec] = pack
-        self._whole.append((pack, span, data))
-        self._contribute(pack.spec, span, data)
+        self._exchange.contribute(pack.spec, span, data)
 
     def hear(self, message: Packed) -> None:
         self._compare(message.number, message.key)
-
-    def let_go(self) -> None:
-        """Call when every key has its result, so that the workers can have their memory back."""
-        self._whole.clear()
 
     def _compare(self, number: int, key: str | None) -> None:
         if number >= self._differ_from or (key and self._keys.setdefault(number, key) == key):
@@ -63,15 +46,15 @@ class Packs:
         self._differ_from = number
         for power in range(len(self._layout.view.machines).bit_length()):
             self._tell(2**power, number, None)  # They pass it on, so all hear in a few hops.
-        offered, self._whole = self._whole, [e for e in self._whole if e[0].number < number]
-        for pack, span, data in offered:
-            if pack.number >= number:
+        for pack in [each for each in self.whole.values() if each.number >= number]:
+            del self.whole[pack.spec]
+            for span, data in self._exchange.withdraw(pack.spec).items():
                 self._take_apart(pack, span, data)
 
     def _take_apart(self, pack: Pack, span: Span, data: Bytes) -> None:
         itemsize = pack.itemsize(span)
         for spec, start, stop in pack.places.values():
-            self._contribute(spec, span, data[start * itemsize : stop * itemsize])
+            self._exchange.contribute(spec, span, data[start * itemsize : stop * itemsize])
 
     def _tell(self, ahead: int, number: int, key: str | None) -> None:
         view = self._layout.view

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from samestep.core.arithmetic import DTYPES, OPS
 from samestep.core.errors import UsageError
 from samestep.core.orders import Committed, Contribution, Done, Go, Result, Waiting
-from samestep.core.packing import Pack, Place
+from samestep.core.packing import Pack
 from samestep.core.spec import Name, Op, Spec, label
 from samestep.core.tree import Span, cut
 from samestep.transport import memory
@@ -52,7 +52,7 @@ class Run:
         self._unmatched: set[Name] = set()  # Packs that came since the last wait.
         self._given: set[tuple[int, Name]] = set()
         self._buffers: dict[tuple[int, int], Bytes] = {}  # By address and size.
-        self._results: dict[Name, tuple[Place, NDArray[Any]]] = {}
+        self._results: dict[Name, tuple[NDArray[Any], bool]] = {}  # And if it is a tensor.
 
     def buffer(self, shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[Any]:
         size = math.prod(shape) * dtype.itemsize
@@ -111,15 +111,8 @@ class Run:
             self._receive()
 
     def result(self, name: Name) -> Any:
-        (spec, start, stop), values = self._results[name]
-        array = values[start:stop].reshape(spec.result_shape)
-        if spec.tensor:
-            return tensor_copy(array)
-        if not array.shape:
-            return array[()]
-        if array.nbytes < _OWN_COPY_BYTES:
-            return np.ndarray(array.shape, array.dtype, array.tobytes())
-        return array
+        array, tensor = self._results[name]
+        return tensor_copy(array) if tensor else array[()] if not array.shape else array
 
     def finish(self, state: dict[str, int], sample: int, busy_s: float) -> None:
         """Says that the body has returned, and waits for the commit."""
@@ -178,13 +171,21 @@ class Run:
             self._abandoned = True
             raise
         if isinstance(message, Result) and data is not None:
-            spec, self._more_results = message.spec, message.more
-            values = data.view(spec.result_dtype)
-            if pack := self._packs.get(spec.name):
-                self._results |= {name: (place, values) for name, place in pack.places.items()}
-            else:
-                self._results[spec.name] = Place(spec, 0, len(values)), values
+            self._more_results = message.more
+            self._unpack(message.spec, data.view(message.spec.result_dtype))
         return message
+
+    def _unpack(self, spec: Spec, values: NDArray[Any]) -> None:
+        """At once, since the rank is waiting anyway."""
+        pack = self._packs.get(spec.name)
+        if pack is None:
+            self._results[spec.name] = values.reshape(spec.result_shape), spec.tensor
+            return
+        for name, (each, start, stop) in pack.places.items():
+            piece = values[start:stop]
+            if piece.nbytes < _OWN_COPY_BYTES:
+                piece = np.frombuffer(piece.tobytes(), piece.dtype)
+            self._results[name] = piece.reshape(each.shape), each.tensor
 
     def _check_open(self) -> None:
         if self._abandoned:  # The program swallowed it.
