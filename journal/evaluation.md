@@ -49,6 +49,10 @@ So each result names the function that made it, and the answer carries a few of 
 Other code is rare, and costs a second pass, which is exact. Other values are common, and cost three
 parts, which is a sample. Ranks whose functions look alike repeat nothing.
 
+The first version compared whole results, and stopped a job whose one function printed the rank
+and returned a timing. It also repeated parts for a function that appended its predictions to a
+list, since the list differed between ranks. Keys that do not repeat, and such lists, are now left out.
+
 **Tasks are aligned subtrees of parts**, so their size cannot change a bit, and the leader holds
 only the subtrees that still lack a sibling.
 

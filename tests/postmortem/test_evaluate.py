@@ -130,6 +130,9 @@ def count(part, weight=1, label=""):
 def count_but_one(part):
     return count(part, weight=part.slot != 17)
 
+def timed(part):
+    return count(part, label=job.rank) | {"seconds": time.perf_counter()}
+
 data = samestep.Manifest.from_counts([40])
 with samestep.join(data, seed=1, global_batch=8, steps=1, state=None) as job:
     list(job.map_reduce(count))
@@ -138,6 +141,9 @@ with samestep.join(data, seed=1, global_batch=8, steps=1, state=None) as job:
         "partial": functools.partial(count, weight=1 + job.rank),
         "rank": lambda part: count(part, 1 + job.rank),
         "wrapped": (lambda part: count(part)) if job.rank else count,
+        "timed": timed,
+        "timed and wrapped": (lambda part: timed(part)) if job.rank else timed,
+        "timed and wrong": lambda part: timed(part) | {"count": job.rank},
         "labelled": functools.partial(count, label=f"rank {job.rank}"),
     }[sys.argv[1]]
     print("total", job.evaluate(data, function, batch=2)["count"])
@@ -155,6 +161,7 @@ def run_unlike(shell, how, code):
     [
         ("code", "passed different functions to one call of evaluate: count"),
         pytest.param("partial", "functions that read different values", marks=slow),
+        pytest.param("timed and wrong", "Key 'count' differs", marks=slow),
         pytest.param("rank", "functions that read different values", marks=slow),
     ],
 )
@@ -163,7 +170,7 @@ def test_ranks_that_evaluate_different_things_stop_the_job(shell, how, words):
 
 
 @slow
-@pytest.mark.parametrize("how", ["wrapped", "labelled"])
+@pytest.mark.parametrize("how", ["wrapped", "labelled", "timed", "timed and wrapped"])
 def test_functions_that_only_look_different_are_no_mistake(shell, how):
     assert run_unlike(shell, how, code=0).out.count("total 40") == 2
 

@@ -73,6 +73,13 @@ def test_values_are_seen_wherever_they_are_bound(make):
     assert identify(make(0)).values != identify(make(1)).values
 
 
+def test_a_list_that_collects_results_does_not_count():
+    def collecting(results):
+        return lambda part: results.append(part.slot)
+
+    assert identify(collecting([])) == identify(collecting([3, 7]))
+
+
 def test_awkward_values_are_neither_run_nor_followed_for_ever():
     class Touchy:
         def __getattr__(self, name):

@@ -47,7 +47,7 @@ class Witness(Record, frozen=True):
     function: Identity
     rank: int
     slot: int
-    digest: int
+    digests: dict[str, int]  # By key.
 
 
 class Wanted(Record, frozen=True, tag=True):
@@ -86,7 +86,7 @@ class Answer(Record, frozen=True, tag=True):
     key: int
     sums: Sums
     error: str = ""
-    witnesses: tuple[Witness, ...] = ()  # A few for each function that has a share in the sums.
+    witnesses: tuple[Witness, ...] = ()  # A few, of functions that have a share in the sums.
 
 
 class TreeSum:

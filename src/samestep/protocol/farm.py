@@ -57,10 +57,18 @@ class _Evaluation:
             if (lease := self._leases.pop(task, None)) and lease.worker == worker:
                 self._longest_s = max(self._longest_s, now - lease.since)
             self.sum.add(task, wanted.sums)
-            if witness := wanted.witness:
-                kept = self.witnesses.setdefault(witness.function, [])
-                if len(kept) < WITNESSES:
-                    kept.append(witness)
+            if wanted.witness:
+                self._keep(wanted.witness)
+
+    def _keep(self, witness: Witness) -> None:
+        """A few functions are enough, since a rank whose own is left out is unlike them all."""
+        function = witness.function
+        if function not in self.witnesses:
+            if sum(each.code == function.code for each in self.witnesses) > WITNESSES:
+                return
+            self.witnesses[function] = []
+        if len(self.witnesses[function]) < WITNESSES:
+            self.witnesses[function].append(witness)
 
     def give(self, worker: Worker, now: float) -> int | None:
         task = self._held.get(worker)

@@ -124,21 +124,31 @@ class _Pass:
         self, link: Session, parts: range, leaf: Callable[[int], Sums], function: Identity
     ) -> None:
         self._session, self._parts, self._leaf, self._function = link, parts, leaf, function
+        self._fickle: set[str] = set()
 
     def checked_answer(self, key: int) -> Answer:
         """Only results that differ are an error, since two functions may compute the same."""
         answer, mine = self._work(key), self._function
         if other := next((w for w in answer.witnesses if w.function.code != mine.code), None):
             shared, answer = answer, self._work(digest_of((key, mine.code)))
-            if answer.sums != shared.sums and not answer.error:
-                return self._mismatch(other, "different functions", "other sums")
+            if answer.error:
+                return answer
+            if culprit := self._telling_key(answer.sums, _digests(shared.sums), other.slot):
+                return self._mismatch(other, "different functions", f"{culprit} in the sums")
         # Reading the rank, say to name a file, is too common to be paid for with a whole pass.
         unlike = [each for each in answer.witnesses if each.function.values != mine.values]
         for other in unlike[:WITNESSES]:
-            if _digest(self._leaf(other.slot)) != other.digest:
+            if culprit := self._telling_key(self._leaf(other.slot), other.digests, other.slot):
                 what = "functions that read different values"
-                return self._mismatch(other, what, f"other results for part {other.slot}")
+                return self._mismatch(other, what, f"{culprit} in part {other.slot}")
         return answer
+
+    def _telling_key(self, ours: Sums, theirs: dict[str, int], slot: int) -> str:
+        """Names a key that differs. One that never repeats, such as a timing, tells nothing."""
+        keys = _differing(_digests(ours), theirs) - self._fickle
+        if keys:
+            self._fickle |= _differing(_digests(self._leaf(slot)), _digests(self._leaf(slot)))
+        return next((f"Key {key!r} differs" for key in sorted(keys - self._fickle)), "")
 
     def _work(self, key: int) -> Answer:
         width = 1 << ((len(self._parts) - 1) // _MAX_TASKS).bit_length()
@@ -154,7 +164,7 @@ class _Pass:
                 subtree = TreeSum(len(parts))
                 for place, slot in enumerate(parts):
                     subtree.add(place, sums := self._leaf(slot))
-                witness = Witness(self._function, int(os.environ["RANK"]), slot, _digest(sums))
+                witness = Witness(self._function, int(os.environ["RANK"]), slot, _digests(sums))
                 wanted = Wanted(key, wanted.tasks, reply.task, subtree.total, witness)
         finally:
             self._session.queue(Evaluated())
@@ -162,16 +172,20 @@ class _Pass:
 
     def _mismatch(self, other: Witness, what: str, outcome: str) -> Answer:
         error = (
-            f"the ranks passed {what} to one call of evaluate: {self._function.name} here gives "
-            f"{outcome} than {other.function.name} on rank {other.rank}. They share the work, so "
+            f"the ranks passed {what} to one call of evaluate: {self._function.name} here, and "
+            f"{other.function.name} on rank {other.rank}. {outcome}. They share the work, so "
             "each must compute the same thing. To evaluate different things, make each call "
             "from a line of its own"
         )
         return Answer(0, {}, error)
 
 
-def _digest(sums: Sums) -> int:
-    return digest_of(sorted(sums.items()))
+def _digests(sums: Sums) -> dict[str, int]:
+    return {key: digest_of(value) for key, value in sums.items()}
+
+
+def _differing(one: dict[str, int], other: dict[str, int]) -> set[str]:
+    return {key for key, _ in one.items() ^ other.items()}
 
 
 def _leaf(values: Mapping[str, Any]) -> Sums:

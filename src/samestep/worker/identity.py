@@ -111,6 +111,8 @@ class _Describer:
             return value._name_
         if issubclass(kind, _PLAIN):
             return _spelled(value[:_MAX_ELEMENTS] if kind in (str, bytes) else value)
+        if kind is list and {"append", "extend"}.intersection(self._names):
+            return None  # It collects results, so a repeated part would show in it twice.
         if not depth or (id(value), depth) in self._seen:
             return None
         self._seen[id(value), depth] = value
