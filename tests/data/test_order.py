@@ -172,11 +172,6 @@ def test_a_record_is_found_wherever_it_was_read(manifest, batch, epoch, data):
         if id == record
     ]
     assert order.occurrences(record, epoch, slots_at) == seen
-    if seen:
-        assert order.locate(record, epoch, slots_at) == seen[0]
-    else:
-        with pytest.raises(UsageError, match="does not draw"):
-            order.locate(record, epoch, slots_at)
 
 
 def test_a_mixture_keeps_its_shares_and_finishes_a_pass_before_the_next():

@@ -6,15 +6,15 @@ from typing import Annotated
 from typer import Option
 
 from samestep.cli.client import TIMEOUT_S, Target
-from samestep.cli.options import MAX_MACHINES, SecretFile
-from samestep.cli.status import Addresses, Folder, Json, Timeout, print_status
+from samestep.cli.options import MAX_MACHINES, ByCoordinators, ByFolder, Json, SecretFile, Timeout
+from samestep.cli.status import print_status
 from samestep.core.errors import Unavailable, UsageError
 from samestep.core.messages import ResizeRequest, StopRequest
 
 
 def stop(
-    folder: Folder = None,
-    coordinators: Addresses = None,
+    folder: ByFolder = None,
+    coordinators: ByCoordinators = None,
     secret_file: SecretFile = None,
     json: Json = False,
     timeout: Timeout = TIMEOUT_S,
@@ -34,8 +34,8 @@ def stop(
 
 def resize(
     machines: Annotated[int, Option(min=1, max=MAX_MACHINES, help="The new number of machines.")],
-    folder: Folder = None,
-    coordinators: Addresses = None,
+    folder: ByFolder = None,
+    coordinators: ByCoordinators = None,
     secret_file: SecretFile = None,
     timeout: Timeout = TIMEOUT_S,
 ) -> None:

@@ -6,8 +6,8 @@ from typing import Annotated
 import msgspec
 import typer
 
+from samestep.cli.options import Json
 from samestep.cli.past import Past
-from samestep.cli.status import Json
 from samestep.core.entries import Settings, Start
 from samestep.protocol.commits import differing_keys
 

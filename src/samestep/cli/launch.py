@@ -12,14 +12,9 @@ from typing import Annotated
 
 from typer import Option
 
+from samestep.cli.agent_options import AgentOptions, takes_agent_options
 from samestep.cli.hosts import await_own_name, expand, own_place
-from samestep.cli.options import (
-    AgentOptions,
-    SecretFile,
-    check_coordinator_count,
-    log_as,
-    takes_agent_options,
-)
+from samestep.cli.options import SecretFile, check_coordinator_count, log_as
 from samestep.cli.plan import Plan
 from samestep.cli.progress import Progress
 from samestep.cli.run_folder import RunFolder
@@ -58,7 +53,7 @@ def launch(
     check_coordinator_count(coordinators)
     if spares >= len(names):
         raise UsageError(f"{spares} spares leave none of the {len(names)} hosts to do the work")
-    options.policy(len(names) - spares)
+    options.policy(len(names) - spares)  # Refuses here what every agent would refuse.
     log_as(names[place], verbose=options.verbose)
     # With fewer hosts than coordinators, some share one, so the ledger suits any number of hosts.
     homes = [number % len(names) for number in range(coordinators)]

@@ -60,8 +60,6 @@ def _common(
 
 
 def main() -> None:
-    # Or importing NumPy starts a thread on every core. Workers get a number of their own.
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     logging.basicConfig(format="samestep: %(message)s")
     signal.signal(signal.SIGINT, signal.default_int_handler)  # A script's `&` ignores it.
     try:

@@ -11,8 +11,7 @@ from prometheus_client.registry import Collector
 from typer import Option
 
 from samestep.cli.client import NoLeader, Target
-from samestep.cli.options import SecretFile
-from samestep.cli.status import Addresses, Folder
+from samestep.cli.options import ByCoordinators, ByFolder, SecretFile
 from samestep.core.errors import UsageError
 from samestep.core.status import State, Status
 from samestep.transport.tcp import split_address
@@ -21,8 +20,8 @@ _TIMEOUT_S = 5.0  # Half of what Prometheus allows a scrape by default.
 
 
 def metrics(
-    folder: Folder = None,
-    coordinators: Addresses = None,
+    folder: ByFolder = None,
+    coordinators: ByCoordinators = None,
     secret_file: SecretFile = None,
     listen: Annotated[
         str | None, Option(metavar="HOST:PORT", help="Serve them over HTTP, with no password.")

@@ -1,26 +1,19 @@
 """Options that several commands share. Each is declared and checked once."""
 
-import inspect
 import logging
-import math
 import os
-from collections.abc import Callable
-from dataclasses import dataclass, fields
-from functools import wraps
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 
-from typer import Argument, Option
+from typer import Option
 
 from samestep.core.errors import UsageError
-from samestep.core.messages import Policy
 from samestep.transport.tcp import split_address
 
 MAX_MACHINES = 10_000
 MAX_WORKERS = 1024
 SECRET_VARIABLE = "SAMESTEP_SECRET"
 _SHORTEST_SECRET = 16
-_DEFAULT = Policy(machines=1)
 
 SecretFile = Annotated[
     Path | None,
@@ -35,87 +28,21 @@ Coordinators = Annotated[
 CheckpointDir = Annotated[
     Path | None, Option(help="A folder that every machine shares, in place of their own disks.")
 ]
+ManifestFile = Annotated[
+    Path | None, Option("--manifest", help="The job's manifest, if it has moved or had no file.")
+]
+Json = Annotated[bool, Option("--json", help="Print one line of JSON.")]
 Verbose = Annotated[bool, Option("--verbose", help="Log each decision, not only problems.")]
 
+# A command that only reads a job's files takes its folder.
+Folder = Annotated[Path, Option("--dir", help="The job's --dir, or its --checkpoint-dir.")]
 
-@dataclass(frozen=True)
-class AgentOptions:
-    """What `agent` takes, and what `run` and `launch` pass on to it."""
-
-    command: Annotated[
-        list[str],
-        Argument(metavar="SCRIPT", help="The program that workers run, then its arguments."),
-    ]
-    workers: Annotated[int, Option(min=1, max=MAX_WORKERS, help="Workers on each machine.")] = 1
-    threads: Annotated[int, Option(min=1, help="Compute threads in each worker.")] = 1
-    min_machines: Annotated[
-        int | None, Option(min=1, help="Shrink as far as this when machines are lost.")
-    ] = None
-    deadline: Annotated[
-        float, Option(metavar="SECONDS", help="How far a rank may lag the others.")
-    ] = _DEFAULT.deadline_s
-    machine_timeout: Annotated[
-        float, Option(metavar="SECONDS", help="How long a machine may be silent.")
-    ] = _DEFAULT.machine_timeout_s
-    checkpoint_every: Annotated[
-        float, Option(metavar="SECONDS", help="The time between checkpoints.")
-    ] = _DEFAULT.checkpoint_every_s
-    keep_checkpoints: Annotated[
-        int, Option(min=2, help="Checkpoints to keep, besides the initial one.")
-    ] = _DEFAULT.keep_checkpoints
-    checkpoint_dir: CheckpointDir = None
-    until: Annotated[
-        int | None, Option(min=0, metavar="STEP", help="Checkpoint and stop on entering this step.")
-    ] = None
-    replay_from: Annotated[int | None, Option(min=0, hidden=True)] = None  # For `samestep replay`.
-    verbose: Verbose = False
-
-    def __post_init__(self) -> None:
-        if not Path(self.command[0]).is_file():
-            raise UsageError(f"there is no script {self.command[0]}: name a Python file")
-        for name in "deadline", "machine_timeout":
-            if not 0 < getattr(self, name) < math.inf:
-                raise UsageError(f"{_flag(name)} must be a positive number of seconds")
-        if not 0 <= self.checkpoint_every < math.inf:
-            raise UsageError("--checkpoint-every must be a number of seconds, 0 or more")
-
-    def policy(self, machines: int) -> Policy:
-        if self.min_machines is not None and self.min_machines > machines:
-            raise UsageError(f"--min-machines is above the job's {machines} machines")
-        return Policy(
-            machines=machines,
-            min_machines=self.min_machines,
-            deadline_s=self.deadline,
-            machine_timeout_s=self.machine_timeout,
-            checkpoint_every_s=self.checkpoint_every,
-            keep_checkpoints=self.keep_checkpoints,
-            until=self.until,
-            replay_from=self.replay_from,
-        )
-
-    def flags(self, *names: str) -> list[str]:
-        """These options, or all of them, as they would be typed."""
-        values = {name: getattr(self, name) for name in names or [f.name for f in fields(self)[1:]]}
-        return [
-            _flag(name) if value is True else f"{_flag(name)}={value}"
-            for name, value in values.items()
-            if value is not None and value is not False
-        ]
-
-
-def takes_agent_options(command: Callable[..., None]) -> Callable[..., None]:
-    """Shows Typer the fields of `AgentOptions` in place of the command's first parameter."""
-    shared = inspect.signature(AgentOptions).parameters
-    own = list(inspect.signature(command).parameters.values())[1:]
-
-    @wraps(command)
-    def gather(**values: Any) -> None:
-        command(AgentOptions(**{name: values.pop(name) for name in shared}), **values)
-
-    parameters = [each.replace(kind=each.KEYWORD_ONLY) for each in (*own, *shared.values())]
-    gather.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
-    gather.__annotations__ = {each.name: each.annotation for each in parameters}
-    return gather
+# One that can ask a running job takes either its folder or its coordinators.
+ByFolder = Annotated[Path | None, Option("--dir", help="The job's --dir.")]
+ByCoordinators = Annotated[
+    str | None, Option("--coordinators", metavar="A,B,C", help="Or the coordinators' HOST:PORT.")
+]
+Timeout = Annotated[float, Option(min=0.1, metavar="SECONDS", help="How long to await a leader.")]
 
 
 def read_secret(file: Path | None) -> bytes:
@@ -153,7 +80,3 @@ def log_as(name: str, *, verbose: bool) -> None:
         level=logging.INFO if verbose else logging.WARNING,
         force=True,
     )
-
-
-def _flag(name: str) -> str:
-    return f"--{name.replace('_', '-')}"

@@ -3,9 +3,7 @@
 import logging
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Annotated, TypeVar
-
-from typer import Option
+from typing import TypeVar
 
 from samestep.core import entries
 from samestep.core.entries import Commit, Entry, Start, View
@@ -17,11 +15,6 @@ from samestep.storage.run_files import RunFiles
 
 log = logging.getLogger(__name__)
 Kind = TypeVar("Kind", Start, View)
-
-Folder = Annotated[Path, Option("--dir", help="The job's --dir, or its --checkpoint-dir.")]
-ManifestFile = Annotated[
-    Path | None, Option("--manifest", help="The job's manifest, if it has moved or had no file.")
-]
 
 
 class Past:

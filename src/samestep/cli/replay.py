@@ -4,7 +4,8 @@ from typing import Annotated
 
 from typer import Option
 
-from samestep.cli.past import Folder, Past
+from samestep.cli.options import Folder
+from samestep.cli.past import Past
 from samestep.cli.rerun import Script, Workers, refuse_parents_steps, rerun_to
 from samestep.storage.run_files import RunFiles
 

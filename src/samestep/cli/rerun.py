@@ -14,7 +14,8 @@ from typing import Annotated
 
 from typer import Argument, Option
 
-from samestep.cli.options import MAX_WORKERS, AgentOptions
+from samestep.cli.agent_options import AgentOptions
+from samestep.cli.options import MAX_WORKERS
 from samestep.cli.past import Past
 from samestep.cli.run import run_job
 from samestep.cli.supervisor import End
@@ -26,6 +27,7 @@ from samestep.storage.run_files import RunFiles
 
 _DEFAULT_WORKERS = 8  # At most, since each holds a whole model.
 _PATIENCE_S = 1e6  # Nobody else waits, and the program may be sitting in a debugger.
+_NEVER_S = 1e12  # Longer than any checkpoint is old.
 
 Script = Annotated[
     list[str] | None,
@@ -83,7 +85,7 @@ def rerun_to(
                 workers=workers or min(view.world_size, _cores(), _DEFAULT_WORKERS),
                 threads=int(threads) if threads.isdecimal() else 1,
                 deadline=_PATIENCE_S,
-                checkpoint_every=time.time(),  # That is, never.
+                checkpoint_every=_NEVER_S,
                 until=stop,
                 replay_from=step,
             )

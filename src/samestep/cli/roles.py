@@ -7,10 +7,10 @@ from typing import Annotated
 from typer import Exit, Option
 
 from samestep.cli import BEGAN_AT
+from samestep.cli.agent_options import AgentOptions, takes_agent_options
 from samestep.cli.options import (
     MAX_MACHINES,
     SECRET_VARIABLE,
-    AgentOptions,
     CheckpointDir,
     Coordinators,
     SecretFile,
@@ -19,7 +19,6 @@ from samestep.cli.options import (
     log_as,
     read_secret,
     split_addresses,
-    takes_agent_options,
 )
 from samestep.core.errors import UsageError
 from samestep.transport.tcp import split_address

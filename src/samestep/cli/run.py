@@ -10,12 +10,8 @@ from typing import Annotated
 
 from typer import Option
 
-from samestep.cli.options import (
-    AgentOptions,
-    check_coordinator_count,
-    log_as,
-    takes_agent_options,
-)
+from samestep.cli.agent_options import AgentOptions, takes_agent_options
+from samestep.cli.options import check_coordinator_count, log_as
 from samestep.cli.plan import Plan
 from samestep.cli.progress import Progress
 from samestep.cli.run_folder import RunFolder
@@ -45,7 +41,7 @@ def run(
 def run_job(
     options: AgentOptions, folder: Path, machines: int, spares: int, coordinators: int | None
 ) -> End:
-    options.policy(machines)
+    options.policy(machines)  # Refuses here what every agent would refuse.
     if coordinators is not None:
         check_coordinator_count(coordinators)
     log_as("samestep", verbose=options.verbose)

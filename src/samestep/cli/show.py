@@ -9,8 +9,8 @@ import msgspec
 import numpy as np
 from typer import Option
 
-from samestep.cli.past import Folder, ManifestFile, Past
-from samestep.cli.status import Json
+from samestep.cli.options import Folder, Json, ManifestFile
+from samestep.cli.past import Past
 from samestep.core.entries import View
 from samestep.core.errors import UsageError
 from samestep.core.order import Order

@@ -2,7 +2,6 @@
 
 import time
 from collections.abc import Iterator
-from pathlib import Path
 from typing import Annotated
 
 import msgspec
@@ -12,23 +11,16 @@ from rich.text import Text
 from typer import Option
 
 from samestep.cli.client import TIMEOUT_S, NoLeader, Target
-from samestep.cli.options import SecretFile
+from samestep.cli.options import ByCoordinators, ByFolder, Json, SecretFile, Timeout
 from samestep.cli.progress import headline
 from samestep.core.status import Coordinator, Fault, Status
-
-Folder = Annotated[Path | None, Option("--dir", help="The folder of `samestep run`.")]
-Addresses = Annotated[
-    str | None, Option("--coordinators", metavar="A,B,C", help="Or the coordinators' HOST:PORT.")
-]
-Json = Annotated[bool, Option("--json", help="Print one line of JSON.")]
-Timeout = Annotated[float, Option(min=0.1, metavar="SECONDS", help="How long to await a leader.")]
 
 _WATCH_EVERY_S = 1.0
 
 
 def status(
-    folder: Folder = None,
-    coordinators: Addresses = None,
+    folder: ByFolder = None,
+    coordinators: ByCoordinators = None,
     secret_file: SecretFile = None,
     json: Json = False,
     watch: Annotated[bool, Option("--watch", help="Repeat until the job ends.")] = False,

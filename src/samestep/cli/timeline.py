@@ -12,7 +12,8 @@ from typing import Annotated, Any
 import msgspec
 from typer import Option
 
-from samestep.cli.past import Folder, Past
+from samestep.cli.options import Folder
+from samestep.cli.past import Past
 from samestep.core.entries import Checkpoint, Commit, Fork, Halt, View
 from samestep.core.errors import UsageError
 

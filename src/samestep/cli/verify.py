@@ -10,10 +10,17 @@ import typer
 from samestep.cli.audit import check_chain, check_checkpoints, check_coverage
 from samestep.cli.client import TIMEOUT_S, Target
 from samestep.cli.copies import Copies
-from samestep.cli.options import CheckpointDir, SecretFile
-from samestep.cli.past import ManifestFile, Past, spell_runs
+from samestep.cli.options import (
+    ByCoordinators,
+    ByFolder,
+    CheckpointDir,
+    Json,
+    ManifestFile,
+    SecretFile,
+    Timeout,
+)
+from samestep.cli.past import Past, spell_runs
 from samestep.cli.run_folder import RunFolder
-from samestep.cli.status import Addresses, Folder, Json, Timeout
 from samestep.core.entries import Fork
 from samestep.core.errors import DataError, Exit, UsageError
 from samestep.core.spec import runs
@@ -43,8 +50,8 @@ class Findings(msgspec.Struct):
 
 
 def verify(
-    folder: Folder = None,
-    coordinators: Addresses = None,
+    folder: ByFolder = None,
+    coordinators: ByCoordinators = None,
     secret_file: SecretFile = None,
     checkpoint_dir: CheckpointDir = None,
     manifest: ManifestFile = None,

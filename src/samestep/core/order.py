@@ -106,14 +106,6 @@ class Order:
         """How many steps the first `epochs` epochs have together."""
         return self._steps.first_of(whole_number("epochs", epochs, 0))
 
-    def locate(self, record_id: int, epoch: int, slots_at: Callable[[int], int]) -> tuple[int, int]:
-        """The first (step, slot) of `epoch` that holds the record. See `occurrences`."""
-        if found := self.occurrences(record_id, epoch, slots_at):
-            return found[0]
-        raise UsageError(
-            f"the mixture does not draw record {record_id} in epoch {epoch}; try another epoch"
-        )
-
     def occurrences(
         self, record_id: int, epoch: int, slots_at: Callable[[int], int]
     ) -> list[tuple[int, int]]:

@@ -195,7 +195,7 @@ class Manifest:
         firsts = self._file_ids[number]
         file = int(holding(firsts, np.array(record_id)))
         path = source.files.original(file) if source.files else None
-        return Place(source.name, file, path, record_id - int(firsts[file]))
+        return Place(source.name, file, path, int(record_id - firsts[file]))
 
 
 def starts(counts: Iterable[int]) -> Ids:
