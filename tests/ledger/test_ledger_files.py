@@ -33,24 +33,6 @@ def execute(folder, statement):
         return database.execute(statement).fetchall()
 
 
-def test_a_killed_writers_short_wal_is_lengthened_and_loses_nothing(tmp_path):
-    live, killed, again = (tmp_path / name for name in ("live", "killed", "again"))
-    wal = f"{DATABASE}-wal"
-    with opened(live) as ledger:
-        ledger.write([Write(1, Outline(((1, 0),), 300), True, Block(1, 0, PAYLOADS))])
-        shutil.copytree(live, killed)
-    laid_out = (killed / wal).read_bytes()
-    (killed / wal).write_bytes(laid_out[: len(laid_out.rstrip(b"\0")) + 1024])
-    with opened(killed) as ledger:
-        size = (killed / wal).stat().st_size
-        for length in range(301, 601):
-            block = Block(1, length - 1, [b"more"])
-            ledger.write([Write(1, Outline(((1, 0),), length), True, block)])
-        assert (killed / wal).stat().st_size == size
-        shutil.copytree(killed, again)
-    assert list(read_log(again).payloads) == PAYLOADS + [b"more"] * 300
-
-
 def test_a_copy_counts_only_once_it_is_adopted(tmp_path):
     fill(tmp_path, 1, [b"a", b"stale", b"stale"])
     with opened(tmp_path) as ledger:

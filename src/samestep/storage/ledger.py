@@ -9,7 +9,7 @@ import os
 import sqlite3
 import tempfile
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
@@ -27,8 +27,6 @@ logger = logging.getLogger(__name__)
 FORMAT_VERSION = 1
 DATABASE = "ledger.sqlite"
 _VALUES_PER_INSERT = 4 * 128  # SQLite before 3.32 allows 999.
-_WAL_PAGES = 512  # After this many, the write-ahead log starts again at its front.
-_WAL_BYTES = _WAL_PAGES * 1100  # Each page has a header, and the last commit may overshoot.
 
 # `openings` is apart from `head` because it grows with every election and seldom changes.
 _SCHEMA = f"""
@@ -134,7 +132,8 @@ class Ledger:
         database.execute("PRAGMA page_size = 1024")  # A commit's two pages then fit one disk block.
         database.execute("PRAGMA journal_mode = WAL")
         database.execute("PRAGMA synchronous = FULL")
-        database.execute(f"PRAGMA wal_autocheckpoint = {_WAL_PAGES}")
+        # A sync costs half as much once the write-ahead log has stopped growing.
+        database.execute("PRAGMA wal_autocheckpoint = 512")
         found = _read_head(database, self._path)
         if found is None:
             found = _Head(os.urandom(16), coordinators, 0, 0, _checksum(b"\x90")), Outline()
@@ -152,18 +151,10 @@ class Ledger:
             raise CorruptLedger(f"{self._path} is corrupt ({verdict})")
         for _ in _read_all(database, self._path, outline):
             pass
-        self._lay_out_wal()
         # What a killed process wrote may be readable and yet not synced.
         database.execute("PRAGMA wal_checkpoint(PASSIVE)")
         os.fsync(self._lock)
         return found
-
-    def _lay_out_wal(self) -> None:
-        """A sync costs far less in a file that need not grow. SQLite takes zeros for its end."""
-        with suppress(OSError), open(f"{self._path}-wal", "ab", buffering=0) as wal:
-            while wal.tell() < _WAL_BYTES:
-                wal.write(bytes(4096))  # Larger writes may be cached, and synced, as one page.
-            os.fsync(wal.fileno())
 
     def _set_aside(self) -> Path:
         aside = Path(tempfile.mkdtemp(prefix="corrupt-", dir=self._path.parent))
