@@ -30,11 +30,19 @@ class Job(Network):
         self.everyone = self.coordinators + [f"agent-{n}" for n in range(self.machines + SPARES)]
         # Linux keeps only 1,024 learned neighbours for all namespaces together.
         hosts = {name: self.host(name) for name in self.everyone}
-        macs = {host: "02:00:00:00:00:%02x" % int(host.split(".")[3]) for host in hosts.values()}
+        macs = {host: f"02:00:00:00:00:{n:02x}" for n, host in enumerate(hosts.values())}
         table = "".join(f"neigh add {host} lladdr {mac} dev eth0\n" for host, mac in macs.items())
         for name, host in hosts.items():
             batch = f"link set eth0 address {macs[host]}\n{table}"
             subprocess.run([*self._enter(name), "ip", "-b", "-"], input=batch, text=True)
+
+    def cap(self, name, mbit):
+        limit = f"root tbf rate {mbit}mbit burst 128k latency 100ms".split()
+        self._run(name, "tc", "qdisc", "add", "dev", "eth0", *limit)
+        self._run("bridge", "tc", "qdisc", "add", "dev", self.cable(name), *limit)
+
+    def cable(self, name):
+        return f"v{self.host(name).split('.')[3]}"
 
     def ticks(self):
         lines = self.times.read_text().split("\n")[:-1] if self.times.exists() else []
@@ -55,9 +63,9 @@ class Job(Network):
 
     def a_machine_is_cut_off(self, rank):
         victim = self.agent_of(rank)
-        self._ip("bridge", f"link set v{self.host(victim).split('.')[3]} nomaster")
+        self._ip("bridge", f"link set {self.cable(victim)} nomaster")
         time.sleep(ABSENT_S)
-        self._ip("bridge", f"link set v{self.host(victim).split('.')[3]} master hub")
+        self._ip("bridge", f"link set {self.cable(victim)} master hub")
 
     def the_leader_is_killed(self, rank):
         leader = self.leader()
