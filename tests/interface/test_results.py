@@ -75,6 +75,13 @@ def test_many_slots_on_one_worker_need_few_buffers(shell):
     assert 1 <= int(re.search(r"buffers: (\d+)", out)[1]) <= 8 + 2  # log2(256), and the result.
 
 
+@pytest.mark.parametrize("calls", ["in order", "rotated"])
+def test_packs_do_not_pile_up(shell, calls):
+    """A pack for each of the 40 steps would be 140 MiB, and one for each of the 64 slots 220."""
+    out = shell.run("run", "--workers", 1, "--dir", "run", PROGRAMS / "hoarding.py", calls).out
+    assert 1 <= int(re.search(r"MiB: (\d+)", out)[1]) <= 70
+
+
 def test_the_readme_example_prints_what_the_readme_says(shell):
     blocks = dict(re.findall(r"```(\w+)\n(.*?)```", (ROOT / "README.md").read_text(), re.S)[::-1])
     (shell.folder / "train.py").write_text(blocks["python"])

@@ -15,7 +15,7 @@ from samestep.core.arithmetic import checksum
 from samestep.core.combine import Bytes
 from samestep.core.messages import Chunk
 from samestep.core.schedule import Route
-from samestep.core.spec import Spec, label
+from samestep.core.spec import Spec
 from samestep.core.tree import Span
 from samestep.protocol.layout import Layout, Plan
 from samestep.protocol.ports import MemberPort
@@ -106,7 +106,7 @@ class Exchange:
         route = reduction.plan.routes[chunk.index]
         offset = 0 if chunk.span else route.start * reduction.plan.combiner.itemsize
         if checksum(payload, offset) != chunk.checksum:
-            raise Garbled(f"a chunk of {label(chunk.spec.name)!r} was damaged on its way")
+            raise Garbled("a chunk of a reduction was damaged on its way")
         if chunk.span is None:
             if chunk.index not in reduction.finished:
                 reduction.result_of(route)[:] = payload  # Free if it is there already.

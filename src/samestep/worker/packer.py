@@ -1,29 +1,33 @@
-"""Copying one worker's small contributions into packs, in the order of the calls.
+"""Copying one worker's small contributions into packs, and taking their results out.
 
-A pack ends when it is full, when another slot contributes, or when the rank is about to wait. So
-ranks that run the same code make the same packs with no talk, and no pack holds back a key that
-another rank is blocked on for longer than this one computes.
+Keys go in by the order of the calls. A pack ends when it is full, when another slot contributes, or
+when the rank is about to wait. So ranks that run the same code make the same packs with no talk,
+and a blocked rank holds back no key.
 """
 
 from collections import deque
 from typing import Any
+from weakref import WeakValueDictionary
 
 import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core import arithmetic, packing
 from samestep.core.packing import Field, Pack
-from samestep.core.spec import Op
+from samestep.core.spec import Name, Op
 from samestep.transport.memory import Bytes, Pool
 
 SMALL_BYTES = 2 << 20  # Copying less than this takes less time than a reduction of its own.
 _PACK_BYTES = 4 << 20  # Then a pack is being summed while the next is filled.
+_OWN_COPY_BYTES = 16 << 10  # Such results are often kept, and cheap to copy.
 _MAX_REMEMBERED = 1024
 
 _Kind = tuple[Op, str, int]  # With the dtype and the number of leaves.
 
 # By its first key, the bytes that each pack came to last time. A wrong guess only costs a copy.
 _sizes: dict[str, int] = {}
+# By step and name, the packs' results that the program still refers to.
+_in_use: WeakValueDictionary[tuple[int, Name], Bytes] = WeakValueDictionary()
 
 
 class _Open:
@@ -81,3 +85,22 @@ class Packer:
         if size < len(ended.data):
             ended.move_to(self._pool.allocate(size))
         self.ended.append((slot, pack, ended.data))
+
+
+def unpack(pack: Pack, data: Bytes, step: int) -> dict[Name, tuple[NDArray[Any], bool]]:
+    """Each key's result, and whether it is to be a tensor.
+
+    A view keeps its whole pack. So once the program is seen to keep one, it gets copies, and at
+    most two steps' packs are ever kept for the sake of a small part.
+    """
+    keeps = any(older < step - 1 for older, _ in _in_use)
+    least_shared = max(len(data) // 2, _OWN_COPY_BYTES) if keeps else _OWN_COPY_BYTES
+    if len(pack.places) > 1 and not keeps:
+        _in_use[step, pack.spec.name] = data
+    values, found = data.view(pack.spec.result_dtype), {}
+    for name, (spec, start, stop) in pack.places.items():
+        piece = values[start:stop]
+        if piece.nbytes < least_shared:
+            piece = np.frombuffer(piece.tobytes(), piece.dtype)
+        found[name] = piece.reshape(spec.shape), spec.tensor
+    return found

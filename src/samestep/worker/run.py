@@ -15,7 +15,7 @@ from samestep.core.spec import Name, Op, Spec, label
 from samestep.core.tree import Span, cut
 from samestep.transport import memory
 from samestep.transport.memory import Bytes
-from samestep.worker.packer import SMALL_BYTES, Packer
+from samestep.worker.packer import SMALL_BYTES, Packer, unpack
 from samestep.worker.session import Abandoned, Session
 from samestep.worker.subtrees import Subtrees
 from samestep.worker.tensors import as_array, is_tensor, tensor_copy
@@ -24,7 +24,6 @@ MAX_BYTES = 64 << 30
 MAX_KEY_LENGTH = 1000
 _FLUSH_BYTES = 64 << 10  # Smaller ones that are not packed wait for company.
 _POOLED_BYTES = 64 << 10  # A smaller buffer is a plain array.
-_OWN_COPY_BYTES = 16 << 10  # Keeping such a result must not keep the whole of its pack.
 _DTYPE_NAMES = {dtype: name for name, dtype in DTYPES.items()}
 
 
@@ -48,8 +47,10 @@ class Run:
         self._last_rank = cut(assignment.slots, assignment.world_size, assignment.world_size - 1)
         self._packer = Packer(session.pool)
         self._packs: dict[Name, Pack] = {}
+        self._first_packs: dict[int, Spec] = {}  # By number.
+        self._differ_from = math.inf  # The first pack on which its own slots differ.
         self._sums: dict[Name, dict[Spec, Subtrees]] = {}  # Several, if its own slots disagree.
-        self._unmatched: set[Name] = set()  # Packs that came since the last wait.
+        self._unmatched: set[Name] = set()  # Sums of packed keys, since the last wait.
         self._given: set[tuple[int, Name]] = set()
         self._buffers: dict[tuple[int, int], Bytes] = {}  # By address and size.
         self._results: dict[Name, tuple[NDArray[Any], bool]] = {}  # And if it is a tensor.
@@ -137,9 +138,18 @@ class Run:
     def _send_packs(self) -> None:
         while self._packer.ended:
             slot, pack, data = self._packer.ended.popleft()
+            if pack.number >= self._differ_from:  # Key by key, its own slots can still be added.
+                values = data.view(DTYPES[pack.spec.dtype])
+                for spec, start, stop in pack.places.values():
+                    self._sum(spec).add(slot, values[start:stop], None)
+                self._unmatched.update(pack.places)
+                continue
             self._packs[pack.spec.name] = pack
             self._unmatched.add(pack.spec.name)
             self._sum(pack.spec, pack.listing).take(slot, data)
+            if self._first_packs.setdefault(pack.number, pack.spec) != pack.spec:
+                self._differ_from = pack.number
+                self._give_up([*self._unmatched])  # So the agent sees both, and does likewise.
 
     def _sum(self, spec: Spec, listing: bytes = b"") -> Subtrees:
         variants = self._sums.setdefault(spec.name, {})
@@ -172,20 +182,16 @@ class Run:
             raise
         if isinstance(message, Result) and data is not None:
             self._more_results = message.more
-            self._unpack(message.spec, data.view(message.spec.result_dtype))
+            self._unpack(message.spec, data)
         return message
 
-    def _unpack(self, spec: Spec, values: NDArray[Any]) -> None:
+    def _unpack(self, spec: Spec, data: Bytes) -> None:
         """At once, since the rank is waiting anyway."""
-        pack = self._packs.get(spec.name)
-        if pack is None:
-            self._results[spec.name] = values.reshape(spec.result_shape), spec.tensor
-            return
-        for name, (each, start, stop) in pack.places.items():
-            piece = values[start:stop]
-            if piece.nbytes < _OWN_COPY_BYTES:
-                piece = np.frombuffer(piece.tobytes(), piece.dtype)
-            self._results[name] = piece.reshape(each.shape), each.tensor
+        if pack := self._packs.get(spec.name):
+            self._results |= unpack(pack, data, self.assignment.step)
+        else:
+            array = data.view(spec.result_dtype).reshape(spec.result_shape)
+            self._results[spec.name] = array, spec.tensor
 
     def _check_open(self) -> None:
         if self._abandoned:  # The program swallowed it.
