@@ -5,18 +5,16 @@ so that when it ends in good order it can wait until the last of them is gone.
 """
 
 import asyncio
-import ctypes
 import os
 import signal
 import subprocess
 import sys
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
-_SET_PARENT_DEATH_SIGNAL = 1
-_SET_CHILD_SUBREAPER = 36
-_prctl = ctypes.CDLL(None).prctl
+from samestep.transport.linux import adopt_orphans, die_with
 
 
 class Processes:
@@ -25,18 +23,11 @@ class Processes:
     def __init__(self, stdout: int | None, stderr: int | None, inherit: Sequence[int]) -> None:
         self._stdout, self._stderr, self._inherit = stdout, stderr, inherit
         self._children: dict[int, tuple[subprocess.Popen[bytes], Callable[[int], None]]] = {}
-        _prctl(_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
+        adopt_orphans()
         asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._reap)
 
     def start(self, arguments: list[str], on_exit: Callable[[int], None]) -> int:
         """Runs `samestep ARGUMENTS`. `on_exit` gets its exit code, or minus its signal."""
-        parent = os.getpid()
-
-        def tie_to_parent() -> None:
-            _prctl(_SET_PARENT_DEATH_SIGNAL, ctypes.c_ulong(signal.SIGKILL))
-            if os.getppid() != parent:
-                os._exit(1)
-
         child = subprocess.Popen(
             [sys.executable, "-P", "-m", "samestep", *arguments],
             stdin=subprocess.DEVNULL,
@@ -44,7 +35,7 @@ class Processes:
             stderr=self._stderr,
             pass_fds=self._inherit,
             start_new_session=True,  # Ctrl-C reaches the parent alone.
-            preexec_fn=tie_to_parent,
+            preexec_fn=partial(die_with, os.getpid()),
         )
         self._children[child.pid] = child, on_exit
         return child.pid

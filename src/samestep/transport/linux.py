@@ -1,0 +1,43 @@
+"""The system calls that Python lacks, or that some builds of it do, such as conda's.
+
+A worker loads this before its program may set variables, so it imports only the standard library.
+"""
+
+import ctypes
+import os
+import signal
+
+_SET_PARENT_DEATH_SIGNAL = 1
+_SET_CHILD_SUBREAPER = 36
+_PIDFD_OPEN = 434  # On every architecture. glibc has no wrapper before 2.36.
+_MFD_CLOEXEC = 1
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def die_with(parent: int) -> None:
+    """Has the kernel kill this process when `parent` dies. If that is past, it exits now."""
+    _libc.prctl(_SET_PARENT_DEATH_SIGNAL, ctypes.c_ulong(signal.SIGKILL))
+    if os.getppid() != parent:
+        os._exit(1)
+
+
+def adopt_orphans() -> None:
+    """Makes this process the parent of any descendant that loses its own."""
+    _libc.prctl(_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
+
+
+def pidfd_open(pid: int) -> int:
+    """A descriptor that becomes readable when the process ends."""
+    return _checked(_libc.syscall(*map(ctypes.c_long, (_PIDFD_OPEN, pid, 0))))
+
+
+def memfd_create(name: str) -> int:
+    """A descriptor of a new, empty file in memory."""
+    return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
+
+
+def _checked(result: int) -> int:
+    if result < 0:
+        raise OSError(errno := ctypes.get_errno(), os.strerror(errno))
+    return result
