@@ -21,7 +21,7 @@ contribution. Not worth it.
 
 **Rewind a worker in place when it falls out of step.** The user's loop would see step numbers jump
 backwards, and `load_state_dict` would have to undo optimizer state that did not exist yet.
-Replacing the process costs a standby's start, and lets a worker's life be one line: it is admitted
+Replacing the process costs a standby's start (`starting-workers.md`), and lets a worker's life be one line: it is admitted
 once and then only moves forward.
 
 **Call the roll, then append a view.** The leader stops accepting votes, and every member answers

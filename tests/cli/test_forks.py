@@ -46,7 +46,8 @@ def stand_in_for_torch(shell, text):
 
 
 def children(pid):
-    return set(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
+    """The oldest first."""
+    return [int(each) for each in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
 
 
 def test_workers_share_a_library_but_not_their_draws_or_their_own_modules(shell):
@@ -126,11 +127,27 @@ def test_workers_outlive_their_template_and_leave_no_zombies(shell):
     before = shell.status_when(lambda now: now.committed_steps and all(w.pid for w in now.workers))
     agent, (kept, victim) = before.agents[0].pid, (each.pid for each in before.workers)
     (helper,) = children(victim)
-    for pid in *(children(agent) - {kept, victim}), victim:
+    for pid in *(set(children(agent)) - {kept, victim}), victim:
         os.kill(pid, signal.SIGKILL)
     steps = shell.status_when(lambda now: now.view > before.view).committed_steps
     after = shell.status_when(lambda now: now.committed_steps > steps)
     assert after.workers[0].pid == kept
     shell.until(lambda: not Path(f"/proc/{helper}").exists())
+    shell.run("stop", "--dir", "run")
+    run.ends_with(75)
+
+
+@pytest.mark.slow
+def test_a_template_that_hangs_is_replaced(shell):
+    run = shell.start(*RUN, "--workers", 2, "--deadline", 0.5, *shell.endless)
+    before = shell.status_when(lambda now: now.committed_steps and all(w.pid for w in now.workers))
+    agent, workers = before.agents[0].pid, {each.pid for each in before.workers}
+    shell.until(lambda: len(children(agent)) == 4)
+    template, standby = (pid for pid in children(agent) if pid not in workers)
+    os.kill(template, signal.SIGSTOP)
+    for pid in standby, max(workers):
+        os.kill(pid, signal.SIGKILL)
+    steps = shell.status_when(lambda now: now.view > before.view).committed_steps
+    shell.status_when(lambda now: now.committed_steps > steps)
     shell.run("stop", "--dir", "run")
     run.ends_with(75)

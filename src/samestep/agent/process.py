@@ -49,6 +49,11 @@ class Process:
             )
             self.relays[-1].start()
 
+    @property
+    def done(self) -> bool:
+        """Whether it has exited, and all of its output has been passed on."""
+        return self.exited.done() and not any(relay.is_alive() for relay in self.relays)
+
     def kill(self, *, show_stack: bool = False) -> None:
         self.on_exit = lambda code: None
         if self.exited.done():

@@ -133,7 +133,7 @@ class WorkerProcesses:
             self._template = self._new_template()
             self._children.append(self._template)
         fork = Fork(self._loop, self._template, role)
-        self._children = [*(each for each in self._children if not each.exited.done()), fork]
+        self._children = [*(each for each in self._children if not each.done), fork]
         return fork
 
     def _reap_orphans(self) -> None:
