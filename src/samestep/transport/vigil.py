@@ -10,6 +10,7 @@ from asyncio import AbstractEventLoop
 from resource import RUSAGE_THREAD, getrusage
 
 SHORT_STEP_S = 0.004
+_OFFER_S = 0.0001  # An offer takes microseconds, during which a message would wait.
 _CROWDED_S = 0.02
 
 
@@ -17,18 +18,17 @@ class Courtesy:
     """Polling pays only on a core that nobody else wants."""
 
     def __init__(self) -> None:
-        self._crowded_until = 0.0
+        self._offered_at = self._crowded_until = 0.0
 
     def may_poll(self, until: float) -> bool:
-        """Offers the core to others. If one takes it, the answer is no for a few steps."""
+        """Now and then offers the core to others. If one takes it, says no for a few steps."""
         now = time.monotonic()
-        if self._crowded_until < now < until:
-            switches = getrusage(RUSAGE_THREAD).ru_nivcsw
+        if self._crowded_until < now < until and now - self._offered_at > _OFFER_S:
+            self._offered_at, switches = now, getrusage(RUSAGE_THREAD).ru_nivcsw
             os.sched_yield()
-            if getrusage(RUSAGE_THREAD).ru_nivcsw == switches:
-                return True
-            self._crowded_until = now + _CROWDED_S
-        return False
+            if getrusage(RUSAGE_THREAD).ru_nivcsw != switches:
+                self._crowded_until = now + _CROWDED_S
+        return self._crowded_until < now < until
 
 
 class Vigil:
