@@ -12,6 +12,8 @@ from collections import Counter
 from contextlib import suppress
 from random import Random
 
+import psutil
+
 from ..faults.cluster import stat
 
 POOL = [f"agent-{number}" for number in range(5)]
@@ -37,7 +39,7 @@ class Storm:
     def __init__(self, job, seed):
         self.fired = Counter()
         self._job, self._random = job, Random(seed)
-        self._paused = []  # When to resume each, with a descriptor that outlasts its pid.
+        self._paused = []  # When to resume each, with a handle that knows if its pid is reused.
         self._status = job.status()
 
     def burst(self):
@@ -57,9 +59,8 @@ class Storm:
         """Ends pauses, restarts agents that a resize dismissed, and returns a fresh status."""
         for pause in [each for each in self._paused if each[0] <= time.monotonic()]:
             self._paused.remove(pause)
-            with suppress(ProcessLookupError):
-                signal.pidfd_send_signal(pause[1], signal.SIGCONT)
-            os.close(pause[1])
+            with suppress(psutil.NoSuchProcess):
+                pause[1].resume()
         for name, process in list(self._job.processes.items()):
             if process.poll() is not None:
                 story = f"{name} exited with {process.returncode}\n{self._job.log(name)[-3000:]}"
@@ -157,7 +158,7 @@ class Storm:
         if not pid or stat(pid)[0] == "T":
             return False
         low_s, high_s = (1.0, 1.6) if self._random.random() < 0.2 else (0.02, 0.6)
-        with suppress(ProcessLookupError):
+        with suppress(psutil.NoSuchProcess):
             resume_at = time.monotonic() + self._random.uniform(low_s, high_s)
-            self._paused.append((resume_at, os.pidfd_open(pid)))
+            self._paused.append((resume_at, psutil.Process(pid)))
         return self._signal(pid, signal.SIGSTOP)
