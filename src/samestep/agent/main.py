@@ -18,7 +18,7 @@ from samestep.agent.network import TcpNetwork
 from samestep.agent.threads import Threads
 from samestep.agent.workers import WorkerProcesses
 from samestep.core.entries import Machine
-from samestep.core.errors import Exit, UsageError, without_traceback
+from samestep.core.errors import Exit, without_traceback
 from samestep.core.messages import Beat, Farewell, Policy
 from samestep.protocol.member import Member
 from samestep.storage.checkpoints import FOLDER, Checkpoints
@@ -48,8 +48,6 @@ def serve(
     quiet_end: bool,
 ) -> Exit:
     """Runs until the leader says farewell, and returns the code that it gave."""
-    if not Path(command[0]).is_file():
-        raise UsageError(f"there is no program at {command[0]}")
     lock_folder(folder, "agent")
     memory.raise_descriptor_limit()
     # Chunks come and go all the time. Keep their memory, rather than fault it in at every step.

@@ -4,7 +4,6 @@ A fork is an orphan that the agent adopts. The template may be busy with an impo
 comes later, from the fork itself, and the agent never waits for it.
 """
 
-import ctypes
 import json
 import os
 import signal
@@ -19,12 +18,13 @@ from importlib.resources import files
 from pathlib import Path
 from typing import Literal
 
+from samestep.transport.linux import adopt_orphans, pidfd_open
+
 Role = Literal["worker", "standby", "rehearsal"]
 
 _BOOT = str(files("samestep") / "worker" / "boot.py")
 _THREAD_VARIABLES = "OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS"
 _LONGEST_LINE = 1 << 16
-_SET_CHILD_SUBREAPER = 36
 
 
 class Process:
@@ -66,7 +66,7 @@ class Process:
             os.killpg(self.pid, signal.SIGKILL)
 
     def _watch(self, pid: int) -> None:
-        self.pid, pidfd = pid, os.pidfd_open(pid)
+        self.pid, pidfd = pid, pidfd_open(pid)
 
         def reap() -> None:
             self._loop.remove_reader(pidfd)
@@ -100,7 +100,7 @@ class Template(Process):
         self, loop: AbstractEventLoop, command: list[str], *, imports: Path, threads: int
     ) -> None:
         super().__init__(loop, socket.SOCK_SEQPACKET)
-        ctypes.CDLL(None).prctl(_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
+        adopt_orphans()
         environment = {
             "PYTHONHASHSEED": "0",  # Or a set of strings has another order in each process.
             # Each step frees and allocates the same arrays. Keep their memory mapped.

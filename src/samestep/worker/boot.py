@@ -5,7 +5,6 @@ It must not be able to tell that it was forked: the template itself runs none of
 if an import has left it with a thread or an open file, each fork starts a new interpreter.
 """
 
-import ctypes
 import faulthandler
 import gc
 import json
@@ -17,15 +16,14 @@ import sys
 import time
 from pathlib import Path
 
+from samestep.transport.linux import die_with
 from samestep.worker import imports
 from samestep.worker.rehearsal import rehearse
-
-_SET_PARENT_DEATH_SIGNAL = 1
 
 
 def main() -> None:
     _, agent, *sys.argv = sys.argv
-    _die_with(int(agent))
+    die_with(int(agent))
     # A scheduler sends SIGTERM to every process. The agent answers it, with a checkpoint.
     signal.signal(signal.SIGTERM, lambda *_: None)
     faulthandler.enable()
@@ -92,7 +90,7 @@ def _holdings() -> int:
 def _fork() -> int:
     parent = os.getpid()
     if not (child := os.fork()):
-        _die_with(parent)
+        die_with(parent)
     return child
 
 
@@ -106,15 +104,9 @@ def _fork_for(agent: int) -> bool:
         os._exit(0)
     while os.getppid() == parent:
         time.sleep(0.0005)
-    _die_with(agent)
+    die_with(agent)
     os.setsid()
     return True
-
-
-def _die_with(parent: int) -> None:
-    ctypes.CDLL(None).prctl(_SET_PARENT_DEATH_SIGNAL, ctypes.c_ulong(signal.SIGKILL))
-    if os.getppid() != parent:
-        os._exit(0)
 
 
 def _record_rehearsal() -> None:
