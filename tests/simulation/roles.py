@@ -63,6 +63,10 @@ class Agent(Process):
         self.after(self.job.policy.beat_s / 2, self._tick)
         self.member.tick()
 
+    def _check_workers(self):
+        kept = {seat.step for seat in self.member.crew.seats if seat.can_donate}
+        require(kept <= {self.member.step}, f"{self.address} kept a worker of another step")
+
     # MemberPort.
 
     def now(self):
@@ -72,6 +76,7 @@ class Agent(Process):
         return np.full(size, 0xA5, np.uint8)
 
     def compute(self, work, size, then):
+        self._check_workers()
         if self.world.random.random() < 0.7:
             then(work())
         else:
@@ -86,8 +91,7 @@ class Agent(Process):
 
     def to_leader(self, message):
         if isinstance(message, Beat) and not message.failure:
-            kept = {seat.step for seat in self.member.crew.seats if seat.can_donate}
-            require(kept <= {self.member.step}, f"{self.address} kept a worker of another step")
+            self._check_workers()
         for coordinator in self.job.ledger.running():
             if coordinator.leader:  # Deposed ones too, until they know it.
                 self.world.send(self.address, coordinator.address, message)

@@ -72,7 +72,7 @@ class RollCall:
             self._standing.view + 1,
             machines,
             *recovery,
-            dismissed=tuple(machine.id for machine in leavers),
+            dismissed=tuple(sorted(machine.id for machine in leavers)),
             reason=self._full_reason(),
             time=self._port.date(),
         )
