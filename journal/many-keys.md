@@ -40,10 +40,10 @@ one rank's key could be in a pack and another's not, and no comparison would see
 | --- | --- | --- | --- |
 | 300 keys, `part.buffer` | 79.6 | 18.3 | 7.2x, now 2.0x |
 | 300 keys, `map_reduce` | 26.7 | 23.2 | 1.38x, now 1.35x |
-| 300 keys, `part.buffer`, 2 machines of 4 over loopback | 162 | 109 | Now 1.07x |
+| 300 keys, `part.buffer`, 2 machines of 4 over loopback, two runs | 162 | 109 | Now 1.07x |
 
 One key got faster too ([sharing-a-sum.md](sharing-a-sum.md)). The goal of 1.25x is missed on one
-machine.
+machine. A second set of runs gave 1.93x and 1.23x, so `map_reduce` is at its edge.
 
 ## Sizes
 

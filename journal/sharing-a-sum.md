@@ -24,7 +24,7 @@ changes. Chunks between machines are too short to be shared, and run as before.
 | One key, 32 workers | 29.8 | 27.5 |
 | One key, all on 4 cores | 15.1 | 16.2, with the same p10 |
 
-The first three rows include the other changes of those days, such as looking for written pages
+The first three rows include other changes made at the same time, such as looking for written pages
 while the agent sums. Ten helpers with two cores each were as fast as sixteen unconfined ones on one
 key, and faster on buckets (10.4 ms against 12.0, single runs).
 
@@ -38,7 +38,7 @@ expected to hide most of the sum behind the copy. But both run at the memory's l
 | --- | --- |
 | Streaming stores | In use already |
 | Sum the first slices while the later are copied (`experiments/copy_pipeline.py`) | 19.0 ms whole, 17.0 in 8 slices, 29.3 in 64. That is with no messages, of which 8 slices would need 64. Not built |
-| Two threads for each worker's copy | The best copy stays 10 ms. A step took 16.6 against 18.0, and 18.7 with three threads, all within the noise. Dropped |
+| Two threads for each worker's copy | The best copy stays 10 ms. A step took 16.6 against 18.0, and 18.7 with up to three, all within the noise. Dropped |
 
 Only less traffic would help, which means that the program's own arrays are shared memory. That is
 what `part.buffer` is.
@@ -52,9 +52,7 @@ step disappears. A faster sum therefore makes the goal of 80% harder: it now all
 | --- | --- | --- | --- | --- | --- |
 | Before | 16.3 | 16 | 25.4 | 9.4 | 42% |
 | After | 11.1 | 12 | 19.9 | 7.9 | 29% |
-| After, 1 GiB, one run | 133 | 90 | 111 | 21 | 84% |
-
-The 1 GiB run was faster with compute than without, so its "alone" is suspect.
+| After, 512 MiB, two runs | 42.2 | 50 | 62.1 | 12.1 | 71% |
 
 One step's timeline, with 10 ms of compute:
 
