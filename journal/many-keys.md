@@ -60,7 +60,8 @@ keys to travel alone.
 | 2 MiB, 32 MiB | 18.7 | 25.3 |
 
 So a buffer under 2 MiB is copied. A step of one 1 MiB buffer is no slower for it (2.3 ms against
-2.4), and one of 4 KiB pays nothing that we could measure for being a pack of one.
+2.4). A lone key of 4 KiB pays about 20 µs in the worker for being a pack of one, and its step 2 to
+6% (1.47 to 1.50 ms in one comparison, 1.32 to 1.40 in another).
 
 ## What failed
 

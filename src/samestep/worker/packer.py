@@ -93,10 +93,12 @@ def unpack(pack: Pack, data: Bytes, step: int) -> dict[Name, tuple[NDArray[Any],
     A view keeps its whole pack. So once the program is seen to keep one, it gets copies, and at
     most two steps' packs are ever kept for the sake of a small part.
     """
-    keeps = any(older < step - 1 for older, _ in _in_use)
-    least_shared = max(len(data) // 2, _OWN_COPY_BYTES) if keeps else _OWN_COPY_BYTES
-    if len(pack.places) > 1 and not keeps:
-        _in_use[step, pack.spec.name] = data
+    least_shared = _OWN_COPY_BYTES
+    if len(pack.places) > 1 and len(data) > least_shared:
+        if any(older < step - 1 for older, _ in _in_use):
+            least_shared = max(len(data) // 2, least_shared)
+        else:
+            _in_use[step, pack.spec.name] = data
     values, found = data.view(pack.spec.result_dtype), {}
     for name, (spec, start, stop) in pack.places.items():
         piece = values[start:stop]
