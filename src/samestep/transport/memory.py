@@ -17,6 +17,8 @@ from itertools import count
 import numpy as np
 from numpy.typing import NDArray
 
+from samestep.transport.linux import memfd_create
+
 Bytes = NDArray[np.uint8]
 
 MIN_SHARED_BYTES = 8 << 10
@@ -104,7 +106,7 @@ class Region:
 
     @classmethod
     def create(cls, size: int) -> "Region":
-        descriptor = os.memfd_create("samestep")
+        descriptor = memfd_create("samestep")
         try:
             os.posix_fallocate(descriptor, 0, _whole_pages(size))  # Or the first write may crash.
         except OSError as error:
