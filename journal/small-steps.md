@@ -39,13 +39,102 @@ Larger chunks, our first guess, changed nothing.
 - A worker spins for up to 4 ms, and only if its last step was that short. So it stops by itself on
   real steps and on a loaded machine. Going by the last answer, as we first did, made workers spin
   between a step's buckets, on the cores that the sums needed.
-- Agents and coordinators do not spin. That would gain a tenth on toy steps, and cost a core each.
+- Agents and coordinators did not spin at first. The second round, below, changed that.
 - Workers' `malloc` keeps freed memory. The NumPy example spent a quarter of its CPU time faulting
   its temporaries in again: 300 steps took 7.4 and 7.2 s before, and 6.0 s twice after.
 - uvloop went, although it was 0.2 ms faster. After a connection reset it dropped a reader with
   data unread, and left a dead handle that crashed the next `accept` on that descriptor. The fault
   tests and the outside check each found this.
 
-The goal of half of Gloo's time at 4 KiB is missed. Even with every process spinning, a step needs
-a synced write on two coordinators and five trips through Python. Overlapping a
-commit with the next step would hide that, but the loop would then see uncommitted steps.
+Overlapping a commit with the next step would hide the synced write, but the loop would then see
+uncommitted steps.
+
+## The second round: a timeline
+
+The goal is half of Gloo's bare all-reduce at 4 KiB, which takes about 2.5 ms on this machine.
+`experiments/step_timeline/` stamps calls in every process with one clock. These are medians in
+microseconds, for 8 workers with `part.buffer` and three coordinators on one disk. The stamps
+themselves add about a tenth at 4 KiB. Each column is one run. The last two had the zero-filled log
+described below.
+
+| From, to | 4 KiB, `7d32c6c` | 4 KiB, awake | 64 MiB |
+| --- | --- | --- | --- |
+| The agent commits, and sends 8 `Go`s | 130 | 95 | 300 |
+| The first worker's loop body, four seedings, ids and contribution | 160 | 105 | 405 |
+| The agent reads 8 contributions | 170 | 145 | 320 |
+| The sum | 35 | 25 | 5,840 |
+| 8 results, the state's sample, 8 `Done`s, the vote | 305 | 240 | 960 |
+| The leader wakes, and sends the entry to a follower | 115 | 45 | 240 |
+| The follower wakes, and queues the write | 105 | 60 | 205 |
+| Its disk thread wakes | 50 | 40 | 90 |
+| SQLite's transaction and `fdatasync` | 420 | 280 | 570 |
+| The mark, the follower's loop wakes, and acknowledges | 105 | 80 | 70 |
+| The leader learns the entry, and the agent hears | 200 | 90 | 305 |
+| The step | 1,795 | 1,205 | 9,305 |
+
+No piece is large but the sync, which overlaps the leader's own already. What stood out is that the
+first call after a sleep costs three times what the next seven do: 40 against 14 for reading one
+contribution. The coordinators only ever make first calls. Threads moved to another core in fewer
+than one step in ten, so it is the sleep that cools a core. At 64 MiB the sum also empties the
+caches, and the same code takes 3.5 ms. We found no way round that.
+
+### Options
+
+The machine was shared, so compare within a row. Each figure is the median of 5 or more runs' p50,
+in ms, taken in turn. `experiments/step_variants/` has the first three.
+
+| Option | Without | With | Verdict |
+| --- | --- | --- | --- |
+| A core for each coordinator | 1.43 | 1.34 | In a real job that core may be a worker's |
+| Sync on the loop, with no thread | 1.43 | 1.37 | It silences heartbeats. A second thread could take the loop over, but this bounds the gain |
+| Poll in C, without the GIL, rather than in Python | 1.05 | 1.02 | Not worth a module |
+| The agent polls | 1.43 | 1.29 | Kept |
+| The coordinators too, while no write is under way | 1.39 | 1.05 | Kept |
+| Offer the core to others every 0.1 ms, not at every turn | 1.38 | 1.35 | Kept |
+| Send each `Go` and result at once, not at the turn's end | 1.53, 1.35 | 1.41, 1.31 | With polling it is within the noise |
+
+| One synced write alone, microseconds | |
+| --- | --- |
+| `Ledger.write`, while the write-ahead log grows | 514 |
+| Afterwards | 345 |
+| With `COMMIT` as a cached statement, which was kept | 323 |
+| One statement and a temporary trigger, with no checksums | 296 |
+| A plain file, which would be a new format | 239 |
+
+Filling the write-ahead log with zeros at the start (`experiments/wal_laid_out.patch`) took the
+first row to 371. It was merged and taken out again. It helps only the first 150 steps, so only
+benchmarks, and three fault tests stopped meeting their faults: the full disk was never asked for
+room, and a truncation cut off only zeros.
+
+### Decision
+
+The agent and the coordinators now follow the workers' rule (`transport/vigil.py`): poll for up to
+4 ms, and only after a step that was that short. Together they then use 3.4 cores instead of 1.35.
+At 5 ms a step they use 0.6, as before. They stop whenever one of their own threads has work, since
+a polling loop hardly lets go of the GIL.
+
+We had believed that `sched_yield` made spinning harmless. With 8 workers on 4 cores it made a step
+take 3.5 ms instead of 2.7. So a process whose yield is taken up now sleeps through its waits for
+20 ms. Against `7d32c6c`, that case went from 3.4 to 2.9 ms, and on a busier machine from 3.8 to 3.2.
+
+| ms a step, 8 workers, 4 KiB | `part.buffer`: `7d32c6c`, now | `map_reduce`: `7d32c6c`, now | Gloo |
+| --- | --- | --- | --- |
+| Load average 17, with the zero-filled log and the early sends | 1.47, 1.14 | not run, 0.98 | 2.43 |
+| Load average 20, on the other 12 cores and the same disk | 1.62, 1.40 | not run, 1.18 | 2.56 |
+| Load average 30 | 1.69, 1.37 | 1.41, 1.12 | 2.57 |
+| Load average 25, with much noise | 1.83, 1.44 | 1.51, 1.38 | 2.55 |
+
+So a step lost about a fifth. On a busy machine `map_reduce` mostly meets the goal, and `part.buffer`
+misses it by a tenth, since a busy disk slows us and not Gloo. The final code was not timed here on
+a quiet machine; `docs/benchmarks.md` has the current figures. Packing small keys, which came at the
+same time, costs a lone key about 0.08 ms.
+
+### Wrong guesses
+
+- That the two thread hand-offs were the main cost. Removing both gains 4%.
+- That SQLite called `fsync`, or that seeding and digests were large. It calls `fdatasync`, four
+  seedings take 30 microseconds, and the sample of a small state takes 10.
+- That `Committed` and `Go` woke a worker twice. They leave in one system call.
+- That a third writer slows the shared disk. Two take as long as three.
+- That giving the coordinators cores of their own would keep them warm through a 64 MiB sum.
+  Nothing showed above a noise of 10%.
