@@ -13,11 +13,12 @@ from pathlib import Path
 
 from . import check, network, workload
 from .cluster import Broken, Cluster
-from .nemesis import WEIGHTS, Nemesis
+from .nemesis import NOT_IN_VARIED, WEIGHTS, Nemesis
 from .observer import SAMESTEP
 from .records import Recorder, Twin
 
 WORKER = Path(__file__).with_name("worker.py")
+PACE = {"varied": 1, "layers": 0.2, "brief": 10}  # Steps in the time of a varied one.
 
 
 def write_corpus(folder, spec):
@@ -30,9 +31,9 @@ def write_corpus(folder, spec):
     return manifest
 
 
-def torment(cluster, nemesis, rng, seconds):
+def torment(cluster, nemesis, rng, seconds, pace):
     """The job is extended whenever it finishes, so that faults meet its end too."""
-    cluster.steps = 300
+    cluster.steps = round(300 * pace)
     cluster.revive(cluster.nodes)
     cluster.observe()
     if rng.random() < 0.7:  # Otherwise the first start meets faults too.
@@ -46,7 +47,7 @@ def torment(cluster, nemesis, rng, seconds):
             continue
         if cluster.finished(nemesis.settle()):
             cluster.wait_for_finish()
-            cluster.steps += rng.choice([1, 100, 600])
+            cluster.steps += rng.choice([1, round(100 * pace), round(600 * pace)])
             nemesis.note("extend", f"to {cluster.steps} steps")
             nemesis.settle()
         elif draw > 0.95 and "stop" in nemesis.kinds:
@@ -58,13 +59,13 @@ def torment(cluster, nemesis, rng, seconds):
     cluster.wait_for_finish()
 
 
-def run_twin(cluster, folder):
+def run_twin(cluster, folder, pace):
     """With fixed slots, a run without faults has the same digest at any world size."""
     for trap in cluster.traps.iterdir():
         trap.unlink()
     program = [*cluster.program, "--steps", cluster.steps, "--records", folder / "twin-records"]
     run = [*SAMESTEP, "run", "--workers", "4", "--dir", folder / "twin", *map(str, program)]
-    subprocess.run(run, check=True, capture_output=True, timeout=60 + cluster.steps / 5)
+    subprocess.run(run, check=True, capture_output=True, timeout=60 + cluster.steps / 5 / pace)
     status = [*SAMESTEP, "status", "--json", "--dir", folder / "twin"]
     answer = json.loads(subprocess.check_output(status))
     Recorder(cluster.records, "twin")(Twin(answer["committed_steps"], answer["digest"]))
@@ -74,7 +75,8 @@ def main():
     parser = argparse.ArgumentParser(prog="python -m tests.promises", description=__doc__)
     parser.add_argument("--seed", type=int, default=0, help="odd seeds fix the slots")
     parser.add_argument("--seconds", type=float, default=60, help="how long faults keep coming")
-    parser.add_argument("--faults", nargs="+", choices=WEIGHTS, default=list(WEIGHTS))
+    parser.add_argument("--mix", choices=workload.MIXES, default="varied", help="what a step does")
+    parser.add_argument("--faults", nargs="+", choices=WEIGHTS, help="default: those of the mix")
     parser.add_argument("--dir", type=Path, help="a new folder, to keep the logs and records in")
     args = parser.parse_args()
     network.isolate(__package__)
@@ -83,7 +85,8 @@ def main():
     folder = (args.dir or Path(tempfile.mkdtemp(prefix="promises-"))).resolve()
 
     rng = random.Random(args.seed)
-    slots = rng.choice([3, 7, 8, 12]) if args.seed % 2 else 0
+    counts = [7, 12, 13, 16] if args.mix == "layers" else [3, 7, 8, 12]  # Idle ranks stop packs.
+    slots = rng.choice(counts) if args.seed % 2 else 0
     options = ["--deadline", 2, "--machine-timeout", 2, "--checkpoint-every", rng.choice([0.5, 3])]
     shape = {
         "coordinators": rng.choice([3, 3, 5]),
@@ -97,9 +100,12 @@ def main():
     manifest = write_corpus(folder, workload.Spec(args.seed, slots, 0))
     cluster.program = [WORKER, "--records", cluster.records, "--manifest", manifest]
     cluster.program += ["--seed", args.seed, "--slots", slots, "--traps", cluster.traps]
+    cluster.program += ["--mix", args.mix]
+    kinds = [kind for kind in WEIGHTS if args.mix != "varied" or kind not in NOT_IN_VARIED]
+    nemesis = Nemesis(cluster, random.Random(args.seed), args.faults or kinds)
     finished = False
     try:
-        torment(cluster, Nemesis(cluster, random.Random(args.seed), args.faults), rng, args.seconds)
+        torment(cluster, nemesis, rng, args.seconds, PACE[args.mix])
         cluster.verify()
         finished = True
     except Broken as error:
@@ -107,7 +113,7 @@ def main():
     for node in cluster.nodes:
         node.kill()
     if finished and slots:
-        run_twin(cluster, folder)
+        run_twin(cluster, folder, PACE[args.mix])
     if not (check.report(cluster.records, finished=finished) and finished):
         sys.exit(f"Logs are in {folder}. Again: {parser.prog} {' '.join(sys.argv[1:])}")
     if not args.dir:

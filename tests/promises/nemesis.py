@@ -31,7 +31,10 @@ WEIGHTS = {
     "resize": 3,
     "stop": 1,
     "roll_back_every_disk": 0,
+    "strike_idlers": 5,
+    "slow_link": 4,
 }
+NOT_IN_VARIED = "strike_idlers", "slow_link"  # Its seeds keep the faults that they always drew.
 
 
 class Nemesis:
@@ -149,6 +152,24 @@ class Nemesis:
         victims = self._some(self._workers())
         with _paused(victims):
             yield f"pids {[victim.pid for victim in victims]}"
+
+    def strike_idlers(self):
+        """Kills or pauses templates and standbys, then kills ranks that they would replace."""
+        ranks = {worker["pid"] for worker in self.cluster.latest.get("workers", [])}
+        idlers = self._some([process for process in self._workers() if process.pid not in ranks])
+        victims = self._some([process for process in self._workers() if process.pid in ranks])
+        harm = self.rng.choice([signal.SIGKILL, signal.SIGSTOP])
+        send(idlers, harm)
+        send(victims, signal.SIGKILL)
+        yield f"{harm.name} to {[p.pid for p in idlers]}, and killed {[p.pid for p in victims]}"
+        send(idlers, signal.SIGCONT)
+
+    def slow_link(self):
+        """It lasts until the next one, so that slices follow it while other faults come and go."""
+        slow, mbit_s = self.rng.choice(self.cluster.agents), self.rng.choice([400, 1000])
+        for agent in self.cluster.agents:
+            agent.host.cap(mbit_s if agent is slow else 100_000)
+        yield f"{slow} sends {mbit_s} Mbit/s"
 
     def trap(self):
         """Has a worker kill or pause itself or its agent, at an exact point of its program."""

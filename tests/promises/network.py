@@ -55,6 +55,10 @@ class Host:
     def unblock(self, table):
         self._nft(f"delete table ip {table}")
 
+    def cap(self, mbit_s):
+        limit = f"tc qdisc replace dev eth0 root tbf rate {mbit_s}mbit burst 1mb limit 16mb"
+        subprocess.run([*self.prefix, *limit.split()], check=True)
+
     def _nft(self, script):
         subprocess.run([*self.prefix, "nft", "-f", "-"], input=script, text=True, check=True)
 

@@ -108,5 +108,5 @@ def run(spec, slot_counts):
                 shared[name] = result
         before, value = fingerprint(state), fingerprint(shared)
         workload.update(state, shared, value)
-        evaluation = None if step % workload.EVALUATE_EVERY else evaluate(state)
+        evaluation = evaluate(state) if spec.evaluates_after(step) else None
         yield Step(epoch, size, ids, before, sent, results, value, fingerprint(state), evaluation)

@@ -108,9 +108,11 @@ def namespaces():
 
 @pytest.mark.slow
 @pytest.mark.usefixtures("namespaces")
-@pytest.mark.parametrize("seed", [2, 3])
-def test_promises_hold_under_random_faults(seed):
-    done = run_module("tests.promises", "--seed", seed, "--seconds", 40)
+@pytest.mark.parametrize(
+    ("seed", "mix"), [(2, "varied"), (3, "varied"), (4, "layers"), (5, "brief")]
+)
+def test_promises_hold_under_random_faults(seed, mix):
+    done = run_module("tests.promises", "--seed", seed, "--mix", mix, "--seconds", 40)
     assert done.returncode == 0, done.stdout + done.stderr
 
 

@@ -1,12 +1,14 @@
 """The program that samestep runs: the workload, with everything sent and received recorded.
 
 It is as awkward as the interface allows. Calls come in a new order on every rank and retry,
-inputs are overwritten once sent, and results are overwritten or kept.
+inputs are overwritten once sent, and results are overwritten or kept. A model's layers mostly come
+in one order, since keys that never agree would never be packed.
 """
 
 import argparse
 import collections
 import contextlib
+import functools
 import os
 import random
 import sys
@@ -47,7 +49,7 @@ class Program:
         mine = {
             r.name: r for wave in waves for r in wave if not r.group or set(r.members) & set(held)
         }
-        results = {}
+        results, settled = {}, []
 
         def result(name):
             if name not in results:
@@ -56,7 +58,7 @@ class Program:
 
         for wave in waves:
             sends = [(r, part) for r in wave for part in step.parts if part.slot in r.members]
-            for reduction, part in self.whim.sample(sends, len(sends)):
+            for reduction, part in self.arrange(step, sends):
                 needs = [n for n in reduction.needs if n in mine and part.slot in mine[n].members]
                 needed = [fingerprint(result(name)) for name in needs]
                 value = workload.contribution(reduction, keys[part.slot], len(part.ids), needed)
@@ -64,10 +66,32 @@ class Program:
                     records.Sent(step.number, reduction.name, part.slot, fingerprint(value))
                 )
                 self.send(part, reduction, value)
+                if self.manner(step) == "impatient" and settled and self.whim.random() < 0.02:
+                    result(self.whim.choice(settled))
+            settled += [r.name for r in wave if r.name in mine]
         for name in self.whim.sample(list(mine), len(mine)):
             result(name)
         self.record(records.Returning(step.number, held, step.replayed))
         return {name: value for name, value in results.items() if not mine[name].group}
+
+    def manner(self, step):
+        """How the ranks call in this step. They agree on that, but not on who departs from it."""
+        if self.spec.mix != "layers":
+            return "shuffled"
+        manners = ["by part"] * 3 + ["by key", "swapped", "by machine", "impatient", "shuffled"]
+        return random.Random(step.number).choice(manners)
+
+    def arrange(self, step, sends):
+        manner = self.manner(step)
+        if manner == "shuffled":
+            return self.whim.sample(sends, len(sends))
+        if manner == "by machine" and (int(os.environ["RANK"]) - int(os.environ["LOCAL_RANK"])) % 3:
+            sends.reverse()
+        if manner != "by key":
+            sends.sort(key=lambda send: send[1].slot)
+        if manner == "swapped" and sends and self.whim.random() < 0.3:
+            sends.append(sends.pop(self.whim.randrange(len(sends))))
+        return sends
 
     def read(self, step, part):
         ids = part.ids.tolist()
@@ -79,7 +103,7 @@ class Program:
         key, group = reduction.key, group_of(reduction)
         if value.ndim == 2 and self.whim.random() < 0.5:
             value = np.asfortranarray(value)
-        elif key == "large" and self.whim.random() < 0.5:
+        elif (key == "large" or self.spec.mix == "layers") and self.whim.random() < 0.5:
             buffer = part.buffer(key, value.shape, value.dtype)
             buffer[...] = value
             value = buffer
@@ -119,15 +143,23 @@ class Program:
 
     def evaluate(self, job, step):
         """By all ranks or, every other time, by whichever feel like it."""
-        turn, rest = divmod(step.number, workload.EVALUATE_EVERY)
-        if rest or (turn % 2 and self.whim.random() < 0.5):
+        optional = step.number // 6 % 2
+        if not self.spec.evaluates_after(step.number) or (optional and self.whim.random() < 0.5):
             return
+        function = lambda part: workload.measure(self.state, part.ids.tolist())  # noqa: E731
+        if self.spec.mix == "layers":  # Other code and other values, which give the same results.
+            labelled = functools.partial(measure, self.state, label=self.whim.random())
+            function = self.whim.choice([function, labelled, labelled])
         sums = job.evaluate(
             samestep.Manifest.from_counts([workload.HELD_OUT]),
-            lambda part: workload.measure(self.state, part.ids.tolist()),
+            function,
             batch=workload.HELD_OUT_BATCH,
         )
         self.record(records.Evaluated(step.number, fingerprint(dict(sums))))
+
+
+def measure(state, part, label):
+    return workload.measure(state, part.ids.tolist())
 
 
 def group_of(reduction):
@@ -163,10 +195,11 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--slots", type=int, default=0, help="default: one for each rank")
     parser.add_argument("--large", type=int, default=1_500_000, help="floats in a large vector")
+    parser.add_argument("--mix", choices=workload.MIXES, default="varied")
     parser.add_argument("--manifest", help="of files whose lines are their own ids")
     parser.add_argument("--traps", type=Path, help="a folder that a nemesis sets traps in")
     args = parser.parse_args()
-    spec = workload.Spec(args.seed, args.slots or None, args.large)
+    spec = workload.Spec(args.seed, args.slots or None, args.large, args.mix)
     record = records.Recorder(args.records, "worker")
     if args.traps:
         record = with_traps(record, args.traps)

@@ -15,7 +15,9 @@ import xxhash
 
 RECORDS = 4999  # A prime, so that every epoch ends in a short step.
 WEIGHTS = 1021
-HELD_OUT, HELD_OUT_BATCH, EVALUATE_EVERY = 211, 10, 6
+HELD_OUT, HELD_OUT_BATCH = 211, 10
+# A few reductions of every kind, a model's many arrays, or as little as a step can do.
+MIXES = "varied", "layers", "brief"
 INTEGERS = [np.bool_, np.int8, np.uint8, np.int32, np.uint32, np.int64, np.uint64]
 _SPECIALS = [np.nan, -np.nan, np.inf, -np.inf, -0.0, 0.0, -0.0, 1e-40, -3e-45, 6e-8, 3e38]
 
@@ -24,6 +26,10 @@ class Spec(msgspec.Struct, frozen=True):
     seed: int
     slots: int | None
     large: int  # The most elements in a large vector.
+    mix: str = "varied"
+
+    def evaluates_after(self, step):
+        return step % (300 if self.mix == "brief" else 6) == 0
 
 
 class Reduction(NamedTuple):
@@ -62,8 +68,10 @@ def plan(spec, step, slots):
     first = [
         Reduction("grad", "sum", None, everyone, np.float32, (WEIGHTS,)),
         Reduction("count", "sum", None, everyone, np.int64, ()),
-        _any_reduction(rng, "x", None, everyone),
     ]
+    if spec.mix == "brief":
+        return [first]
+    first.append(_any_reduction(rng, "x", None, everyone))
     second = []
     for group in ("red", "green", "blue")[: rng.randrange(4)]:
         members = tuple(sorted(rng.sample(everyone, rng.randint(1, slots))))
@@ -76,9 +84,37 @@ def plan(spec, step, slots):
         first.append(Reduction("large", op, like.group, like.members, np.float32, (size,)))
     if rng.random() < 0.02:
         first += [_any_reduction(rng, f"tiny{i}", None, everyone) for i in range(40)]
+    if spec.mix == "layers":
+        layers = _layers(spec, step, everyone)
+        first += [r for r in layers if not r.needs]
+        second += [r for r in layers if r.needs]
     # Only members see a group's result, so it reaches the state through this sum.
     grouped = tuple(r.name for r in first + second if r.group)
     return [first, second, [Reduction("seal", "sum", None, everyone, np.int64, (), needs=grouped)]]
+
+
+def _layers(spec, step, everyone):
+    """Keys on both sides of the size that is packed, often more than one pack holds.
+
+    They stay the same for ten steps, which is long enough for the machines' slices to change.
+    """
+    rng = random.Random(f"{spec.seed} layers {step // 10}")
+    usual = rng.choice([np.float32, np.float32, np.float64, ml_dtypes.bfloat16])
+    layers = []
+    for number in range(rng.randint(10, 60)):
+        layer = _any_reduction(rng, f"layer{number}", None, everyone)
+        layers.append(layer._replace(op="sum", dtype=usual) if rng.random() < 0.7 else layer)
+    edge = (2 << 20) // np.dtype(usual).itemsize
+    for number in range(rng.randint(1, 4)):
+        size = rng.choice([edge - 1, edge, edge + 1, *rng.sample(range(edge // 2, edge), 3)])
+        layers.append(Reduction(f"wide{number}", "sum", None, everyone, usual, (size,)))
+    for group in "even", "odd":  # The same keys again, as other shapes.
+        members = everyone[group == "odd" :: 2]
+        count = rng.randrange(5) if members else 0
+        layers += [_any_reduction(rng, f"layer{i}", group, members) for i in range(count)]
+    rng.shuffle(layers)
+    cut = rng.choice([len(layers), rng.randint(1, len(layers))])
+    return layers[:cut] + [r._replace(needs=(rng.choice(layers[:cut]).name,)) for r in layers[cut:]]
 
 
 def _any_reduction(rng, key, group, members):

@@ -1,0 +1,149 @@
+"""Comparing the ranks' functions never stops a correct program, and never changes its sums."""
+
+import collections
+import json
+
+import pytest
+
+pytestmark = pytest.mark.slow
+
+JOB = """
+import collections, dataclasses, functools, io, itertools, json, logging, os, sys, threading, time
+import types, weakref
+from unittest import mock
+import numpy as np
+import samestep
+
+def count(part):
+    time.sleep(0.01)
+    return {"ids": part.ids.sum(), "nan": np.float32("nan"), "draw": np.random.rand()}
+
+def holding(value):
+    def function(part):
+        assert value is not function
+        return count(part)
+    return function
+
+class Touchy:
+    def __eq__(self, *_):
+        raise RuntimeError("not to be looked at")
+    __getattr__ = __repr__ = __hash__ = __len__ = __iter__ = __bool__ = __eq__
+
+class Proxy:
+    __class__ = __dict__ = property(lambda self: 1 / 0)
+
+class Endless(list):
+    def __iter__(self):
+        return itertools.count()
+
+@dataclasses.dataclass(slots=True)
+class Measure:
+    rank: int
+    calls: int = 0
+    unset: int = dataclasses.field(init=False)
+    def __call__(self, part):
+        self.calls += 1 + self.rank
+        return count(part) if self.calls else self.unset
+
+def with_an_empty_cell():
+    def function(part):
+        return count(part) if part else never
+    return function
+    never = None
+
+def cached(cache):
+    def function(part):
+        if part.slot not in cache:
+            cache[part.slot] = count(part)
+        return cache[part.slot]
+    return function
+
+def reusing(out):
+    def function(part):
+        out[...] = part.ids.sum()
+        return count(part) | {"ids": out}
+    return function
+
+def timed(digits):
+    def function(part):
+        began, sums = time.perf_counter(), count(part)
+        time.sleep(0.1 * job.rank)  # A slower machine.
+        return sums | {"seconds": round(time.perf_counter() - began, digits)}
+    return function
+
+def logged(part):
+    print("part", part.slot, "by", job.rank)
+    return count(part)
+
+def values(rank):
+    loop, closed, gone = [rank], io.StringIO(), Measure
+    loop.append(loop)
+    closed.close()
+    yield from (Touchy(), Proxy(), Endless([rank]), loop, closed, mock.MagicMock(), 10**5000 + rank)
+    yield from ("\\ud800" * rank, {1, "a", None, rank}, {(rank,): 1, None: 2}, range(10**30))
+    yield from (threading.Lock(), logging.getLogger(str(rank)), iter([rank]), os.environ)
+    yield from (weakref.proxy(set()), collections.defaultdict(list), types.SimpleNamespace(a=rank))
+    yield from (np.array([rank, None]), np.array(["a"], "T"), np.array([rank], "M8[s]"))
+    yield from (np.zeros(2, "i4,O"), np.ma.masked_all(3), np.broadcast_to(rank, (10**6, 10**6)))
+    yield functools.reduce(lambda inner, _: [inner], range(5000), rank)
+
+def tensors(rank):
+    import torch
+    yield from (torch.empty(3, device="meta"), torch.eye(2).to_sparse(), torch.nn.LazyLinear(2))
+    yield from (torch.nn.UninitializedParameter(), torch.ones(2, dtype=torch.cfloat).conj())
+    yield from (torch.ones(2, requires_grad=True) * rank, torch.ones(2).to(torch.float8_e4m3fn))
+    yield torch.nested.nested_tensor([torch.ones(1), torch.ones(2)], layout=torch.jagged)
+    yield torch.jit.script(torch.nn.Linear(1, 1))
+
+def callables(rank):
+    yield from (Measure(rank), Measure(rank).__call__, with_an_empty_cell(), cached({}))
+    yield from (reusing(np.zeros((), np.int64)), mock.Mock(side_effect=count))
+    yield from (eval("lambda part: count(part)"), functools.singledispatch(count))
+    yield [count, lambda part: count(part), functools.partial(count)][rank]
+    yield (lambda part: dict(reversed(count(part).items()))) if rank else count
+
+data = samestep.Manifest.from_counts([40])
+with samestep.join(data, seed=1, global_batch=8, steps=1, state=None) as job:
+    list(job.map_reduce(count))
+    functions = {
+        "values": map(holding, values(job.rank)),
+        "tensors": map(holding, tensors(job.rank)),
+        "callables": callables(job.rank),
+        "timing": [timed(9)],
+        "rounded timing": [timed(1)],
+        "logged": [logged],
+    }[sys.argv[1]]
+    for function in [count, *functions]:
+        sums = job.evaluate(data, function, batch=2)
+        print("sums", json.dumps([int(sums["ids"]), str(sums["nan"]), float(sums["draw"])]))
+"""
+
+
+def evaluate(shell, functions):
+    (shell.folder / "job.py").write_text(JOB)
+    layout = "--workers", 3, "--coordinators", 1
+    lines = shell.run("run", "--dir", "run", *layout, "job.py", functions).out.splitlines()
+    sums = [json.loads(line.partition("sums")[2]) for line in lines if "sums" in line]
+    assert len(sums) >= 6
+    assert sums == [[sum(range(40)), "nan", sums[0][2]]] * len(sums)
+    return lines
+
+
+convicted = pytest.mark.xfail(strict=True, reason="a timing that repeats on one rank is compared")
+
+
+@pytest.mark.parametrize(
+    "functions",
+    ["values", "tensors", "callables", "timing", pytest.param("rounded timing", marks=convicted)],
+)
+def test_whatever_a_correct_function_holds_it_gives_the_plain_sums(shell, functions):
+    if functions == "tensors":
+        pytest.importorskip("torch")
+    evaluate(shell, functions)
+
+
+def test_a_function_that_logs_its_rank_repeats_at_most_three_parts_on_each(shell):
+    parts = [line.split()[-3] for line in evaluate(shell, "logged") if "part" in line]
+    runs = collections.Counter(map(int, parts))
+    assert sorted(runs) == list(range(20))
+    assert runs.total() <= 20 + 3 * 3
