@@ -187,9 +187,11 @@ had the newest checkpoints came back with empty disks, so the view began at step
 | Waiting one machine time-out for a machine that holds a checkpoint | 2 |
 | Replaying 664 steps | About 8 |
 
-So the guess that a wait ran to its time-out was right, but explained a fifth. That wait was
-needless, since every machine that had ever saved was back, and it is now made only for one that is
-away. It cannot go altogether: with an unseeded initial state, a replay from step 0 stops the job.
+So the guess that a wait ran to its time-out was right, but explained a fifth. The wait looked
+needless, since every machine that had ever saved was back, so for a while it was made only for one
+that was away. But a machine is known by its host and folder. With an empty agent at the holder's old
+place, and the real disk 3 s late under another name, nobody waited, and a job with an unseeded initial
+state stopped. Nothing tells a wiped disk from a moved one, so the job always waits again.
 The replay is the price of losing every copy, which `--checkpoint-dir` avoids.
 
 One of those runs also found a job that never ended. It had finished, lost its last checkpoint, and

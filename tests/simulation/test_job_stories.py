@@ -48,7 +48,7 @@ def test_a_spare_waits_one_time_out_for_the_machine_with_the_checkpoint(returns)
     assert job.referee.ending.code is (Exit.FINISHED if returns else Exit.NOT_REPRODUCIBLE)
 
 
-def test_nobody_is_waited_for_once_every_machine_that_saved_is_back_with_an_empty_disk():
+def test_the_wait_is_made_even_if_every_machine_that_saved_is_back_with_an_empty_disk():
     job = job_at_step_three(machines=2, spares=0)
     world, history = job.world, job.referee.history
     for agent in job.agents():
@@ -56,7 +56,9 @@ def test_nobody_is_waited_for_once_every_machine_that_saved_is_back_with_an_empt
         agent.home.files.clear()
     job.start_agents()
     assert world.run(5, lambda: history.view.number > 1 or "a machine" in waiting_for(job)[0])
-    assert history.view.source is Source.FRESH and history.view.number == 2
+    assert history.view.number == 1
+    assert world.run(60, lambda: history.view.number > 1)
+    assert history.view.source is Source.FRESH
 
 
 def test_that_wait_starts_anew_if_the_spare_is_lost_too():

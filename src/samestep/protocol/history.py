@@ -17,7 +17,6 @@ from samestep.core.entries import (
 )
 from samestep.core.errors import Exit
 from samestep.core.messages import Farewell
-from samestep.protocol.layout import checkpoint_writers
 
 
 class History:
@@ -33,7 +32,6 @@ class History:
         self.cursor = 0  # The number of committed steps, which is also the next step's number.
         self.key_lists: list[tuple[int, tuple[str, ...]]] = []  # Each with its first step.
         self.checkpoints: dict[int, Checkpoint] = {}
-        self.writers: set[str] = set()  # The home of each machine that has had to checkpoint.
         self.finished = False
         self.halt: Halt | None = None  # Until the job is resumed.
         self.last_halt: Halt | None = None
@@ -91,7 +89,6 @@ class History:
                 self.view, self.step_in_view, self.halt = entry, entry.start, None
                 self.recent_views.append(entry)
                 self._served.update(machine.id for machine in entry.machines)
-                self.writers.update(machine.home for machine in checkpoint_writers(entry))
                 goodbye = Farewell(Exit.FINISHED, "the job was resized, and this machine left it")
                 self.farewells.update(dict.fromkeys(entry.dismissed, goodbye))
                 if entry.source is Source.FRESH and not self.cursor:

@@ -59,8 +59,9 @@ class RollCall:
             self._wait_for(machines, stopping)
             return None
         # The machines with checkpoints may be back in a moment, as after a reboot of them all.
+        # An empty folder at a holder's old address proves nothing, since its disk may have moved.
         self._staffed_at = now if staffed_at is None else staffed_at
-        patient = now - self._staffed_at <= roster.policy.machine_timeout_s and self._keeper_away()
+        patient = now - self._staffed_at <= roster.policy.machine_timeout_s
         recovery = plan_recovery(
             self._history, machines, roster.beats, roster.policy, patient=patient
         )
@@ -91,11 +92,6 @@ class RollCall:
             return False
         # A member that fell silent and came back has not answered.
         return all(self._is_answer(roster.beats[each]) for each in members if each in roster.beats)
-
-    def _keeper_away(self) -> bool:
-        """Whether a machine that is not here may have a checkpoint, as any may of a fork's."""
-        here = {beat.machine.home for beat in self._roster.beats.values()}
-        return bool(self._history.origin) or not here >= self._history.writers
 
     def _is_answer(self, beat: Beat) -> bool:
         return beat.heard >= (self._standing.term, self._standing.serial)
