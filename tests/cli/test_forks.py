@@ -3,6 +3,8 @@
 import json
 import os
 import signal
+import subprocess
+import sys
 import textwrap
 from pathlib import Path
 
@@ -51,20 +53,29 @@ def children(pid):
 
 
 def test_workers_share_a_library_but_not_their_draws_or_their_own_modules(shell):
-    env = stand_in_for_torch(shell, "seen = [os.getenv('SET'), os.getenv('UNSET')]")
-    write(shell.folder / "own.py", "import os; importer = os.getpid(); del os.environ['UNSET']")
+    write(shell.folder / "own.py", "import os; importer = os.getpid()")
     program = """
         import json, os, random
-        import own, numpy
-        os.environ["SET"] = "a"
-        import torch, samestep
+        import numpy, torch, own, samestep
         shared = [each.importer != os.getpid() for each in (torch, own)]
-        print(json.dumps([shared, torch.seen, random.random(), numpy.random.random()]))
+        print(json.dumps([shared, random.random(), numpy.random.random()]))
+    """
+    script, env = write(shell.folder / "job.py", program, steps=1), stand_in_for_torch(shell, "")
+    first, second = said(shell.run(*RUN, "--workers", 2, script, env=env))
+    assert first[0] == second[0] == [True, False]
+    assert first[1] != second[1] and first[2] != second[2]
+
+
+@pytest.mark.parametrize("folder", [".", "site-packages"])
+def test_a_module_that_comes_first_may_set_variables_for_a_library(shell, folder):
+    write(shell.folder / folder / "setter.py", "import os; os.environ['SET'] = 'a'")
+    program = """
+        import json, setter, torch, samestep
+        print(json.dumps(torch.seen))
     """
     script = write(shell.folder / "job.py", program, steps=1)
-    first, second = said(shell.run(*RUN, "--workers", 2, script, env=env | {"UNSET": "b"}))
-    assert first[:2] == second[:2] == [[True, False], ["a", None]]
-    assert first[2] != second[2] and first[3] != second[3]
+    env = stand_in_for_torch(shell, "seen = os.getenv('SET')")
+    assert said(shell.run(*RUN, script, env=env)) == ["a"]
 
 
 def test_an_import_that_follows_a_look_at_the_rank_is_not_shared(shell):
@@ -93,29 +104,29 @@ def test_an_import_that_holds_a_thread_or_a_file_is_not_shared(shell, holds):
 
 
 @pytest.mark.parametrize(
-    ("then", "learned"),
-    [("", True), ("os.getenv('RANK')", False), ("open('starts', 'a').write('x')", False)],
+    ("then", "loaded"),
+    [
+        ("", ["torch", "torch._dynamo", "wave"]),
+        ("os.environ['TORCHINDUCTOR_USE_FAST_MATH'] = '1'", ["torch", "wave"]),
+        ("import own, colorsys", ["torch", "wave"]),
+    ],
 )
-def test_a_new_spare_learns_the_imports_until_the_program_needs_a_rank_or_writes(
-    shell, then, learned
-):
-    program = f"""
-        import numpy, os, samestep
-        print('"started"')
-        import wave
-        {then}
-        import colorsys
+def test_a_new_spare_loads_only_what_the_program_cannot_affect(shell, then, loaded):
+    write(shell.folder / "own.py", "")
+    write(shell.folder / "site-packages/torch/__init__.py", "")
+    write(shell.folder / "site-packages/torch/_dynamo.py", "")
+    script = write(shell.folder / "job.py", f"import os, torch, wave\n{then}\nos.mkdir('ran')")
+    standby = """
+        import pathlib, sys
+        from samestep.worker.imports import load_all
+        sys.path[:0] = ["site-packages", "."]
+        load_all(pathlib.Path(sys.argv[1]))
+        print(*sorted(sys.modules.keys() & {"torch", "torch._dynamo", "wave", "own", "colorsys"}))
     """
-    script = write(shell.folder / "job.py", program, steps=10**9)
-    run = shell.start(*RUN, "--workers", 1, "--spares", 1, script)
-    notes = [shell.folder / f"run/agent-{index}/imports.json" for index in range(2)]
-    shell.until(lambda: all(each.exists() for each in notes))
-    modules = [json.loads(each.read_text())[1] for each in notes]
-    assert all("wave" in each for each in modules)
-    assert all("colorsys" in each for each in modules) == learned
-    shell.run("stop", "--dir", "run")
-    assert run.ends_with(75).out.count("started") == 1
-    assert [each.read_text() for each in shell.folder.glob("starts")] in ([], ["x"])
+    command = [sys.executable, "-c", textwrap.dedent(standby), script]
+    env = os.environ | {"SAMESTEP_IMPORTS": "absent.json"}
+    assert subprocess.check_output(command, cwd=shell.folder, env=env, text=True).split() == loaded
+    assert not (shell.folder / "ran").exists()
 
 
 def test_workers_outlive_their_template_and_leave_no_zombies(shell):

@@ -20,7 +20,7 @@ from typing import Literal
 
 from samestep.transport.linux import adopt_orphans, pidfd_open
 
-Role = Literal["worker", "standby", "rehearsal"]
+Role = Literal["worker", "standby"]
 
 _BOOT = str(files("samestep") / "worker" / "boot.py")
 _THREAD_VARIABLES = "OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS"

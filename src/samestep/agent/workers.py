@@ -51,7 +51,6 @@ class WorkerProcesses:
         self._children: list[Process] = [self._template]
         self._workers: dict[int, _Worker] = {}
         self._standbys: list[Fork] = []
-        self._rehearsal: Fork | None = None
         self._spawned_at = time.monotonic()
         self._closing = False
         self._crash_sites: set[tuple[str, ...]] = set()
@@ -66,8 +65,6 @@ class WorkerProcesses:
 
     def start(self, seat: int, rank: int, world_size: int) -> None:
         self._drop_dead_standbys()
-        if self._rehearsal is not None:
-            self._rehearsal.kill()
         process = self._standbys.pop(0) if self._standbys else self._fork("worker")
         self._spawned_at = time.monotonic()
         link = Link(
@@ -98,19 +95,13 @@ class WorkerProcesses:
             worker.link.send(envelope, file=region)
 
     def keep_standbys(self, *, spare: bool) -> None:
-        """A spare machine has one for each seat, and any other has one, once it knows the imports.
-
-        A spare that has never worked learns them by running the program up to `join`.
-        """
+        """A spare machine has one for each seat. Any other has one, once it knows the imports."""
         self._reap_orphans()
         if time.monotonic() - self._spawned_at < _SETTLE_S:
             return
         self._drop_dead_standbys()
-        if not self._imports.exists():
-            if spare and self._rehearsal is None:
-                self._rehearsal = self._fork("rehearsal")
-                self._rehearsal.socket.close()
-        elif (lacking := (self._seats if spare else 1) - len(self._standbys)) > 0:
+        lacking = (self._seats if spare else 1) - len(self._standbys)
+        if lacking > 0 and (spare or self._imports.exists()):
             self._standbys += [self._fork("standby") for _ in range(lacking)]
             self._spawned_at = time.monotonic()
 

@@ -18,7 +18,6 @@ from pathlib import Path
 
 from samestep.transport.linux import die_with
 from samestep.worker import imports
-from samestep.worker.rehearsal import rehearse
 
 
 def main() -> None:
@@ -32,32 +31,26 @@ def main() -> None:
     sys.path.insert(0, str(script.parent))
     role = os.environ.pop("SAMESTEP_ROLE", None) or _serve(script, int(agent))
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
-    if role == "rehearsal":
-        rehearse(_program, _record_rehearsal)
     if role == "standby":
         imports.load_all(script)
     os.environ.update(json.load(sys.stdin))
     try:
-        _program()
+        runpy.run_path(sys.argv[0], run_name="__main__")
     except Exception as error:
         from samestep.worker.session import report_crash
 
         report_crash(error)
 
 
-def _program() -> None:
-    runpy.run_path(sys.argv[0], run_name="__main__")
-
-
 def _serve(script: Path, agent: int) -> str:
     """Forks on each request. Returns only in a fork, with its role."""
     requests, at_start = socket.socket(fileno=os.dup(0)), _holdings()
-    imports.load_first(script, _program, _fork)
+    imports.load_first(script)
     while True:
         role, descriptors, _, _ = socket.recv_fds(requests, 100, 4)
         if not role:
             os._exit(0)
-        imports.load_shared(script, imports.notes())
+        imports.load_shared(script)
         gc.freeze()  # Or each fork's first collection would write to, and so copy, every object.
         forkable = _holdings() == at_start + len(descriptors)
         if _fork_for(agent):
@@ -83,15 +76,8 @@ def _serve(script: Path, agent: int) -> str:
 
 def _holdings() -> int:
     """Open files and threads, less those that a library stops for a fork, as OpenBLAS does."""
-    os.waitpid(_fork() or os._exit(0), 0)
+    os.waitpid(os.fork() or os._exit(0), 0)
     return len(os.listdir("/proc/self/fd")) + len(os.listdir("/proc/self/task"))
-
-
-def _fork() -> int:
-    parent = os.getpid()
-    if not (child := os.fork()):
-        die_with(parent)
-    return child
 
 
 def _fork_for(agent: int) -> bool:
@@ -107,11 +93,6 @@ def _fork_for(agent: int) -> bool:
     die_with(agent)
     os.setsid()
     return True
-
-
-def _record_rehearsal() -> None:
-    # It may have ended before its first optimizer, whose import takes as long as torch's own.
-    imports.record_imports(also=["torch._dynamo"] if "torch" in sys.modules else [])
 
 
 if __name__ == "__main__":

@@ -1,7 +1,8 @@
 """Learning which libraries a program imports, and with which variables set, to load them early.
 
-All of it is learned on this machine, by watching the program: no name comes over the network. This
-module imports only the standard library, so that a program may set variables before NumPy loads.
+All of it is learned on this machine, from the script's text and from real workers: no name comes
+over the network, and only a worker runs any of the program. This module imports only the standard
+library, so that a program may set variables before NumPy loads.
 """
 
 import ast
@@ -10,15 +11,11 @@ import importlib
 import importlib.util
 import json
 import os
-import signal
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from itertools import count, takewhile
 from pathlib import Path
-from types import SimpleNamespace
-
-from samestep.worker.rehearsal import IDENTITY, end, rehearse
 
 Variables = dict[str, str | None]  # None for one that is unset.
 
@@ -27,81 +24,66 @@ SHARED = "numpy", "torch", "torch._dynamo"
 random name or its rank from the time of its import, so each worker imports its own."""
 
 _IMPORTS = ast.Import, ast.ImportFrom
-_SCOUT_S = 3  # The start of the job waits for a scout, so one that takes longer is ended.
+_IDENTITY = "RANK", "LOCAL_RANK", "WORLD_SIZE", "SAMESTEP_AGENT_FD"
 
 
-def notes() -> Path:
-    return Path(os.environ["SAMESTEP_IMPORTS"])
-
-
-def record_imports(path: Path | None = None, also: Iterable[str] = ()) -> None:
+def record_imports() -> None:
     """Notes what this process has imported, and how its variables differ from the agent's."""
     lines = ctypes.POINTER(ctypes.c_char_p).in_dll(ctypes.CDLL(None), "environ")
     now = _variables(takewhile(bool, (lines[at] for at in count())))  # `os.environ` misses putenv.
     first = _variables(Path("/proc/self/environ").read_bytes().split(b"\0"))
     changed = {name: now.get(name) for name in now | first if now.get(name) != first.get(name)}
-    path = path or notes()
-    draft = path.with_suffix(".draft")
+    draft = _notes().with_suffix(".draft")
     with suppress(OSError):  # On a full disk, replacements are only slower.
         draft.touch(0o600)
-        draft.write_text(json.dumps([changed, [*sys.modules, *also]]))
-        draft.replace(path)
+        draft.write_text(json.dumps([changed, list(sys.modules)]))
+        draft.replace(_notes())
 
 
-def load_shared(script: Path, path: Path) -> bool:
-    """Imports those of `SHARED` that the notes name. Returns whether they were new, and loaded."""
-    variables, modules = _read(path)
-    names = [name for name in modules if name in SHARED and name not in sys.modules]
-    if names:
-        _load(script, variables, [*names, "numpy.random", "samestep.worker.job"])
-    return bool(names) and all(name in sys.modules for name in names)
+def load_first(script: Path) -> None:
+    """Imports those of `SHARED` that the script imports before any code could set a variable."""
+    names = _leading_imports(script)
+    known = {*sys.stdlib_module_names, *SHARED, "samestep"}
+    early = takewhile(lambda name: name.partition(".")[0] in known, names)
+    packages = (name.removeprefix("samestep.").partition(".")[0] for name in early)
+    _share(script, {}, packages)
+
+
+def load_shared(script: Path) -> None:
+    """Imports those of `SHARED` that a worker has been seen to import."""
+    _share(script, *_read_notes())
 
 
 def load_all(script: Path) -> None:
     """Imports every library that the program is known to need, but none of its own modules."""
-    variables, modules = _read(notes())
+    variables, modules = _read_notes()
     # The notes list modules as their imports ended. These come first, in the program's own order.
-    leading = takewhile(lambda node: isinstance(node, _IMPORTS), _statements(script))
-    first = takewhile(lambda name: _is_library(name, script), _imported(leading))
-    _load(script, variables, [*first, *modules])
+    _load(script, variables, [*_leading_imports(script), *modules])
+    if not modules and "torch" in sys.modules and _leaves_variables_alone(script):
+        # The first optimizer imports it, which takes as long as torch did. It reads variables
+        # that change what compiled code computes.
+        _load(script, {}, ["torch._dynamo"])
+    if not modules and "numpy" in sys.modules:
+        _load(script, {}, ["samestep.worker.job"])  # The package itself loads lazily.
 
 
-def load_first(script: Path, program: Callable[[], object], fork: Callable[[], int]) -> None:
-    """Imports NumPy, and torch if the script's top level does, just as the program would.
+def _share(script: Path, variables: Variables, names: Iterable[str]) -> None:
+    if new := [name for name in names if name in SHARED and name not in sys.modules]:
+        _load(script, variables, [*new, "numpy.random", "samestep.worker.job"])
 
-    It may set variables for them first. So a fork rehearses it, up to the import of each.
-    """
-    wanted, path = {"numpy"}, notes().with_suffix(".first")
-    if any("torch" in name.split(".") for name in _imported(_statements(script))):
-        wanted.add("torch")
-    search_path = list(sys.path)
 
-    def stop_at_shared(name: str, *_: object) -> None:
-        if name in SHARED:
-            end(lambda: record_imports(path, [name]) if sys.path == search_path else None)
-
-    def scout() -> None:
-        signal.alarm(_SCOUT_S)
-        sys.meta_path.insert(0, SimpleNamespace(find_spec=stop_at_shared))
-        program()
-
-    while wanted:
-        path.unlink(missing_ok=True)
-        os.waitpid(fork() or rehearse(scout, lambda: None), 0)
-        if not load_shared(script, path):
-            break
-        wanted -= sys.modules.keys()
-    path.unlink(missing_ok=True)
+def _notes() -> Path:
+    return Path(os.environ["SAMESTEP_IMPORTS"])
 
 
 def _variables(lines: Iterable[bytes]) -> dict[str, str]:
     pairs = (os.fsdecode(line).partition("=") for line in lines)
-    return {name: value for name, _, value in pairs if name and name not in IDENTITY}
+    return {name: value for name, _, value in pairs if name and name not in _IDENTITY}
 
 
-def _read(path: Path) -> tuple[Variables, list[str]]:
+def _read_notes() -> tuple[Variables, list[str]]:
     try:
-        variables, modules = json.loads(path.read_bytes())
+        variables, modules = json.loads(_notes().read_bytes())
     except (OSError, ValueError):
         return {}, []
     return variables, modules
@@ -127,15 +109,29 @@ def _set(variables: Variables) -> Iterator[None]:
     assign(before)
 
 
-def _statements(script: Path) -> list[ast.stmt]:
+def _leading_imports(script: Path) -> list[str]:
+    """The libraries that the script imports before it runs any code of its own."""
+    module = _parse(script)
+    statements = module.body[ast.get_docstring(module) is not None :]
+    leading = takewhile(lambda node: isinstance(node, _IMPORTS), statements)
+    return list(takewhile(lambda name: _is_library(name, script), _imported(leading)))
+
+
+def _leaves_variables_alone(script: Path) -> bool:
+    """Whether it has only its leading imports, and names nothing like `environ` or `putenv`."""
+    module = _parse(script)
+    imported = list(_imported(ast.walk(module)))
+    return imported == _leading_imports(script) and "env" not in ast.unparse(module).lower()
+
+
+def _parse(script: Path) -> ast.Module:
     with suppress(OSError, SyntaxError, ValueError):  # The program's own run will report it.
-        module = ast.parse(script.read_bytes())
-        return module.body[ast.get_docstring(module) is not None :]
-    return []
+        return ast.parse(script.read_bytes())
+    return ast.Module([], [])
 
 
-def _imported(statements: Iterable[ast.stmt]) -> Iterator[str]:
-    for node in statements:
+def _imported(nodes: Iterable[ast.AST]) -> Iterator[str]:
+    for node in nodes:
         if isinstance(node, ast.Import):
             yield from (alias.name for alias in node.names)
         elif isinstance(node, ast.ImportFrom) and node.module:

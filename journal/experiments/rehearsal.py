@@ -1,7 +1,7 @@
 """Running the start of the program in a throwaway process, only to see what it imports.
 
-It prints nothing, and ends as soon as it would ask for its rank, call `join`, or change anything
-outside itself through Python. So it does no more than any worker that is killed as it starts.
+It was meant to end before any effect, but Python's audit events do not show them all. See
+`starting-workers.md`.
 """
 
 import os
