@@ -45,13 +45,17 @@ that, and such ranks got mixed sums.
 | Put the digests in the key | Never wrong, but a function that reads the rank would make every rank do the whole pass |
 | Every rank repeats one part, always | It sees the environment too, but repeats side effects in every pass of every job, and misses code that differs on a rare record |
 
-So each result names the function that made it, and the answer carries a few of those witnesses.
-Other code is rare, and costs a second pass, which is exact. Other values are common, and cost three
-parts, which is a sample. Ranks whose functions look alike repeat nothing.
+So each result names the code that made it. Other code is rare, and costs a second pass, which is
+exact. A key that a third pass does not repeat, such as a timing, is let go.
 
-The first version compared whole results, and stopped a job whose one function printed the rank
-and returned a timing. It also repeated parts for a function that appended its predictions to a
-list, since the list differed between ranks. Keys that do not repeat, and such lists, are now left out.
+**Values are not compared.** For a while they were: a rank whose function read other values, found
+by a walk through closures and attributes, repeated three of the others' parts. That stopped correct
+jobs twice. First it was a function that printed the rank and returned a timing, so we left out keys
+that did not repeat. Then it was a rounded timing, which repeats on one rank and differs on a slower
+one. No patch could end that. A wrong `weight=1 + rank` and a deliberate count of parts by rank look
+the same from outside, and only the author knows which key is the result. Giving such ranks a pass
+of their own would spoil that count, and give ranks unlike sums. So the walk went, with about 130
+lines, and the manual says that such a mistake gives mixed sums.
 
 **Tasks are aligned subtrees of parts**, so their size cannot change a bit, and the leader holds
 only the subtrees that still lack a sibling.

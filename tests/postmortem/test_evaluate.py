@@ -138,12 +138,11 @@ with samestep.join(data, seed=1, global_batch=8, steps=1, state=None) as job:
     list(job.map_reduce(count))
     function = {
         "code": count_but_one if job.rank else count,
-        "partial": functools.partial(count, weight=1 + job.rank),
-        "rank": lambda part: count(part, 1 + job.rank),
+        "by rank": lambda part: count(part) | {"parts": [job.rank == 0, job.rank == 1]},
         "wrapped": (lambda part: count(part)) if job.rank else count,
         "timed": timed,
         "timed and wrapped": (lambda part: timed(part)) if job.rank else timed,
-        "timed and wrong": lambda part: timed(part) | {"count": job.rank},
+        "timed and wrong": (lambda part: timed(part) | {"count": 0}) if job.rank else timed,
         "labelled": functools.partial(count, label=f"rank {job.rank}"),
     }[sys.argv[1]]
     print("total", job.evaluate(data, function, batch=2)["count"])
@@ -160,9 +159,7 @@ def run_unlike(shell, how, code):
     ("how", "words"),
     [
         ("code", "passed different functions to one call of evaluate: count"),
-        pytest.param("partial", "functions that read different values", marks=slow),
         pytest.param("timed and wrong", "Key 'count' differs", marks=slow),
-        pytest.param("rank", "functions that read different values", marks=slow),
     ],
 )
 def test_ranks_that_evaluate_different_things_stop_the_job(shell, how, words):
@@ -170,7 +167,7 @@ def test_ranks_that_evaluate_different_things_stop_the_job(shell, how, words):
 
 
 @slow
-@pytest.mark.parametrize("how", ["wrapped", "labelled", "timed", "timed and wrapped"])
+@pytest.mark.parametrize("how", ["wrapped", "labelled", "timed", "timed and wrapped", "by rank"])
 def test_functions_that_only_look_different_are_no_mistake(shell, how):
     assert run_unlike(shell, how, code=0).out.count("total 40") == 2
 

@@ -14,9 +14,6 @@ from samestep.core.entries import Record
 from samestep.core.errors import UsageError
 from samestep.core.tree import Span
 
-WITNESSES = 3
-"""The most parts that a rank does again, to compare its function with the others'."""
-
 
 class Value(Record, frozen=True):
     dtype: str  # As the function returned it. `data` has the partial dtype.
@@ -33,21 +30,12 @@ class Value(Record, frozen=True):
 Sums = dict[str, Value]
 
 
-class Identity(Record, frozen=True):
-    """Digests of a function's instructions, and of the values that it is seen to read."""
+class Author(Record, frozen=True):
+    """A rank's function."""
 
-    code: int
-    values: int
+    code: int  # A digest of its instructions.
     name: str
-
-
-class Witness(Record, frozen=True):
-    """What one rank's function gave for one part, so that a rank with another can compare."""
-
-    function: Identity
     rank: int
-    slot: int
-    digests: dict[str, int]  # By key.
 
 
 class Wanted(Record, frozen=True, tag=True):
@@ -57,7 +45,7 @@ class Wanted(Record, frozen=True, tag=True):
     tasks: int
     done: int | None = None  # The task that it has just finished,
     sums: Sums | None = None  # with these sums.
-    witness: Witness | None = None
+    author: Author | None = None
 
 
 class Evaluated(Record, frozen=True, tag=True):
@@ -86,7 +74,7 @@ class Answer(Record, frozen=True, tag=True):
     key: int
     sums: Sums
     error: str = ""
-    witnesses: tuple[Witness, ...] = ()  # A few, of functions that have a share in the sums.
+    authors: tuple[Author, ...] = ()  # Of the sums. Two, if their code was not all the same.
 
 
 class TreeSum:

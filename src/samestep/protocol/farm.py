@@ -7,21 +7,11 @@ counts, and nothing is stored: agents repeat themselves, and a new leader starts
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from itertools import chain
 
 from msgspec.structs import replace
 
 from samestep.core.errors import UsageError
-from samestep.core.evaluation import (
-    WITNESSES,
-    Answer,
-    Ask,
-    Grant,
-    Identity,
-    TreeSum,
-    Wanted,
-    Witness,
-)
+from samestep.core.evaluation import Answer, Ask, Author, Grant, TreeSum, Wanted
 from samestep.protocol.crew import Crew, Seat
 from samestep.protocol.ports import MemberPort
 
@@ -43,7 +33,7 @@ class _Evaluation:
         self.sum = TreeSum(tasks)
         self.agents: set[int] = set()
         self.asked_at = 0.0
-        self.witnesses: dict[Identity, list[Witness]] = {}
+        self.authors: dict[int, Author] = {}  # By code. Any rank is unlike one of two.
         self._fresh = iter(range(tasks))
         self._done: set[int] = set()
         self._leases: dict[int, _Lease] = {}  # Oldest first.
@@ -57,18 +47,8 @@ class _Evaluation:
             if (lease := self._leases.pop(task, None)) and lease.worker == worker:
                 self._longest_s = max(self._longest_s, now - lease.since)
             self.sum.add(task, wanted.sums)
-            if wanted.witness:
-                self._keep(wanted.witness)
-
-    def _keep(self, witness: Witness) -> None:
-        """A few functions are enough, since a rank whose own is left out is unlike them all."""
-        function = witness.function
-        if function not in self.witnesses:
-            if sum(each.code == function.code for each in self.witnesses) > WITNESSES:
-                return
-            self.witnesses[function] = []
-        if len(self.witnesses[function]) < WITNESSES:
-            self.witnesses[function].append(witness)
+            if wanted.author and len(self.authors) < 2:
+                self.authors.setdefault(wanted.author.code, wanted.author)
 
     def give(self, worker: Worker, now: float) -> int | None:
         task = self._held.get(worker)
@@ -107,8 +87,8 @@ class Farm:
         except UsageError as error:
             return self._close(Answer(key, {}, str(error)))
         if evaluation.sum.total is not None:
-            witnesses = tuple(chain.from_iterable(evaluation.witnesses.values()))
-            self._close(Answer(key, evaluation.sum.total, witnesses=witnesses))
+            authors = tuple(evaluation.authors.values())
+            self._close(Answer(key, evaluation.sum.total, authors=authors))
         elif ask.free:
             self._send(ask.agent, Grant(key, ask.seat, wanted.done, evaluation.give(worker, now)))
 

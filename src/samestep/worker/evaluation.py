@@ -2,7 +2,7 @@
 
 The total is a function of the state, the data, the batch and the job's seed. Training cannot tell
 that it ran: the state and the random generators are left as they were found. A rank whose
-function looks unlike one that has a share in the total checks the total before it returns it.
+code is unlike that of one with a share in the total checks the total before it returns it.
 """
 
 import os
@@ -19,17 +19,7 @@ from numpy.typing import NDArray
 from samestep.core import arithmetic
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
-from samestep.core.evaluation import (
-    WITNESSES,
-    Answer,
-    Evaluated,
-    Identity,
-    Sums,
-    TreeSum,
-    Value,
-    Wanted,
-    Witness,
-)
+from samestep.core.evaluation import Answer, Author, Evaluated, Sums, TreeSum, Value, Wanted
 from samestep.data.manifest import Manifest, holding
 from samestep.data.reader import Reader
 from samestep.worker.identity import identify
@@ -95,7 +85,8 @@ class Evaluator:
                 seed_generators(seed)
                 return _leaf(function(EvaluationPart(manifest, reader, slot, ids, seed)))
 
-            answer = _Pass(self._session, parts, leaf, identify(function)).checked_answer(call)
+            author = Author(*identify(function), rank=int(os.environ["RANK"]))
+            answer = _Pass(self._session, parts, leaf, author).checked_answer(call)
         after = self._state.digests(0, whole=True)
         if changed := [key for key in before | after if before.get(key) != after.get(key)]:
             raise UsageError(
@@ -121,34 +112,23 @@ class _Pass:
     """One rank's side of one call."""
 
     def __init__(
-        self, link: Session, parts: range, leaf: Callable[[int], Sums], function: Identity
+        self, link: Session, parts: range, leaf: Callable[[int], Sums], author: Author
     ) -> None:
-        self._session, self._parts, self._leaf, self._function = link, parts, leaf, function
-        self._fickle: set[str] = set()
+        self._session, self._parts, self._leaf, self._author = link, parts, leaf, author
 
     def checked_answer(self, key: int) -> Answer:
         """Only results that differ are an error, since two functions may compute the same."""
-        answer, mine = self._work(key), self._function
-        if other := next((w for w in answer.witnesses if w.function.code != mine.code), None):
-            shared, answer = answer, self._work(digest_of((key, mine.code)))
-            if answer.error:
-                return answer
-            if culprit := self._telling_key(answer.sums, _digests(shared.sums), other.slot):
-                return self._mismatch(other, "different functions", f"{culprit} in the sums")
-        # Reading the rank, say to name a file, is too common to be paid for with a whole pass.
-        unlike = [each for each in answer.witnesses if each.function.values != mine.values]
-        for other in unlike[:WITNESSES]:
-            if culprit := self._telling_key(self._leaf(other.slot), other.digests, other.slot):
-                what = "functions that read different values"
-                return self._mismatch(other, what, f"{culprit} in part {other.slot}")
-        return answer
-
-    def _telling_key(self, ours: Sums, theirs: dict[str, int], slot: int) -> str:
-        """Names a key that differs. One that never repeats, such as a timing, tells nothing."""
-        keys = _differing(_digests(ours), theirs) - self._fickle
-        if keys:
-            self._fickle |= _differing(_digests(self._leaf(slot)), _digests(self._leaf(slot)))
-        return next((f"Key {key!r} differs" for key in sorted(keys - self._fickle)), "")
+        shared, mine = self._work(key), self._author
+        other = next((each for each in shared.authors if each.code != mine.code), None)
+        if other is None:
+            return shared
+        own = self._work(digest_of((key, mine.code)))
+        if own.error:
+            return own
+        if keys := _differing(own.sums, shared.sums):
+            # A key that does not repeat, such as a timing, tells nothing.
+            keys -= _differing(own.sums, self._work(digest_of((key, mine.code, "again"))).sums)
+        return self._mismatch(other, min(keys)) if keys else shared
 
     def _work(self, key: int) -> Answer:
         width = 1 << ((len(self._parts) - 1) // _MAX_TASKS).bit_length()
@@ -163,28 +143,23 @@ class _Pass:
                 parts = self._parts[reply.task * width : (reply.task + 1) * width]
                 subtree = TreeSum(len(parts))
                 for place, slot in enumerate(parts):
-                    subtree.add(place, sums := self._leaf(slot))
-                witness = Witness(self._function, int(os.environ["RANK"]), slot, _digests(sums))
-                wanted = Wanted(key, wanted.tasks, reply.task, subtree.total, witness)
+                    subtree.add(place, self._leaf(slot))
+                wanted = Wanted(key, wanted.tasks, reply.task, subtree.total, self._author)
         finally:
             self._session.queue(Evaluated())
             self._session.flush()
 
-    def _mismatch(self, other: Witness, what: str, outcome: str) -> Answer:
+    def _mismatch(self, other: Author, key: str) -> Answer:
         error = (
-            f"the ranks passed {what} to one call of evaluate: {self._function.name} here, and "
-            f"{other.function.name} on rank {other.rank}. {outcome}. They share the work, so "
-            "each must compute the same thing. To evaluate different things, make each call "
-            "from a line of its own"
+            f"the ranks passed different functions to one call of evaluate: {self._author.name} "
+            f"here, and {other.name} on rank {other.rank}. Key {key!r} differs in the sums. They "
+            "share the work, so each must compute the same thing. To evaluate different things, "
+            "make each call from a line of its own"
         )
         return Answer(0, {}, error)
 
 
-def _digests(sums: Sums) -> dict[str, int]:
-    return {key: digest_of(value) for key, value in sums.items()}
-
-
-def _differing(one: dict[str, int], other: dict[str, int]) -> set[str]:
+def _differing(one: Sums, other: Sums) -> set[str]:
     return {key for key, _ in one.items() ^ other.items()}
 
 

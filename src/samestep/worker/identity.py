@@ -1,53 +1,25 @@
-"""What a function is made of, as digests that hold no address, path or line number.
+"""A function's code, as a digest that holds no address, path or line number.
 
-They only raise suspicion. Functions that look different may compute the same thing, so a job
-stops only once their results have been seen to differ. Looking never runs the program's code.
+It only raises suspicion. Functions that look different may compute the same thing, so a job stops
+only once their results have been seen to differ. Looking never runs the program's code.
 """
 
 import inspect
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
-from enum import Enum
 from functools import partial
-from itertools import chain, islice
-from pathlib import PurePath
-from types import (
-    BuiltinFunctionType,
-    CodeType,
-    FunctionType,
-    MemberDescriptorType,
-    MethodType,
-    ModuleType,
-)
+from types import CodeType, FunctionType, MethodType
 from typing import Any
 
-import numpy as np
-
 from samestep.core.entries import digest_of
-from samestep.core.errors import UsageError
-from samestep.core.evaluation import Identity
 from samestep.worker.own_code import is_own
-from samestep.worker.state_digest import array_digest
-from samestep.worker.tensors import as_array, is_tensor
-
-# The walk must cost little beside an evaluation, whatever the function can reach.
-_DEPTH = 4
-_MAX_ITEMS = 64
-_MAX_ELEMENTS = 1 << 14
-_PLAIN = type(None), bool, int, float, complex, str, bytes, range, slice, PurePath, np.generic
 
 
-def identify(function: object) -> Identity:
-    reached = _reach(function)
-    codes = [each.__code__ for each in reached if type(each) is FunctionType]
-    # No code names a torch module's mode, though every call of the module reads it.
-    names = sorted({name for code in codes if is_own(code) for name in _names(code)} | {"training"})
-    describer = _Describer(names)
-    return Identity(
-        code=digest_of([_instructions(code) for code in codes]),
-        values=digest_of([describer.describe(each, _DEPTH) for each in reached]),
-        name=codes[0].co_qualname if codes else type(function).__name__,
-    )
+def identify(function: object) -> tuple[int, str]:
+    """The digest of all the code that it is bound to, and a name for messages."""
+    codes = [each.__code__ for each in _reach(function) if type(each) is FunctionType]
+    name = codes[0].co_qualname if codes else type(function).__name__
+    return digest_of([_instructions(code) for code in codes]), name
 
 
 def _reach(function: object) -> list[object]:
@@ -96,55 +68,3 @@ def _instructions(value: object) -> object:
 
 def _spelled(value: object) -> str:
     return hex(value) if type(value) is int else ascii(value)  # Decimal digits have a limit.
-
-
-class _Describer:
-    """Describes plain data, and those attributes of objects that have one of the `names`."""
-
-    def __init__(self, names: list[str]) -> None:
-        self._names = names
-        self._seen: dict[tuple[int, int], object] = {}  # Kept alive, so that no id is reused.
-
-    def describe(self, value: Any, depth: int) -> object:
-        kind = type(value)
-        if issubclass(kind, Enum):
-            return value._name_
-        if issubclass(kind, _PLAIN):
-            return _spelled(value[:_MAX_ELEMENTS] if kind in (str, bytes) else value)
-        if kind is list and {"append", "extend"}.intersection(self._names):
-            return None  # It collects results, so a repeated part would show in it twice.
-        if not depth or (id(value), depth) in self._seen:
-            return None
-        self._seen[id(value), depth] = value
-        if kind is np.ndarray or is_tensor(value):
-            return _sample(value)
-        if kind is FunctionType:
-            return _instructions(value.__code__)
-        if issubclass(kind, (BuiltinFunctionType, np.ufunc, type, ModuleType)):
-            return value.__name__
-        if issubclass(kind, dict):
-            return self._each(chain.from_iterable(dict.items(value)), depth)
-        for container in list, tuple, set, frozenset:
-            if issubclass(kind, container):
-                return container.__len__(value), self._each(container.__iter__(value), depth)
-        found = (inspect.getattr_static(value, name, None) for name in self._names)
-        return kind.__qualname__, [self.describe(_read(each, value), depth - 1) for each in found]
-
-    def _each(self, values: Iterable[object], depth: int) -> object:
-        return [self.describe(each, depth - 1) for each in list(islice(values, _MAX_ITEMS))]
-
-
-def _read(attribute: object, owner: object) -> object:
-    """Slots are the only descriptors that can be read without running any code."""
-    if type(attribute) is MemberDescriptorType:
-        with suppress(AttributeError):
-            return attribute.__get__(owner)
-    return attribute
-
-
-def _sample(value: Any) -> int | None:
-    try:
-        array = as_array(value)
-    except UsageError:
-        return None
-    return array_digest(array.flat[:_MAX_ELEMENTS])
