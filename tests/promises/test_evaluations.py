@@ -129,12 +129,9 @@ def evaluate(shell, functions):
     return lines
 
 
-convicted = pytest.mark.xfail(strict=True, reason="a timing that repeats on one rank is compared")
-
-
 @pytest.mark.parametrize(
     "functions",
-    ["values", "tensors", "callables", "timing", pytest.param("rounded timing", marks=convicted)],
+    ["values", "tensors", "callables", "timing", "rounded timing"],
 )
 def test_whatever_a_correct_function_holds_it_gives_the_plain_sums(shell, functions):
     if functions == "tensors":

@@ -1,4 +1,4 @@
-"""A worker is like a new interpreter, a rehearsal leaves no trace, and a holder is waited for."""
+"""A worker is like a new interpreter, only workers leave marks, and a holder is waited for."""
 
 import collections
 import json
@@ -15,7 +15,7 @@ import samestep
 import os, pathlib, signal, time
 
 def function(part):
-    time.sleep(0.1)  # Long enough for a spare to rehearse.
+    time.sleep(0.1)  # Long enough for a spare to get ready.
     return {"count": 1}
 
 data = samestep.Manifest.from_counts([40])
@@ -44,13 +44,8 @@ ACTS = {
     "torch.save": "import torch; torch.save(1, mark)",
 }
 
-UNNOTICED = "os.open", "mkfifo", "installed", "torch.save"
-unnoticed = pytest.mark.xfail(strict=True, reason="a rehearsal does this, and does not end")
 
-
-@pytest.mark.parametrize(
-    "act", [pytest.param(act, marks=unnoticed) if act in UNNOTICED else act for act in ACTS]
-)
+@pytest.mark.parametrize("act", ACTS)
 def test_only_workers_leave_marks(shell, act):
     if "torch" in act:
         pytest.importorskip("torch")
@@ -126,12 +121,9 @@ with samestep.join(data, seed=1, global_batch=1, state=state) as job:
 """
 
 
-misled = pytest.mark.xfail(strict=True, reason="an empty disk in the holder's place ends the wait")
-
-
 @pytest.mark.parametrize(
     "returns",
-    ["as it was", "under another folder", pytest.param("beside its wiped twin", marks=misled)],
+    ["as it was", "under another folder", "beside its wiped twin"],
 )
 def test_the_only_checkpoint_is_waited_for(shell, returns):
     """Its machine is 3 s late, of a time-out of 30. A replay from step 0 would stop this job."""
