@@ -89,7 +89,6 @@ with samestep.join(data, seed=1, global_batch=4, slots=4, state=None) as job:
 """
 
 
-@pytest.mark.xfail(reason="two threads can be given one place in a pack")
 def test_threads_that_contribute_at_once_get_right_sums_or_a_refusal(shell):
     (shell.folder / "job.py").write_text(THREADED_JOB)
     run = shell.start("run", "--dir", "run", "--coordinators", 1, "job.py")

@@ -1,8 +1,12 @@
-"""One run of the body on one rank: what it sends, and the results that it has been given."""
+"""One run of the body on one rank: what it sends, and the results that it has been given.
+
+The body may call from several threads, and they take turns: copies and sums release the GIL.
+"""
 
 import math
-from collections.abc import Iterable
-from typing import Any
+import threading
+from collections.abc import Callable, Iterable
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,6 +29,8 @@ MAX_KEY_LENGTH = 1000
 _FLUSH_BYTES = 64 << 10  # Smaller ones that are not packed wait for company.
 _POOLED_BYTES = 64 << 10  # A smaller buffer is a plain array.
 _DTYPE_NAMES = {dtype: name for name, dtype in DTYPES.items()}
+_P = ParamSpec("_P")
+_R = TypeVar("_R")
 
 
 def dtype_name(name: Name, array: NDArray[Any]) -> str:
@@ -36,6 +42,16 @@ def dtype_name(name: Name, array: NDArray[Any]) -> str:
     return dtype
 
 
+def _in_turn(
+    method: Callable[Concatenate["Run", _P], _R],
+) -> Callable[Concatenate["Run", _P], _R]:
+    def locked(run: "Run", /, *args: _P.args, **keywords: _P.kwargs) -> _R:
+        with run._turn:
+            return method(run, *args, **keywords)
+
+    return locked
+
+
 class Run:
     def __init__(self, session: Session, go: Go) -> None:
         self.assignment = assignment = go.assignment
@@ -43,6 +59,7 @@ class Run:
         self.open = True
         self.read_s = 0.0
         self._session, self._number = session, go.run
+        self._turn = threading.RLock()
         self._abandoned = self._more_results = False
         self._last_rank = cut(assignment.slots, assignment.world_size, assignment.world_size - 1)
         self._packer = Packer(session.pool)
@@ -55,6 +72,7 @@ class Run:
         self._buffers: dict[tuple[int, int], Bytes] = {}  # By address and size.
         self._results: dict[Name, tuple[NDArray[Any], bool]] = {}  # And if it is a tensor.
 
+    @_in_turn
     def buffer(self, shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[Any]:
         size = math.prod(shape) * dtype.itemsize
         if size > MAX_BYTES or (shape and min(shape) < 0):
@@ -68,6 +86,7 @@ class Run:
             self._buffers[raw.ctypes.data, size] = raw
         return raw.view(dtype).reshape(shape)
 
+    @_in_turn
     def contribute(
         self,
         slot: int,
@@ -99,6 +118,7 @@ class Run:
         if not 0 < size < _FLUSH_BYTES or op not in OPS:  # Others may be waiting for just this.
             self._session.flush()
 
+    @_in_turn
     def wait_for(self, name: Name) -> None:
         self._check_open()
         while self._more_results and name not in self._results:
@@ -115,6 +135,7 @@ class Run:
         array, tensor = self._results[name]
         return tensor_copy(array) if tensor else array[()] if not array.shape else array
 
+    @_in_turn
     def finish(self, state: dict[str, int], sample: int, busy_s: float) -> None:
         """Says that the body has returned, and waits for the commit."""
         self._check_open()

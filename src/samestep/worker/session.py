@@ -1,4 +1,4 @@
-"""A worker's conversation with its agent. It all happens on the program's own thread.
+"""A worker's conversation with its agent. It all happens inside the program's own calls.
 
 The agent is heard only while the program is blocked in the library. That is also when the state is
 sure to be that of the current step, so that is when it is given to those who ask.
