@@ -151,7 +151,7 @@ class Fork(Process):
     def __init__(self, loop: AbstractEventLoop, template: Template, role: Role) -> None:
         super().__init__(loop, socket.SOCK_STREAM)
         self.socket, theirs = socket.socketpair()
-        self._template = template
+        self.template = template
         self._once_born: Callable[[], None] = lambda: None
         template.request(role, [*self._streams, theirs.detach()])
         loop.add_reader(self._input, self._hear_pid)
@@ -170,8 +170,6 @@ class Fork(Process):
             super().kill(show_stack=show_stack)
             return
         self.on_exit, self._once_born = lambda code: None, self.kill
-        if show_stack:  # It is late because the template is.
-            self._template.kill(show_stack=True)
 
     def _hear_pid(self) -> None:
         self._loop.remove_reader(self._input)

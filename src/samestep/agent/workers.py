@@ -87,6 +87,9 @@ class WorkerProcesses:
         worker = self._workers.pop(seat)
         worker.process.kill(show_stack=show_stack)
         worker.link.close()
+        unborn = [each for each in (worker.process, *self._standbys) if not each.pid]
+        if show_stack and any(each.template is self._template for each in unborn):
+            self._replace_template()  # It is late too, and would hold up the next worker.
 
     def send(self, seat: int, message: ToWorker, data: Bytes | None = None) -> None:
         worker = self._workers[seat]
@@ -121,11 +124,19 @@ class WorkerProcesses:
 
     def _fork(self, role: Role) -> Fork:
         if self._template.exited.done():
-            self._template = self._new_template()
-            self._children.append(self._template)
+            self._replace_template()
         fork = Fork(self._loop, self._template, role)
         self._children = [*(each for each in self._children if not each.done), fork]
         return fork
+
+    def _replace_template(self) -> None:
+        self._template.kill(show_stack=True)
+        for standby in [each for each in self._standbys if not each.pid]:
+            self._standbys.remove(standby)
+            standby.kill()
+            standby.socket.close()
+        self._template = self._new_template()
+        self._children.append(self._template)
 
     def _reap_orphans(self) -> None:
         """The agent adopts not only forks, but whatever a worker leaves behind."""
