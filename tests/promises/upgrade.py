@@ -1,7 +1,7 @@
 """What a release wrote must resume under this tree, and end with the digest that it would have had.
 
-The programs are the release's own examples and README, and the recorded workload. The corpora are
-indexed by the release.
+The programs are the release's own examples, README and manual, and the recorded workload. The
+corpora are indexed by the release.
 """
 
 import argparse
@@ -12,6 +12,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import textwrap
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -21,6 +22,19 @@ from .observer import SAMESTEP
 HERE = Path(__file__).resolve().parent
 SHAPE = "--machines", 3, "--workers", 1
 OTHER_SHAPE = "--machines", 1, "--workers", 2
+# What the manual's fragments take for granted.
+SETTING = """
+import numpy as np, samestep, torch
+shape, model = (8,), torch.nn.Linear(1, 1).requires_grad_(False)
+state = {"weights": np.ones(shape, np.float32)}
+def compute(weights, records): return weights / sum(map(len, records))
+def compute_into(out, records): out[...] = compute(state["weights"], records)
+def gradient(part): return {"grad": compute(state["weights"], part.records)}
+def update(total): state["weights"] -= total["grad"]
+def loss_of_each(model, records): return torch.tensor([len(each) / 3 for each in records])
+job = samestep.join("mix.json", seed=7, global_batch=12, steps=1000, slots=4, state=state)
+with job:
+"""
 
 
 class Version:
@@ -54,6 +68,11 @@ class Version:
             time.sleep(0.1)
         process.kill()
         process.communicate()
+        print(f"{run} has {self.status(run).get('committed_steps')} steps")
+
+
+def fragments(page):
+    return re.findall(r"```python\n(.*?)```", page.read_text(), re.S)
 
 
 def prepare(release, old, folder):
@@ -64,11 +83,19 @@ def prepare(release, old, folder):
         subprocess.run(command, cwd=folder, check=True, capture_output=True)
     old("index", "corpus", "-o", "corpus.json")
     old("index", "tokens", "-o", "tokens.json", "--dtype", "uint16", "--window", 129)
-    (readme,) = re.findall(r"```python\n(.*?)```", (release / "README.md").read_text(), re.S)
-    (folder / "readme.py").write_text(readme)
+    old("index", release / "README.md", "-o", "held_out.json")
+    old("index", "--mix", "corpus.json=0.7", "--mix", "held_out.json=0.3", "-o", "mix.json")
+    (folder / "readme.py").write_text(*fragments(release / "README.md"))
+    manual = [
+        *fragments(release / "docs/interface.md")[1:],
+        *fragments(release / "docs/evaluation.md"),
+    ]
+    for number, fragment in enumerate(manual):
+        (folder / f"manual{number}.py").write_text(SETTING + textwrap.indent(fragment, "    "))
     recorded = HERE / "worker.py", "--records", "records", "--seed", 3, "--slots", 7
     return {
         "readme": (["readme.py"], 245),
+        **{f"manual{n}": ([f"manual{n}.py"], 1000) for n in range(len(manual))},
         "varied": ([*recorded, "--steps", 100], 100),
         "layers": ([*recorded, "--mix", "layers", "--steps", 20], 20),
         "language_model": ([examples / "language_model.py", "--steps", 100], 100),
