@@ -47,7 +47,7 @@ def evaluate(when):
         if args.fault and when == args.fault_at and part.slot == 9:
             strike()
         time.sleep(args.part_s)
-        note("parts", [when, os.environ["RANK"], part.records.tolist()])
+        note("parts", [when, job.rank, part.records.tolist()])
         noise = np.random.rand() + random.random()
         loss = np.float32(np.sin(part.ids * state["weights"][0]).sum() * 10 ** (4 * noise))
         if args.mistake == "state":

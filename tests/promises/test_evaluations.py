@@ -1,6 +1,5 @@
 """Comparing the ranks' functions never stops a correct program, and never changes its sums."""
 
-import collections
 import json
 
 import pytest
@@ -130,8 +129,7 @@ def evaluate(shell, functions):
 
 
 @pytest.mark.parametrize(
-    "functions",
-    ["values", "tensors", "callables", "timing", "rounded timing"],
+    "functions", ["values", "tensors", "callables", "timing", "rounded timing"]
 )
 def test_whatever_a_correct_function_holds_it_gives_the_plain_sums(shell, functions):
     if functions == "tensors":
@@ -139,8 +137,6 @@ def test_whatever_a_correct_function_holds_it_gives_the_plain_sums(shell, functi
     evaluate(shell, functions)
 
 
-def test_a_function_that_logs_its_rank_repeats_at_most_three_parts_on_each(shell):
+def test_a_function_that_logs_its_rank_repeats_no_part(shell):
     parts = [line.split()[-3] for line in evaluate(shell, "logged") if "part" in line]
-    runs = collections.Counter(map(int, parts))
-    assert sorted(runs) == list(range(20))
-    assert runs.total() <= 20 + 3 * 3
+    assert sorted(map(int, parts)) == list(range(20))
