@@ -107,6 +107,31 @@ def test_workers_and_their_replacements_share_no_draws_and_see_their_own_variabl
         assert seen["process"] == ["__main__", ["job.py", "--flag"], 1]
 
 
+LATE_VARIABLE_JOB = """
+import os, sys, time
+sys.path.append("lib")
+import torch
+os.environ["OMP_NUM_THREADS"] = os.environ["MKL_NUM_THREADS"] = "2"  # Too late to have an effect.
+import samestep
+
+data = samestep.Manifest.from_counts([4])
+with samestep.join(data, seed=1, global_batch=1, state={"x": 0}) as job:
+    print("threads", torch.get_num_threads())
+    for step, _ in job.map_reduce(lambda part: {"count": 1}):
+        if step.number == 1 and job.rank == 1:
+            time.sleep(5)  # For a standby to get ready.
+            os.kill(os.getpid(), 9)
+"""
+
+
+@pytest.mark.xfail(reason="a standby imports under the variables that a worker had at `join`")
+def test_a_replacement_loads_a_library_under_the_same_variables(shell):
+    pytest.importorskip("torch")
+    (shell.folder / "job.py").write_text(LATE_VARIABLE_JOB)
+    out = shell.run("run", "--dir", "run", "--workers", 2, "job.py").out
+    assert [line[-1] for line in out.splitlines() if "threads" in line] == ["1"] * 3
+
+
 UNSEEDED_JOB = """
 import pathlib, random, time, samestep
 
