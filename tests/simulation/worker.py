@@ -1,4 +1,4 @@
-"""A model of the worker library: it speaks `core.orders`, and hears nothing while it computes."""
+"""A model of the worker library: it talks to its agent, and hears nothing while it computes."""
 
 from collections import deque
 
@@ -7,7 +7,7 @@ import numpy as np
 from samestep.core import packing, tree
 from samestep.core.arithmetic import checksum
 from samestep.core.messages import Task
-from samestep.core.orders import (
+from samestep.core.worker_messages import (
     Admit,
     Committed,
     Contribution,

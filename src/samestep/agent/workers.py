@@ -14,7 +14,7 @@ from samestep.agent.cores import confine
 from samestep.agent.process import Fork, Process, Role, Template
 from samestep.core.errors import Exit
 from samestep.core.messages import Farewell
-from samestep.core.orders import Crashing, FromWorker, ToWorker
+from samestep.core.worker_messages import Crashing, FromWorker, ToWorker
 from samestep.protocol.member import NOTHING, Member
 from samestep.transport.link import Link
 from samestep.transport.memory import Bytes

@@ -13,8 +13,8 @@ from samestep.core.combine import Bytes
 from samestep.core.entries import Timing
 from samestep.core.errors import Exit
 from samestep.core.messages import Outcome, Stall, Vote
-from samestep.core.orders import Contribution, Done, Result, Waiting
 from samestep.core.spec import Name, Spec, label, spell
+from samestep.core.worker_messages import Contribution, Done, Result, Waiting
 from samestep.protocol.crew import Crew, Seat
 from samestep.protocol.exchange import Exchange
 from samestep.protocol.layout import Layout, vote_team

@@ -12,8 +12,8 @@ from samestep.core.entries import Source, Start, View, difference
 from samestep.core.errors import Exit, with_traceback
 from samestep.core.evaluation import Ask
 from samestep.core.messages import Standing, Task
-from samestep.core.orders import Assignment, Contribution, Crashing, Done, Go, Waiting
 from samestep.core.spec import Name
+from samestep.core.worker_messages import Assignment, Contribution, Crashing, Done, Go, Waiting
 from samestep.protocol.ports import Workers
 from samestep.protocol.tally import Verdict
 

@@ -11,8 +11,8 @@ from samestep.core.combine import Bytes
 from samestep.core.entries import Machine, Source, View
 from samestep.core.errors import Exit
 from samestep.core.messages import Fetch, Piece
-from samestep.core.orders import Admit, Donate
 from samestep.core.tree import cut
+from samestep.core.worker_messages import Admit, Donate
 from samestep.protocol.crew import Crew, Seat
 from samestep.protocol.ports import MemberPort
 from samestep.protocol.tally import Verdict

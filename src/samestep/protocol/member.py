@@ -31,7 +31,8 @@ from samestep.core.messages import (
     Task,
     Vote,
 )
-from samestep.core.orders import (
+from samestep.core.spec import Name
+from samestep.core.worker_messages import (
     Committed,
     Contribution,
     Crashing,
@@ -42,7 +43,6 @@ from samestep.core.orders import (
     Unhurried,
     Waiting,
 )
-from samestep.core.spec import Name
 from samestep.protocol.attempt import Attempt
 from samestep.protocol.crew import Crew, Seat
 from samestep.protocol.exchange import Garbled

@@ -9,7 +9,7 @@ from typing import Protocol
 from samestep.core.combine import Bytes
 from samestep.core.entries import Entry, Machine, View
 from samestep.core.messages import Farewell, FromLeader, OfAttempt, Standing, ToLeader
-from samestep.core.orders import ToWorker
+from samestep.core.worker_messages import ToWorker
 
 
 class LeaderPort(Protocol):

@@ -19,7 +19,7 @@ from samestep.core.errors import Exit, UsageError
 from samestep.core.messages import Task
 from samestep.core.order import ORDER_VERSION, Order
 from samestep.core.order_steps import GlobalBatch, whole_number
-from samestep.core.orders import Admit, Crashing, Go, Joined, Unhurried
+from samestep.core.worker_messages import Admit, Crashing, Go, Joined, Unhurried
 from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
 from samestep.worker.environment import describe

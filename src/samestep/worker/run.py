@@ -13,10 +13,10 @@ from numpy.typing import NDArray
 
 from samestep.core.arithmetic import DTYPES, OPS
 from samestep.core.errors import UsageError
-from samestep.core.orders import Committed, Contribution, Done, Go, Result, Waiting
 from samestep.core.packing import Pack
 from samestep.core.spec import Name, Op, Spec, label
 from samestep.core.tree import Span, cut
+from samestep.core.worker_messages import Committed, Contribution, Done, Go, Result, Waiting
 from samestep.transport import memory
 from samestep.transport.memory import Bytes
 from samestep.worker.packer import SMALL_BYTES, Packer, unpack

@@ -17,7 +17,7 @@ from samestep.core.entries import digest_of
 from samestep.core.errors import Exit, JobFailed, UsageError
 from samestep.core.evaluation import Answer, Grant
 from samestep.core.messages import Farewell
-from samestep.core.orders import Crashing, Donate, Donation, FromWorker, Go, ToWorker
+from samestep.core.worker_messages import Crashing, Donate, Donation, FromWorker, Go, ToWorker
 from samestep.transport import memory
 from samestep.transport.channel import Channel
 from samestep.transport.memory import Bytes
