@@ -17,6 +17,7 @@ from samestep.data import blocks, reader
 from samestep.data.feed import Feed
 from samestep.data.index import build
 from samestep.data.manifest import Manifest
+from samestep.data.table import record_offset
 
 
 def write_lines(folder, counts):
@@ -195,10 +196,10 @@ def test_a_job_decodes_parquet_less_than_twice(
     assert 1 <= decoded / (8 * manifest.records) < 2
 
 
-def test_a_records_offset(corpus, indexed, feed_of):
+def test_a_records_offset(corpus, indexed):
     write_lines(corpus, [3, 5])
-    assert feed_of(indexed())[0].offset(5) == 14
-    assert feed_of(Manifest.from_counts([9]))[0].offset(5) is None
+    assert record_offset(indexed(), 5) == 14
+    assert record_offset(Manifest.from_counts([9]), 5) is None
 
 
 def test_importing_the_feed_loads_nothing_heavy():

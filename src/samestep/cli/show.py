@@ -1,7 +1,6 @@
 """`samestep show`: what one step held, or where one record went. It needs no cluster."""
 
 from collections.abc import Iterator
-from contextlib import closing
 from datetime import datetime
 from typing import Annotated, Any
 
@@ -15,8 +14,8 @@ from samestep.core.entries import View
 from samestep.core.errors import UsageError
 from samestep.core.order import Order
 from samestep.core.order_steps import cut_holding
-from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
+from samestep.data.table import record_offset
 
 MAX_EPOCHS = 1000
 Facts = dict[str, Any]
@@ -37,18 +36,17 @@ def show(
     past = Past.read(folder)
     corpus = past.manifest(manifest)
     order = past.order(corpus)
-    with closing(Feed(corpus, order)) as feed:
-        if step is not None:
-            facts = _step(past, order, step)
-            facts["records"] = [
-                {"slot": each, **_stored(corpus, feed, record_id)}
-                for each in (range(facts["slots"]) if slot is None else [slot])
-                for record_id in order.slot_ids(step, each, facts["slots"]).tolist()
-            ]
-        else:
-            assert record is not None
-            facts = _stored(corpus, feed, record)
-            facts["steps"] = list(_uses(past, order, record, epoch))
+    if step is not None:
+        facts = _step(past, order, step)
+        facts["records"] = [
+            {"slot": each, **_stored(corpus, record_id)}
+            for each in (range(facts["slots"]) if slot is None else [slot])
+            for record_id in order.slot_ids(step, each, facts["slots"]).tolist()
+        ]
+    else:
+        assert record is not None
+        facts = _stored(corpus, record)
+        facts["steps"] = list(_uses(past, order, record, epoch))
     print(msgspec.json.encode(facts).decode() if json else "\n".join(_lines(facts)))
 
 
@@ -75,11 +73,11 @@ def _spelled(value: int | float) -> int | float | str:
     return value if np.isfinite(value) else str(value)
 
 
-def _stored(corpus: Manifest, feed: Feed, record_id: int) -> Facts:
+def _stored(corpus: Manifest, record_id: int) -> Facts:
     place = corpus.place(record_id)
     if place.path is None:
         return {"id": record_id}
-    where = {"index": place.index, "offset": feed.offset(record_id), "file": place.path}
+    where = {"index": place.index, "offset": record_offset(corpus, record_id), "file": place.path}
     return {"id": record_id, **where}
 
 

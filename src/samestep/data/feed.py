@@ -18,8 +18,7 @@ from samestep.core.errors import DataError
 from samestep.core.order import Order
 from samestep.core.order_shuffle import Ids
 from samestep.core.order_steps import cut_starts
-from samestep.data import table
-from samestep.data.manifest import Manifest, holding
+from samestep.data.manifest import Manifest
 from samestep.data.reader import Reader
 
 STRETCH_IDS = 16384
@@ -44,7 +43,6 @@ class Feed:
 
     def __init__(self, manifest: Manifest, order: Order) -> None:
         self._manifest, self._order = manifest, order
-        self._names = np.array([source.name for source in manifest.sources])
         self._held, self._slots = range(0), 0
         self._now = _Stretch(range(0), 0, [0], np.empty(0, np.int64))
         self._next: _Stretch | None = None
@@ -86,18 +84,7 @@ class Feed:
         return self.reader.decode(ids, stored)
 
     def sources(self, step: int, slot: int, slots: int) -> NDArray[np.str_]:
-        """The name of each record's source."""
-        return self._names[holding(self._manifest.first_ids, self.ids(step, slot, slots))]
-
-    def offset(self, record_id: int) -> int | None:
-        """The record's byte offset in its (decompressed) file. Rows and bare ids have none."""
-        self._manifest.place(record_id)  # Refuses an id that is out of range.
-        number = int(holding(self._manifest.first_ids, np.array(record_id)))
-        source = self._manifest.sources[number]
-        if not source.files or source.blocks:
-            return None
-        entry = record_id - int(self._manifest.first_ids[number])
-        return int(table.read_entries(source.files, entry, 1)["offset"][0])
+        return self._manifest.source_names(self.ids(step, slot, slots))
 
     @cached_property
     def reader(self) -> Reader:

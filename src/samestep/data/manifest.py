@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 import xxhash
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from samestep.core.errors import DataError, UsageError
 from samestep.core.order_shuffle import Blocks, Ids
@@ -186,8 +187,12 @@ class Manifest:
         pairs = zip(self.sources, self.first_ids, strict=True)
         return [starts(source.counts) + first for source, first in pairs]
 
+    def source_names(self, ids: Ids) -> NDArray[np.str_]:
+        """The name of each record's source."""
+        return np.array([source.name for source in self.sources])[holding(self.first_ids, ids)]
+
     def place(self, record_id: int) -> Place:
-        """The file that holds a record. `Feed.offset` adds the byte offset."""
+        """The file that holds a record. `table.record_offset` adds the byte offset."""
         if not 0 <= record_id < self.records:
             raise UsageError(f"record ids run from 0 to {self.records - 1}, not to {record_id}")
         number = int(holding(self.first_ids, np.array(record_id)))

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.errors import DataError
-from samestep.data.manifest import ROOT_VARIABLE, Files
+from samestep.data.manifest import ROOT_VARIABLE, Files, Manifest, holding
 
 HEADER = b"samestep table 1"
 ENTRY = np.dtype([("offset", "<u8"), ("length", "<u4"), ("checksum", "<u4")])
@@ -35,6 +35,16 @@ def read_entries(files: Files, first: int, count: int) -> Entries:
     if header != HEADER or len(data) != count * ENTRY.itemsize:
         raise bad_table(files, "it is damaged")
     return np.frombuffer(data, ENTRY)
+
+
+def record_offset(manifest: Manifest, record_id: int) -> int | None:
+    """The record's byte offset in its (decompressed) file. Rows and bare ids have none."""
+    number = int(holding(manifest.first_ids, np.array(record_id)))
+    source = manifest.sources[number]
+    if not source.files or source.blocks:
+        return None
+    entry = record_id - int(manifest.first_ids[number])
+    return int(read_entries(source.files, entry, 1)["offset"][0])
 
 
 def bad_table(files: Files, why: str) -> DataError:

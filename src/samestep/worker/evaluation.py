@@ -20,7 +20,7 @@ from samestep.core import arithmetic
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
 from samestep.core.evaluation import Answer, Author, Evaluated, Sums, TreeSum, Value, Wanted
-from samestep.data.manifest import Manifest, holding
+from samestep.data.manifest import Manifest
 from samestep.data.reader import Reader
 from samestep.worker.identity import identify
 from samestep.worker.run import dtype_name
@@ -52,8 +52,7 @@ class EvaluationPart:
 
     @cached_property
     def sources(self) -> NDArray[np.str_]:
-        names = np.array([source.name for source in self._manifest.sources])
-        return names[holding(self._manifest.first_ids, self._ids)]
+        return self._manifest.source_names(self._ids)
 
 
 Function = Callable[[EvaluationPart], Mapping[str, Any]]
