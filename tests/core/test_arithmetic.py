@@ -52,7 +52,7 @@ def reference_pair(a, b, op):
 def reference(inputs, op):
     """The serial pairwise reduction, as the manual words it."""
     dtype = inputs[0].dtype
-    level = [values.astype(partial_dtype(dtype, op)) for values in inputs]
+    level = [values.astype(partial_dtype(dtype)) for values in inputs]
     while len(level) > 1:
         odd = level[-1:] if len(level) % 2 else []
         level = [reference_pair(*pair, op) for pair in zip(level[::2], level[1::2], strict=False)]
@@ -147,7 +147,7 @@ def test_checksum_sees_the_changes_that_a_plain_sum_misses():
     ],
 )
 def test_dtypes(name, op, partial, result):
-    assert partial_dtype(DTYPES[name], op) == DTYPES[partial]
+    assert partial_dtype(DTYPES[name]) == DTYPES[partial]
     assert result_dtype(DTYPES[name], op) == DTYPES[result]
 
 
@@ -185,7 +185,7 @@ def test_placement_and_chunking_change_no_bit(name):
         spans = tuple(span for a, b in machines for span in tree.cover(a, b, leaves))
         parts = []
         for a, b in spans:
-            part = misaligned(np.zeros(length, partial_dtype(DTYPES[name], op)), 1)
+            part = misaligned(np.zeros(length, partial_dtype(DTYPES[name])), 1)
             fold(part, inputs[a:b], program(b - a), op)
             parts.append(part if b - a > 1 else misaligned(inputs[a], 3))
 

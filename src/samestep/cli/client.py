@@ -65,9 +65,6 @@ class Client:
     async def request(self, request: StopRequest | ResizeRequest, timeout_s: float) -> None:
         self._accepted = None
         await self._ask(request, lambda: self._accepted, timeout_s)
-        assert self._accepted is not None
-        if self._accepted.refusal:
-            raise UsageError(self._accepted.refusal)
 
     def send(self, request: object) -> None:
         for line in self._lines:

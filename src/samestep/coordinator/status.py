@@ -2,14 +2,14 @@
 
 import os
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from pathlib import Path
 from statistics import fmean
-from typing import Protocol
 
+from samestep.coordinator.replica import Replica
 from samestep.core.entries import Halt, Source
 from samestep.core.errors import Exit
-from samestep.core.messages import Beat, Standing, Task
+from samestep.core.messages import Task
 from samestep.core.status import (
     Agent,
     Coordinator,
@@ -23,31 +23,10 @@ from samestep.core.status import (
     Worker,
 )
 from samestep.protocol.history import History
+from samestep.protocol.leader import Leader
 
 _PHASES = "read", "compute", "wait", "reduce", "commit"
 _HALTED: dict[Exit, State] = {Exit.FINISHED: "finished", Exit.STOPPED: "stopped"}
-
-
-class Replica(Protocol):
-    @property
-    def waiting_for(self) -> str | None: ...
-    def confirm(self, callback: Callable[[], None], /) -> None: ...
-
-
-class Roster(Protocol):
-    @property
-    def beats(self) -> Mapping[int, Beat]: ...
-
-
-class Leader(Protocol):
-    @property
-    def roster(self) -> Roster: ...
-    @property
-    def wanted_machines(self) -> int: ...
-    @property
-    def standing(self) -> Standing: ...
-    @property
-    def waiting_for(self) -> str: ...
 
 
 def answer(

@@ -36,7 +36,7 @@ _DTYPE_CODES = {dtype: code for code, dtype in enumerate(DTYPES.values())}
 _WIDE_INTEGERS = {"b": DTYPES["int64"], "i": DTYPES["int64"], "u": DTYPES["uint64"]}
 
 
-def partial_dtype(dtype: np.dtype[Any], op: str) -> np.dtype[Any]:
+def partial_dtype(dtype: np.dtype[Any]) -> np.dtype[Any]:
     """The type that holds a subtree's value. Every op widens alike."""
     if dtype.kind in _WIDE_INTEGERS:
         return _WIDE_INTEGERS[dtype.kind]
@@ -47,7 +47,7 @@ def result_dtype(dtype: np.dtype[Any], op: str) -> np.dtype[Any]:
     """The type that the user gets back."""
     if dtype.kind not in _WIDE_INTEGERS or op in ("min", "max"):
         return dtype
-    return DTYPES["float64"] if op == "mean" else partial_dtype(dtype, op)
+    return DTYPES["float64"] if op == "mean" else partial_dtype(dtype)
 
 
 def fold(

@@ -25,7 +25,7 @@ class Adding:
     def __init__(self, spec: Spec) -> None:
         self._spec = spec
         self._dtype = arithmetic.DTYPES[spec.dtype]
-        self._partial = arithmetic.partial_dtype(self._dtype, spec.op)
+        self._partial = arithmetic.partial_dtype(self._dtype)
         self._result = spec.result_dtype
         self.elements = math.prod(spec.shape)
         self.itemsize = self._result.itemsize

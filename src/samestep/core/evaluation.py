@@ -23,7 +23,7 @@ class Value(Record, frozen=True):
 
     @property
     def array(self) -> NDArray[Any]:
-        dtype = arithmetic.partial_dtype(arithmetic.DTYPES[self.dtype], "sum")
+        dtype = arithmetic.partial_dtype(arithmetic.DTYPES[self.dtype])
         return np.frombuffer(self.data, dtype)
 
 

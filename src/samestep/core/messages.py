@@ -200,7 +200,7 @@ class ResizeRequest(Record, frozen=True, tag=True):
 
 
 class Accepted(Record, frozen=True, tag=True):
-    refusal: str = ""
+    """The leader's answer to the command line."""
 
 
 ToLeader = Beat | Vote | Ask

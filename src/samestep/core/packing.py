@@ -66,7 +66,7 @@ class Pack:
         """In a contribution that stands for these leaves."""
         dtype = arithmetic.DTYPES[self.spec.dtype]
         if span[1] - span[0] > 1:
-            dtype = arithmetic.partial_dtype(dtype, self.spec.op)
+            dtype = arithmetic.partial_dtype(dtype)
         return dtype.itemsize
 
 

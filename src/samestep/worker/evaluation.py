@@ -178,7 +178,7 @@ def _leaf(values: Mapping[str, Any]) -> Sums:
                 f"with key {key!r}, one part's results pass the limit of {MAX_BYTES:,} bytes. "
                 "Return sums and counts, and write anything larger to files"
             )
-        wide = np.empty(array.size, arithmetic.partial_dtype(array.dtype, "sum"))
+        wide = np.empty(array.size, arithmetic.partial_dtype(array.dtype))
         arithmetic.fold(wide, [array.ravel()], b"\0", "sum")
         sums[key] = Value(dtype, array.shape, is_tensor(value), wide.tobytes())
     return sums

@@ -79,7 +79,7 @@ class Subtrees:
         return _Node(node.span, values, memory, True)
 
     def _added(self, left: _Node, right: _Node) -> _Node:
-        dtype = arithmetic.partial_dtype(self._dtype, self._spec.op)
+        dtype = arithmetic.partial_dtype(self._dtype)
         reusable = (each for each in (left, right) if each.scratch and each.values.dtype == dtype)
         memory = next((each.memory for each in reusable), None)
         if memory is None:
