@@ -5,8 +5,8 @@ The body may call from several threads, and they take turns: copies and sums rel
 
 import math
 import threading
-from collections.abc import Callable, Iterable
-from typing import Any, Concatenate, ParamSpec, TypeVar
+from collections.abc import Iterable
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,8 +29,6 @@ MAX_KEY_LENGTH = 1000
 _FLUSH_BYTES = 64 << 10  # Smaller ones that are not packed wait for company.
 _POOLED_BYTES = 64 << 10  # A smaller buffer is a plain array.
 _DTYPE_NAMES = {dtype: name for name, dtype in DTYPES.items()}
-_P = ParamSpec("_P")
-_R = TypeVar("_R")
 
 
 def dtype_name(name: Name, array: NDArray[Any]) -> str:
@@ -40,16 +38,6 @@ def dtype_name(name: Name, array: NDArray[Any]) -> str:
             f"key {label(name)!r} has dtype {array.dtype}; use one of {', '.join(DTYPES)}"
         )
     return dtype
-
-
-def _in_turn(
-    method: Callable[Concatenate["Run", _P], _R],
-) -> Callable[Concatenate["Run", _P], _R]:
-    def locked(run: "Run", /, *args: _P.args, **keywords: _P.kwargs) -> _R:
-        with run._turn:
-            return method(run, *args, **keywords)
-
-    return locked
 
 
 class Run:
@@ -72,21 +60,22 @@ class Run:
         self._buffers: dict[tuple[int, int], Bytes] = {}  # By address and size.
         self._results: dict[Name, tuple[NDArray[Any], bool]] = {}  # And if it is a tensor.
 
-    @_in_turn
     def buffer(self, shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[Any]:
-        size = math.prod(shape) * dtype.itemsize
-        if size > MAX_BYTES or (shape and min(shape) < 0):
-            raise UsageError(f"a buffer holds 0 to {MAX_BYTES} bytes, so shape {shape} is refused")
-        if size < _POOLED_BYTES:
-            return np.empty(shape, dtype)
-        if size < SMALL_BYTES:  # It will be copied, so the next of about its size can reuse it.
-            raw = self._session.pool.allocate(1 << (size - 1).bit_length())[:size]
-        else:
-            raw = self._session.pool.allocate(size)
-            self._buffers[raw.ctypes.data, size] = raw
-        return raw.view(dtype).reshape(shape)
+        with self._turn:
+            size = math.prod(shape) * dtype.itemsize
+            if size > MAX_BYTES or (shape and min(shape) < 0):
+                raise UsageError(
+                    f"a buffer holds 0 to {MAX_BYTES} bytes, so shape {shape} is refused"
+                )
+            if size < _POOLED_BYTES:
+                return np.empty(shape, dtype)
+            if size < SMALL_BYTES:  # It will be copied, so the next of about its size can reuse it.
+                raw = self._session.pool.allocate(1 << (size - 1).bit_length())[:size]
+            else:
+                raw = self._session.pool.allocate(size)
+                self._buffers[raw.ctypes.data, size] = raw
+            return raw.view(dtype).reshape(shape)
 
-    @_in_turn
     def contribute(
         self,
         slot: int,
@@ -97,58 +86,61 @@ class Run:
         leaves: range,
     ) -> None:
         """Takes the value of one of `leaves`, which count the group's slots from 0."""
-        self._check_open()
-        if (slot, name) in self._given:
-            raise UsageError(f"slot {slot} contributed key {label(name)!r} twice in one step")
-        array = as_array(value)
-        dtype, size = dtype_name(name, array), array.nbytes
-        if size * (len(leaves) if op == "gather" else 1) > MAX_BYTES:
-            raise UsageError(f"key {label(name)!r} is over the limit of {MAX_BYTES} bytes")
-        self._given.add((slot, name))
-        tensor = array is not value and is_tensor(value)
-        # All ranks must choose alike, and a rank that contributes nothing could not read a pack.
-        if 0 < size < SMALL_BYTES and op in OPS and not members and self._last_rank.start in leaves:
-            self._packer.add(slot, (op, dtype, len(leaves)), (name[1], array.shape, tensor), array)
-            if self._packer.ended:
-                self._send_packs()
+        with self._turn:
+            self._check_open()
+            if (slot, name) in self._given:
+                raise UsageError(f"slot {slot} contributed key {label(name)!r} twice in one step")
+            array = as_array(value)
+            dtype, size = dtype_name(name, array), array.nbytes
+            if size * (len(leaves) if op == "gather" else 1) > MAX_BYTES:
+                raise UsageError(f"key {label(name)!r} is over the limit of {MAX_BYTES} bytes")
+            self._given.add((slot, name))
+            tensor = array is not value and is_tensor(value)
+            # All ranks must choose alike, and one that contributes nothing could not read a pack.
+            from_all = not members and self._last_rank.start in leaves
+            if 0 < size < SMALL_BYTES and op in OPS and from_all:
+                field = name[1], array.shape, tensor
+                self._packer.add(slot, (op, dtype, len(leaves)), field, array)
+                if self._packer.ended:
+                    self._send_packs()
+                    self._session.flush()
+                return
+            spec = Spec(*name, op, dtype, array.shape, tensor, members, leaves.start, len(leaves))
+            self._sum(spec).add(spec.members_below(slot) - leaves.start, array, self._frozen(array))
+            if not 0 < size < _FLUSH_BYTES or op not in OPS:  # Others may be waiting for it.
                 self._session.flush()
-            return
-        spec = Spec(*name, op, dtype, array.shape, tensor, members, leaves.start, len(leaves))
-        self._sum(spec).add(spec.members_below(slot) - leaves.start, array, self._frozen(array))
-        if not 0 < size < _FLUSH_BYTES or op not in OPS:  # Others may be waiting for just this.
-            self._session.flush()
 
-    @_in_turn
     def wait_for(self, name: Name) -> None:
-        self._check_open()
-        while self._more_results and name not in self._results:
-            self._receive()
-        if name not in self._results:
-            self._packer.end_all()
-            self._send_packs()
-            self._give_up([name, *self._unmatched])
-            self._session.queue(Waiting(self._number, name))
-        while name not in self._results:
-            self._receive()
+        with self._turn:
+            self._check_open()
+            while self._more_results and name not in self._results:
+                self._receive()
+            if name not in self._results:
+                self._packer.end_all()
+                self._send_packs()
+                self._give_up([name, *self._unmatched])
+                self._session.queue(Waiting(self._number, name))
+            while name not in self._results:
+                self._receive()
 
     def result(self, name: Name) -> Any:
         array, tensor = self._results[name]
         return tensor_copy(array) if tensor else array[()] if not array.shape else array
 
-    @_in_turn
     def finish(self, state: dict[str, int], sample: int, busy_s: float) -> None:
         """Says that the body has returned, and waits for the commit."""
-        self._check_open()
-        self.open = False
-        self._packer.end_all()
-        self._send_packs()
-        self._give_up(self._sums)
-        self._sums.clear()
-        self._buffers.clear()
-        read_us, compute_us = round(self.read_s * 1e6), round((busy_s - self.read_s) * 1e6)
-        self._session.queue(Done(self._number, state, sample, read_us, compute_us))
-        while not isinstance(self._receive(), Committed):
-            pass
+        with self._turn:
+            self._check_open()
+            self.open = False
+            self._packer.end_all()
+            self._send_packs()
+            self._give_up(self._sums)
+            self._sums.clear()
+            self._buffers.clear()
+            read_us, compute_us = round(self.read_s * 1e6), round((busy_s - self.read_s) * 1e6)
+            self._session.queue(Done(self._number, state, sample, read_us, compute_us))
+            while not isinstance(self._receive(), Committed):
+                pass
 
     def release(self) -> None:
         """The program may keep a step, but that must not keep its memory."""
