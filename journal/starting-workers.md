@@ -1,4 +1,4 @@
-# Starting workers: a template for two libraries, and a rehearsal
+# Starting workers: a template for two libraries, and no rehearsal
 
 ## The problem
 
@@ -33,12 +33,58 @@ import the rest for itself, as before. One guard remains: if an import leaves a 
 file, as starting CUDA does, each fork starts a new interpreter. That has been tested with a
 stand-in for torch, and on no GPU.
 
-**A rehearsal** tells the template and a new spare what to load. A throwaway fork runs the program
-in silence, until it asks for its rank, calls `join`, or would write a file, connect or start a
-process. Programs must already bear a worker that starts at any time and is killed. At the first
-start a rehearsal ends at the import of NumPy or torch, so nothing heavy is imported twice.
+**A rehearsal** told the template and a new spare what to load (`experiments/rehearsal.py`). A
+throwaway fork ran the program in silence, until it asked for its rank, called `join`, or raised an
+audit event for a write, a connection or a process. It was fast, and we took it out: see below.
 
-## Figures
+**The script's leading imports** tell them now. Nothing of the program can have run before those.
+The template stops sooner, at the first library that it does not share, which might set a variable.
+A new spare adds `torch._dynamo`. That reads 280 variables as it loads, among them
+`TORCHINDUCTOR_USE_FAST_MATH`, so it is added only if the script has no later import and names
+nothing like `environ`.
+
+## Why the rehearsal went
+
+An independent check broke it four ways. `os.open` with `O_CREAT | O_EXCL` took a lock file, and the
+real workers waited for ever. `mkfifo` and `torch.save` raise no audit event. And libraries were let
+write as they loaded, so a program installed as a package ran with all its effects.
+
+A list of events cannot be complete, so we weighed having the kernel refuse the effects. This one
+has Landlock and seccomp. Neither was built, because refusing writes is half the problem:
+
+- A read can be an effect. It drains a fifo, and a filter on system calls cannot tell a fifo from a
+  source file. Landlock goes by folder, and a fifo may lie beside the script.
+- A program that loads its data before `join` would hold a copy more, on every machine.
+- A program whose write is refused may take another branch, and teach us other variables.
+- Older kernels would need the static way as well.
+
+The cost, on 20 cores of one AMD EPYC that others were using, one run each. The benchmark's program
+is the worst case: it imports psutil and its own modules first, and torch inside `main`. The last
+column is that program with `import numpy`, and for faults `import torch`, put at its top.
+
+| | Rehearsal | Leading imports | And libraries first |
+| --- | --- | --- | --- |
+| `recovery.py --faults machine`: the first silent machine | 2.60 s | 3.50 s | 2.47 s |
+| The second | 2.58 s | 2.56 s | 2.41 s |
+| `main_job.py`, 8 workers (goal 959 MiB) | 805 MiB | 899 MiB | 801 MiB |
+| `main_job.py`, 32 workers (goal 2,495 MiB) | 2,677 MiB | 3,066 MiB | 2,673 MiB |
+
+Another run, beside a fault test, took 5.05 s for the first silent machine.
+
+## Which variables a library sees
+
+A standby used to load every library under the variables that one worker had after its first step.
+`import torch` and then `os.environ["OMP_NUM_THREADS"] = "2"` gave first workers one thread and a
+replacement two, and the job ended in other bits. A variable that was deleted again, or made from
+the rank, did the same.
+
+Loading nothing early once any variable has changed is simpler, but setting one before the imports
+is common, and each such program would have had cold replacements. So a finder on `sys.meta_path`
+notes the variables as each import begins, for each rank, and a standby repeats that. When it gets
+its rank it compares with that rank's notes, and starts a new interpreter if they differ. The
+template takes nothing from the notes, since it could not take it back.
+
+## Figures for the template, with a rehearsal
 
 From `experiments/small_machines.py`: two machines of 8 workers and a spare, each confined to four
 cores of one AMD EPYC, with 64 MiB of state and a time-out of 2 s. A normal step takes 0.1 s. Each
@@ -64,7 +110,7 @@ A bare worker now has 8 MiB of its own, and not 23. The benchmark's have 13, wit
 lists that make its manifest. Filling the gaps in the template's heap, so that forks would write to
 fewer of its pages, saved 4 MiB in all and was dropped.
 
-A program that asks for its rank before it imports torch still finds a new spare cold: 4.4 s.
+A spare that was cold took 4.4 s.
 
 ## What is left of a killed worker's 0.2 s
 
@@ -91,8 +137,5 @@ the next five while it is written. Once a minute, that is 0.2%.
   killed workers left nothing: 31 ms a step before and 28 to 34 after each, with 7 to 10 ms of CPU
   in old and new workers alike, and 38 in the agent before and 31 after. That leaves the machines'
   drift, or spares slower than those they replaced. Neither has been shown.
-- We ended a rehearsal at any read of all the variables, since a copy hides a look at `RANK`. But
-  torch imports tqdm, which reads them all. `items()` now leaves the rank out, and a copy still
-  ends it.
-- We rehearsed only the leading imports at the first start. `import samestep` loads nothing, so a
-  script with no other import shared nothing: 2,929 MiB for the bare loop.
+- We held that a rehearsal was no worse than a worker that is killed as it starts. But that is a
+  fault, and a rehearsal happened in every job.

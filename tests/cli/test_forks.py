@@ -118,15 +118,36 @@ def test_a_new_spare_loads_only_what_the_program_cannot_affect(shell, then, load
     script = write(shell.folder / "job.py", f"import os, torch, wave\n{then}\nos.mkdir('ran')")
     standby = """
         import pathlib, sys
-        from samestep.worker.imports import load_all
+        from samestep.worker.imports import Preloaded
         sys.path[:0] = ["site-packages", "."]
-        load_all(pathlib.Path(sys.argv[1]))
+        Preloaded(pathlib.Path(sys.argv[1]))
         print(*sorted(sys.modules.keys() & {"torch", "torch._dynamo", "wave", "own", "colorsys"}))
     """
     command = [sys.executable, "-c", textwrap.dedent(standby), script]
-    env = os.environ | {"SAMESTEP_IMPORTS": "absent.json"}
+    env = os.environ | {"SAMESTEP_IMPORTS": "absent"}
     assert subprocess.check_output(command, cwd=shell.folder, env=env, text=True).split() == loaded
     assert not (shell.folder / "ran").exists()
+
+
+@pytest.mark.parametrize(("value", "early"), [("'1'", True), ("os.environ['RANK']", False)])
+def test_a_standby_is_used_only_if_its_variables_suit_the_rank(shell, value, early):
+    env = stand_in_for_torch(shell, "seen, early = os.getenv('SET'), 'RANK' not in os.environ")
+    program = f"""
+        import json, os
+        os.environ["SET"] = {value}
+        import torch, samestep
+        del os.environ["SET"]
+        print(json.dumps([os.environ["RANK"], torch.seen, torch.early]))
+    """
+    script = write(shell.folder / "job.py", program, steps=10**9)
+    run = shell.start(*RUN, "--workers", 2, script, env=env)
+    before = shell.status_when(lambda now: now.committed_steps and all(w.pid for w in now.workers))
+    shell.until(lambda: len(children(before.agents[0].pid)) == 4)
+    os.kill(before.workers[1].pid, signal.SIGKILL)
+    shell.status_when(lambda now: now.view > before.view)
+    shell.until(lambda: len(said(run)) == 3)
+    shell.run("stop", "--dir", "run")
+    assert sorted(said(run.ends_with(75)))[1:] == [["1", "1", False], ["1", "1", early]]
 
 
 def test_workers_outlive_their_template_and_leave_no_zombies(shell):

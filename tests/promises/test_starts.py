@@ -124,7 +124,6 @@ with samestep.join(data, seed=1, global_batch=1, state={"x": 0}) as job:
 """
 
 
-@pytest.mark.xfail(reason="a standby imports under the variables that a worker had at `join`")
 def test_a_replacement_loads_a_library_under_the_same_variables(shell):
     pytest.importorskip("torch")
     (shell.folder / "job.py").write_text(LATE_VARIABLE_JOB)

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import re
+import shutil
 import signal
 import time
 from contextlib import suppress
@@ -42,8 +43,8 @@ class WorkerProcesses:
         threads: int,
     ) -> None:
         self._loop, self._seats, self._threads = loop, seats, threads
-        self._imports = folder / "imports.json"
-        self._imports.unlink(missing_ok=True)  # It may be another program's.
+        self._imports = folder / "imports"
+        shutil.rmtree(self._imports, ignore_errors=True)  # They may be another program's.
         self._new_template = partial(
             Template, loop, command, imports=self._imports, threads=threads
         )
@@ -104,7 +105,7 @@ class WorkerProcesses:
             return
         self._drop_dead_standbys()
         lacking = (self._seats if spare else 1) - len(self._standbys)
-        if lacking > 0 and (spare or self._imports.exists()):
+        if lacking > 0 and (spare or any(self._imports.glob("*.json"))):
             self._standbys += [self._fork("standby") for _ in range(lacking)]
             self._spawned_at = time.monotonic()
 

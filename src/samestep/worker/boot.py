@@ -15,9 +15,10 @@ import socket
 import sys
 import time
 from pathlib import Path
+from typing import NoReturn
 
 from samestep.transport.linux import die_with
-from samestep.worker import imports
+from samestep.worker import imports, notes
 
 
 def main() -> None:
@@ -31,9 +32,13 @@ def main() -> None:
     sys.path.insert(0, str(script.parent))
     role = os.environ.pop("SAMESTEP_ROLE", None) or _serve(script, int(agent))
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
-    if role == "standby":
-        imports.load_all(script)
-    os.environ.update(json.load(sys.stdin))
+    variables = dict(os.environ)
+    notes.watch_imports()
+    preloaded = imports.Preloaded(script) if role == "standby" else None
+    place = json.loads(sys.stdin.read() or "{}")  # Empty if it was read before a restart.
+    os.environ.update(place)
+    if preloaded and not preloaded.suits_rank():
+        _restart("worker", variables | place)
     try:
         runpy.run_path(sys.argv[0], run_name="__main__")
     except Exception as error:
@@ -45,14 +50,13 @@ def main() -> None:
 def _serve(script: Path, agent: int) -> str:
     """Forks on each request. Returns only in a fork, with its role."""
     requests, at_start = socket.socket(fileno=os.dup(0)), _holdings()
-    imports.load_first(script)
+    imports.load_shared(script)
+    gc.freeze()  # Or each fork's first collection would write to, and so copy, every object.
+    forkable = _holdings() == at_start
     while True:
         role, descriptors, _, _ = socket.recv_fds(requests, 100, 4)
         if not role:
             os._exit(0)
-        imports.load_shared(script)
-        gc.freeze()  # Or each fork's first collection would write to, and so copy, every object.
-        forkable = _holdings() == at_start + len(descriptors)
         if _fork_for(agent):
             break
         for descriptor in descriptors:
@@ -65,13 +69,17 @@ def _serve(script: Path, agent: int) -> str:
     os.environ["SAMESTEP_AGENT_FD"] = str(link)
     os.write(0, b"%d" % os.getpid())
     if not forkable:
-        os.execve(sys.executable, sys.orig_argv, os.environ | {"SAMESTEP_ROLE": role.decode()})
+        _restart(role.decode(), dict(os.environ))
     # Each process would have seeded these from the system. Python reseeds its own.
     if numpy_random := sys.modules.get("numpy.random"):
         numpy_random.seed()
     if torch := sys.modules.get("torch"):
         torch.default_generator.seed()
     return role.decode()
+
+
+def _restart(role: str, variables: dict[str, str]) -> NoReturn:
+    os.execve(sys.executable, sys.orig_argv, variables | {"SAMESTEP_ROLE": role})
 
 
 def _holdings() -> int:

@@ -1,112 +1,91 @@
-"""Learning which libraries a program imports, and with which variables set, to load them early.
+"""Loading a program's libraries early, each with the variables that the program would have set.
 
-All of it is learned on this machine, from the script's text and from real workers: no name comes
-over the network, and only a worker runs any of the program. This module imports only the standard
+What to load comes from the script's text and from this machine's own workers: no name comes over
+the network, and only a worker runs any of the program. This module imports only the standard
 library, so that a program may set variables before NumPy loads.
 """
 
 import ast
-import ctypes
 import importlib
 import importlib.util
-import json
 import os
 import sys
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
-from itertools import count, takewhile
+from contextlib import suppress
+from itertools import takewhile
 from pathlib import Path
 
-Variables = dict[str, str | None]  # None for one that is unset.
+from samestep.worker import notes
 
-SHARED = "numpy", "torch", "torch._dynamo"
+SHARED = "numpy", "torch"
 """All that is loaded before a fork, with samestep itself. Any other library might keep a file, a
 random name or its rank from the time of its import, so each worker imports its own."""
 
 _IMPORTS = ast.Import, ast.ImportFrom
-_IDENTITY = "RANK", "LOCAL_RANK", "WORLD_SIZE", "SAMESTEP_AGENT_FD"
-
-
-def record_imports() -> None:
-    """Notes what this process has imported, and how its variables differ from the agent's."""
-    lines = ctypes.POINTER(ctypes.c_char_p).in_dll(ctypes.CDLL(None), "environ")
-    now = _variables(takewhile(bool, (lines[at] for at in count())))  # `os.environ` misses putenv.
-    first = _variables(Path("/proc/self/environ").read_bytes().split(b"\0"))
-    changed = {name: now.get(name) for name in now | first if now.get(name) != first.get(name)}
-    draft = _notes().with_suffix(".draft")
-    with suppress(OSError):  # On a full disk, replacements are only slower.
-        draft.touch(0o600)
-        draft.write_text(json.dumps([changed, list(sys.modules)]))
-        draft.replace(_notes())
-
-
-def load_first(script: Path) -> None:
-    """Imports those of `SHARED` that the script imports before any code could set a variable."""
-    names = _leading_imports(script)
-    known = {*sys.stdlib_module_names, *SHARED, "samestep"}
-    early = takewhile(lambda name: name.partition(".")[0] in known, names)
-    packages = (name.removeprefix("samestep.").partition(".")[0] for name in early)
-    _share(script, {}, packages)
 
 
 def load_shared(script: Path) -> None:
-    """Imports those of `SHARED` that a worker has been seen to import."""
-    _share(script, *_read_notes())
+    """Imports those of `SHARED` that the script imports before any code could set a variable."""
+    known = {*sys.stdlib_module_names, *SHARED, "samestep"}
+    early = takewhile(lambda name: name.partition(".")[0] in known, _leading_imports(script))
+    packages = (name.removeprefix("samestep.").partition(".")[0] for name in early)
+    if shared := [name for name in packages if name in SHARED]:
+        _load(script, *shared, "numpy.random", "samestep.worker.job")
 
 
-def load_all(script: Path) -> None:
+class Preloaded:
     """Imports every library that the program is known to need, but none of its own modules."""
-    variables, modules = _read_notes()
-    # The notes list modules as their imports ended. These come first, in the program's own order.
-    _load(script, variables, [*_leading_imports(script), *modules])
-    if not modules and "torch" in sys.modules and _leaves_variables_alone(script):
-        # The first optimizer imports it, which takes as long as torch did. It reads variables
-        # that change what compiled code computes.
-        _load(script, {}, ["torch._dynamo"])
-    if not modules and "numpy" in sys.modules:
-        _load(script, {}, ["samestep.worker.job"])  # The package itself loads lazily.
+
+    def __init__(self, script: Path) -> None:
+        self._followed, self._set_any = notes.of_any_rank(), False
+        for name, variables in self._followed.items():
+            if name not in sys.modules:
+                self._load_with(variables, script, name)
+        if not self._followed:
+            _guess(script)
+
+    def suits_rank(self) -> bool:
+        """Once it has a rank. The program's variables may depend on that."""
+        if own := notes.of_this_rank():
+            return all(own.get(name, used) == used for name, used in self._followed.items())
+        return not self._set_any
+
+    def _load_with(self, wanted: notes.Variables, script: Path, name: str) -> None:
+        """The program will set its variables again. Those that a library sets must stay."""
+        now = notes.variables_now()
+        if now == wanted:
+            return _load(script, name)
+        self._set_any, first = True, notes.first_variables()
+        changed = {key for key, _ in now.items() ^ wanted.items()}
+        _assign(changed, {**first, **wanted})
+        _load(script, name)
+        _assign(changed, {**first, **now})
 
 
-def _share(script: Path, variables: Variables, names: Iterable[str]) -> None:
-    if new := [name for name in names if name in SHARED and name not in sys.modules]:
-        _load(script, variables, [*new, "numpy.random", "samestep.worker.job"])
+def _guess(script: Path) -> None:
+    _load(script, *_leading_imports(script))
+    if "numpy" in sys.modules:
+        _load(script, "samestep.worker.job")  # The package itself loads lazily.
+    # The first optimizer imports this, which takes as long as torch did. It reads variables that
+    # change what compiled code computes.
+    if "torch" in sys.modules and _leaves_variables_alone(script):
+        _load(script, "torch._dynamo")
 
 
-def _notes() -> Path:
-    return Path(os.environ["SAMESTEP_IMPORTS"])
+def _load(script: Path, *names: str) -> None:
+    for name in names:
+        with suppress(Exception, SystemExit):  # The program will meet it too, and report it.
+            if _is_library(name, script):
+                importlib.import_module(name)
 
 
-def _variables(lines: Iterable[bytes]) -> dict[str, str]:
-    pairs = (os.fsdecode(line).partition("=") for line in lines)
-    return {name: value for name, _, value in pairs if name and name not in _IDENTITY}
-
-
-def _read_notes() -> tuple[Variables, list[str]]:
-    try:
-        variables, modules = json.loads(_notes().read_bytes())
-    except (OSError, ValueError):
-        return {}, []
-    return variables, modules
-
-
-def _load(script: Path, variables: Variables, names: list[str]) -> None:
-    with _set(variables):
-        for name in names:
-            with suppress(Exception, SystemExit):  # The program will meet it too, and report it.
-                if name not in sys.modules and _is_library(name, script):
-                    importlib.import_module(name)
-
-
-@contextmanager
-def _set(variables: Variables) -> Iterator[None]:
-    def assign(values: Variables) -> None:
-        for name, value in values.items():
-            os.environ.pop(name, None) if value is None else os.environ.update({name: value})
-
-    before = {name: os.environ.get(name) for name in variables}
-    assign(variables)
-    yield
-    assign(before)
+def _assign(names: Iterable[str], values: notes.Variables) -> None:
+    for name in names:
+        if (value := values.get(name)) is None:
+            os.environ.pop(name, None)
+            os.unsetenv(name)
+        else:
+            os.environ[name] = value
 
 
 def _leading_imports(script: Path) -> list[str]:

@@ -24,8 +24,8 @@ from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
 from samestep.worker.environment import describe
 from samestep.worker.evaluation import Evaluator, Function
-from samestep.worker.imports import record_imports
 from samestep.worker.mapping import map_slots
+from samestep.worker.notes import record_imports
 from samestep.worker.run import Run
 from samestep.worker.seeding import loop_seed, seed_generators
 from samestep.worker.session import Abandoned, Session, session
@@ -168,7 +168,7 @@ class Job:
             now, why = self._state.digests(0, whole=True), "Every restart runs it again"
             self._refuse_change(self._joined_with, now, "the code between `join` and the loop", why)
             self._joined_with = None
-        if self._steps_run == 1 and os.environ.get("LOCAL_RANK") == "0":
+        if self._steps_run == 1:
             record_imports()
         while not isinstance(go := self._session.receive()[0], Go):
             pass  # Results for a run that was abandoned.

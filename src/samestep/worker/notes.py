@@ -1,0 +1,89 @@
+"""Each rank's notes: the modules that its worker imported, in order, and with which variables set.
+
+A library may read a variable as it loads, so a replacement that loaded it under another value might
+compute other bits. This module imports only the standard library.
+"""
+
+import ctypes
+import json
+import os
+import sys
+from contextlib import suppress
+from functools import cache
+from itertools import count, takewhile
+from pathlib import Path
+
+Variables = dict[str, str | None]  # How they differ from the agent's. None for one that is unset.
+Notes = dict[str, Variables]  # By module, as their imports began.
+
+_OURS = "RANK", "LOCAL_RANK", "WORLD_SIZE", "SAMESTEP_AGENT_FD", "SAMESTEP_ROLE"
+_ENVIRON = ctypes.POINTER(ctypes.c_char_p).in_dll(ctypes.CDLL(None), "environ")
+_seen: Notes = {}
+
+
+class _Watcher:
+    @staticmethod
+    def find_spec(name: str, *_: object) -> None:
+        _seen.pop(name, None)  # The program had only asked whether it is installed.
+        _seen[name] = variables_now()
+
+
+def watch_imports() -> None:
+    sys.meta_path.insert(0, _Watcher)
+
+
+def record_imports() -> None:
+    """Ends the watch. Only a rank's first worker on this machine leaves notes."""
+    if _Watcher not in sys.meta_path:
+        return
+    sys.meta_path.remove(_Watcher)
+    path = _own_path()
+    draft = path.with_suffix(".draft")
+    with suppress(OSError):  # On a full disk, replacements are only slower.
+        if not path.exists():
+            path.parent.mkdir(0o700, exist_ok=True)
+            imported = {name: _seen[name] for name in list(_seen) if name in sys.modules}
+            draft.write_text(json.dumps(imported))
+            draft.replace(path)
+
+
+def of_any_rank() -> Notes:
+    return _read(min(_folder().glob("*.json"), default=None))
+
+
+def of_this_rank() -> Notes:
+    return _read(_own_path())
+
+
+def variables_now() -> Variables:
+    """From the C library, since `os.environ` misses `putenv`."""
+    return _changes(tuple(takewhile(bool, map(_ENVIRON.__getitem__, count()))))
+
+
+def first_variables() -> dict[str, str]:
+    return _parse(tuple(Path("/proc/self/environ").read_bytes().split(b"\0")))
+
+
+@cache
+def _changes(lines: tuple[bytes, ...]) -> Variables:
+    now, first = _parse(lines), first_variables()
+    return {name: now.get(name) for name in now | first if now.get(name) != first.get(name)}
+
+
+def _parse(lines: tuple[bytes, ...]) -> dict[str, str]:
+    pairs = (os.fsdecode(line).partition("=") for line in lines)
+    return {name: value for name, _, value in pairs if name and name not in _OURS}
+
+
+def _folder() -> Path:
+    return Path(os.environ["SAMESTEP_IMPORTS"])
+
+
+def _own_path() -> Path:
+    return _folder() / f"{os.environ['RANK']}-of-{os.environ['WORLD_SIZE']}.json"
+
+
+def _read(path: Path | None) -> Notes:
+    with suppress(OSError, ValueError):
+        return dict(json.loads(path.read_bytes())) if path else {}
+    return {}
