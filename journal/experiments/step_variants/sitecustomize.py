@@ -1,6 +1,6 @@
 """Ways to shorten a small step that lost. They patch commit 7d32c6c in each of a job's processes.
 
-    gcc -O2 -shared -fPIC -o /tmp/spin.so journal/experiments/step_variants/spin.c
+    (cd journal/experiments/step_variants && gcc -O2 -shared -fPIC -o spin.so spin.c)
     VARIANT=inline PYTHONPATH=journal/experiments/step_variants \
         python benchmarks/main_job.py --size 4KiB --steps 600
 """
@@ -37,7 +37,10 @@ def sync_inline():
 
 def poll_natively():
     """Without the GIL, so that the loop can stay awake while the disk's thread works."""
-    spin, sleep = ctypes.CDLL("/tmp/spin.so").spin, selectors.EpollSelector.select
+    spin, sleep = (
+        ctypes.CDLL(f"{os.path.dirname(__file__)}/spin.so").spin,
+        selectors.EpollSelector.select,
+    )
 
     def select(selector, timeout=None):
         if timeout != 0:
