@@ -89,9 +89,54 @@ with samestep.join(data, seed=1, global_batch=4, slots=4, state=None) as job:
 """
 
 
-def test_threads_that_contribute_at_once_get_right_sums_or_a_refusal(shell):
+def test_threads_that_contribute_at_once_get_right_sums(shell):
     (shell.folder / "job.py").write_text(THREADED_JOB)
-    run = shell.start("run", "--dir", "run", "--coordinators", 1, "job.py")
-    code = run.process.wait(120)
-    assert "wrong sums" not in run.out
-    assert code == 0 or (code == 2 and "thread" in run.err.splitlines()[-1]), run.err
+    assert "wrong sums" not in shell.run("run", "--dir", "run", "--coordinators", 1, "job.py").out
+
+
+STRUCK_THREADS_JOB = """
+import os, pathlib, signal
+from concurrent.futures import ThreadPoolExecutor
+import numpy as np
+import samestep
+
+SIZES = [1, 700, 20_000, 300_000, 600_000] * 4
+WORKER, AGENT = os.getpid(), os.getppid()
+FAULTS = {3: (WORKER, 9), 7: (AGENT, 9), 11: (WORKER, signal.SIGSTOP), 15: (WORKER, 9)}
+
+def body(step):
+    def give(call):
+        part, i = call
+        value = part.buffer(f"layer{i}", SIZES[i], np.float32)
+        value[...] = part.slot + i + state["steps"]
+        part.contribute(f"layer{i}", value)
+        mark = pathlib.Path(f"struck-{step.number}")
+        if step.number in FAULTS and (part.slot, i) == (2, 9) and not mark.exists():
+            mark.touch()
+            os.kill(*FAULTS[step.number])
+
+    def is_right(i):
+        return (step.result(f"layer{i}") == 15 + 6 * (i + step.number)).all()
+
+    list(pool.map(give, [(part, i) for part in step.parts for i in range(20)]))
+    return all(pool.map(is_right, range(20)))
+
+state, pool = {"steps": 0}, ThreadPoolExecutor(4)
+data = samestep.Manifest.from_counts([120])
+with samestep.join(data, seed=1, global_batch=6, slots=6, state=state) as job:
+    for step, right in job.steps(body):
+        state["steps"] += 1
+        print("right" if right else "wrong", step.number)
+"""
+
+
+@pytest.mark.parametrize(("machines", "workers"), [(1, 3), (3, 1)])
+def test_threads_may_be_waiting_when_their_attempt_is_dropped(shell, machines, workers):
+    (shell.folder / "job.py").write_text(STRUCK_THREADS_JOB)
+    shape = "--machines", machines, "--workers", workers, "--deadline", 2, "--machine-timeout", 2
+    run = shell.run("run", "--dir", "run", *shape, "job.py")
+    assert {line.partition("] ")[2] for line in run.out.splitlines()[:-1]} == {
+        f"right {step}" for step in range(20)
+    }
+    assert "crashed" not in run.err
+    assert len(list(shell.folder.glob("struck-*"))) == 4
