@@ -199,3 +199,49 @@ was replaying in order to write it again. A rank that evaluated in the last pass
 its state and the order to finish together. Its small answer was queued until its next wait, and
 there was none. The state left with it, and the replay began again. The checker takes a replay for
 progress. A donation is now sent at once.
+
+## The fifth round
+
+It covers what came after the release, 7d32c6c: packs in the explicit form, slices that follow the
+machines' speed, sums shared among threads, forked workers, staying awake, and the comparison of
+evaluations. The verdicts still come from the documents and the serial reference. This time parts
+of the implementation were read, to learn whether the workload reached them and to explain failures.
+
+**The old workload was too awkward to reach the usual path.** Every rank shuffled its calls, so
+packs would seldom agree, and few steps were either large or very short. `--mix layers` and
+`--mix brief` were added, and the old mix and its seeds left as they were. Counters patched into
+the agents and coordinators of three runs showed what the new ones reach:
+
+| Seeds | Packs offered whole | Packs taken apart on arrival | Steps with uneven slices | Waits spent awake |
+| --- | --- | --- | --- | --- |
+| 409 and 410, `layers` | 28,007 | 5,527 | 245 of 543 | 2% |
+| 411, `brief` | 42,666 | 14,410 | None | 14% |
+
+The counters were read shortly before two of those runs ended. Nothing counted shared sums.
+
+| Run | Size | Result |
+| --- | --- | --- |
+| `tests.promises`, seeds 401 to 435 but for 404 and 408, which were not run. 60 s each | 862 faults, 46,053 steps, 1.6 million results, 4,575 `status` answers | Every promise held, with no slow recovery |
+| `tests.promises.upgrade` from 7d32c6c | 9 programs. Eight were also stopped, killed, moved by their shared folder, forked and replayed | One digest for each |
+| The release's own tests of the interface, tools, PyTorch, state, core and order | 447 | 445 passed. The other two are below |
+| Short jobs, now in `test_packs.py`, `test_starts.py`, `test_evaluations.py` and `test_large_sums.py` | About 65 | **Six findings** |
+
+No seed was run twice. Those up to 420 ran before the fixes, 421 to 432 on 4d5e84d, which lacks only
+the last fix, and the rest on 13e157b.
+
+| Finding | In the release? | The fix |
+| --- | --- | --- |
+| **Wrong sums were committed**, with exit 0, when threads contributed at once. Two were given one place in a pack | Threads stopped or crashed the job, but no wrong sum was seen | They take turns |
+| **A killed worker changed the digest**, with exit 0. The program set `OMP_NUM_THREADS` after importing torch, to no effect. Its standby set it before | Yes | Each library is loaded under the variables of its own import |
+| A rehearsal took an `O_CREAT \| O_EXCL` lock, and the job hung with no fault at all. It also ran `mkfifo`, `torch.save`, and anything in an installed module | No | No rehearsals |
+| An evaluation that read its rank and returned a rounded timing was stopped | No | Only code is compared |
+| An empty disk in the place of a checkpoint's holder ended the wait for the real one, and an unseeded job stopped | No | The wait is always made |
+| A paused template and standby cost four missed deadlines, 70 s | Two deadlines | The template is replaced with the late worker |
+
+Wrong guess: that packs taken apart in a retry would be where it broke. Random faults found nothing.
+Every finding came from a short job, most of them an ordinary program that the authors had not written.
+
+**One test had been eased.** When evaluations began to compare values, `evaluating_job.py` was made
+to read `RANK` and not `job.rank`, which hid from its test that parts now ran twice with no fault. The
+release's version failed, and passes again. The other failure was the test of `Order.locate`, an
+undocumented method that was removed with its assertions.
