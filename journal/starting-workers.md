@@ -84,6 +84,12 @@ notes the variables as each import begins, for each rank, and a standby repeats 
 its rank it compares with that rank's notes, and starts a new interpreter if they differ. The
 template takes nothing from the notes, since it could not take it back.
 
+That left a rank that is new to the machine, and so has no notes. We first gave it a standby if no
+other rank had set a variable, which is wrong for `if rank == 0: os.environ[...] = ...`. Watching for
+the first `putenv` and starting again would keep the speed, but runs the start of the program twice.
+So such a rank now gets only the leading imports, as on a new spare. A program that imports late pays
+about a second more for each lost machine, where it had paid that only for a spare's first turn.
+
 ## Figures for the template, with a rehearsal
 
 From `experiments/small_machines.py`: two machines of 8 workers and a spare, each confined to four

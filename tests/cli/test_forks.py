@@ -8,6 +8,7 @@ import sys
 import textwrap
 from pathlib import Path
 
+import psutil
 import pytest
 
 RUN = "run", "--dir", "run", "--coordinators", 1
@@ -118,9 +119,9 @@ def test_a_new_spare_loads_only_what_the_program_cannot_affect(shell, then, load
     script = write(shell.folder / "job.py", f"import os, torch, wave\n{then}\nos.mkdir('ran')")
     standby = """
         import pathlib, sys
-        from samestep.worker.imports import Preloaded
+        from samestep.worker.imports import load_leading
         sys.path[:0] = ["site-packages", "."]
-        Preloaded(pathlib.Path(sys.argv[1]))
+        load_leading(pathlib.Path(sys.argv[1]))
         print(*sorted(sys.modules.keys() & {"torch", "torch._dynamo", "wave", "own", "colorsys"}))
     """
     command = [sys.executable, "-c", textwrap.dedent(standby), script]
@@ -148,6 +149,35 @@ def test_a_standby_is_used_only_if_its_variables_suit_the_rank(shell, value, ear
     shell.until(lambda: len(said(run)) == 3)
     shell.run("stop", "--dir", "run")
     assert sorted(said(run.ends_with(75)))[1:] == [["1", "1", False], ["1", "1", early]]
+
+
+def test_a_rank_that_is_new_to_a_machine_does_not_get_its_standby(shell):
+    env = stand_in_for_torch(shell, "seen = os.getenv('SET')")
+    program = """
+        import json, os
+        if os.environ["RANK"] == "0":
+            os.environ["SET"] = "1"
+        import torch, samestep
+        print(json.dumps([os.environ["RANK"], torch.seen]))
+    """
+    script = write(shell.folder / "job.py", program, steps=10**9)
+    shape = "--workers", 1, "--machines", 2, "--min-machines", 1, "--machine-timeout", 2
+    run = shell.start(*RUN, *shape, script, env=env)
+    before = shell.status_when(
+        lambda now: now.committed_steps and len([w for w in now.workers if w.pid]) == 2
+    )
+    first, second = (psutil.Process(worker.pid) for worker in before.workers)
+    shell.until(lambda: len(children(second.ppid())) == 3)
+    silent = first.parent()
+    silent.suspend()
+    shrunk = shell.status_when(lambda now: now.world_size == 1)
+    printed = len(said(run))
+    second.kill()
+    shell.status_when(lambda now: now.view > shrunk.view)
+    shell.until(lambda: len(said(run)) > printed)
+    silent.resume()
+    shell.run("stop", "--dir", "run")
+    assert {seen for rank, seen in said(run.ends_with(75)) if rank == "0"} == {"1"}
 
 
 def test_workers_outlive_their_template_and_leave_no_zombies(shell):

@@ -20,7 +20,8 @@ from typing import Literal
 
 from samestep.transport.linux import adopt_orphans, pidfd_open
 
-Role = Literal["worker", "standby"]
+Role = Literal["worker", "standby", "spare"]
+"""A standby waits to replace one of its machine's ranks. A spare may be given any rank."""
 
 _BOOT = str(files("samestep") / "worker" / "boot.py")
 _THREAD_VARIABLES = "OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS"
@@ -146,12 +147,12 @@ class Template(Process):
 
 
 class Fork(Process):
-    """It waits, with all its imports loaded if a standby, until `begin` gives it a rank."""
+    """It waits, with the imports that its role allows, until `begin` gives it a rank."""
 
     def __init__(self, loop: AbstractEventLoop, template: Template, role: Role) -> None:
         super().__init__(loop, socket.SOCK_STREAM)
         self.socket, theirs = socket.socketpair()
-        self.template = template
+        self.template, self.role = template, role
         self._once_born: Callable[[], None] = lambda: None
         template.request(role, [*self._streams, theirs.detach()])
         loop.add_reader(self._input, self._hear_pid)

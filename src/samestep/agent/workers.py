@@ -52,6 +52,7 @@ class WorkerProcesses:
         self._children: list[Process] = [self._template]
         self._workers: dict[int, _Worker] = {}
         self._standbys: list[Fork] = []
+        self._ranks_run: set[tuple[int, int]] = set()  # With their world sizes.
         self._spawned_at = time.monotonic()
         self._closing = False
         self._crash_sites: set[tuple[str, ...]] = set()
@@ -65,8 +66,7 @@ class WorkerProcesses:
         return tuple(0 if process.exited.done() else process.pid for process in processes)
 
     def start(self, seat: int, rank: int, world_size: int) -> None:
-        self._drop_dead_standbys()
-        process = self._standbys.pop(0) if self._standbys else self._fork("worker")
+        process = self._process_for(rank, world_size)
         self._spawned_at = time.monotonic()
         link = Link(
             self._loop,
@@ -104,9 +104,10 @@ class WorkerProcesses:
         if time.monotonic() - self._spawned_at < _SETTLE_S:
             return
         self._drop_dead_standbys()
-        lacking = (self._seats if spare else 1) - len(self._standbys)
+        role: Role = "spare" if spare else "standby"
+        lacking = (self._seats if spare else 1) - sum(each.role == role for each in self._standbys)
         if lacking > 0 and (spare or any(self._imports.glob("*.json"))):
-            self._standbys += [self._fork("standby") for _ in range(lacking)]
+            self._standbys += [self._fork(role) for _ in range(lacking)]
             self._spawned_at = time.monotonic()
 
     async def close(self, farewell: Farewell) -> None:
@@ -122,6 +123,17 @@ class WorkerProcesses:
             await child.exited
             for relay in child.relays:
                 relay.join(1.0)
+
+    def _process_for(self, rank: int, world_size: int) -> Fork:
+        """A standby's imports suit only a rank that has shown here which variables it sets."""
+        self._drop_dead_standbys()
+        known = (rank, world_size) in self._ranks_run
+        self._ranks_run.add((rank, world_size))
+        for process in self._standbys:
+            if known or process.role == "spare":
+                self._standbys.remove(process)
+                return process
+        return self._fork("worker")
 
     def _fork(self, role: Role) -> Fork:
         if self._template.exited.done():

@@ -34,6 +34,8 @@ def main() -> None:
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     variables = dict(os.environ)
     notes.watch_imports()
+    if role == "spare":
+        imports.load_leading(script)
     preloaded = imports.Preloaded(script) if role == "standby" else None
     place = json.loads(sys.stdin.read() or "{}")  # Empty if it was read before a restart.
     os.environ.update(place)

@@ -37,32 +37,30 @@ class Preloaded:
     """Imports every library that the program is known to need, but none of its own modules."""
 
     def __init__(self, script: Path) -> None:
-        self._followed, self._set_any = notes.of_any_rank(), False
+        self._followed = notes.of_any_rank()
         for name, variables in self._followed.items():
             if name not in sys.modules:
                 self._load_with(variables, script, name)
-        if not self._followed:
-            _guess(script)
 
     def suits_rank(self) -> bool:
         """Once it has a rank. The program's variables may depend on that."""
-        if own := notes.of_this_rank():
-            return all(own.get(name, used) == used for name, used in self._followed.items())
-        return not self._set_any
+        own = notes.of_this_rank()
+        return bool(own) and all(own.get(name, was) == was for name, was in self._followed.items())
 
     def _load_with(self, wanted: notes.Variables, script: Path, name: str) -> None:
         """The program will set its variables again. Those that a library sets must stay."""
         now = notes.variables_now()
         if now == wanted:
             return _load(script, name)
-        self._set_any, first = True, notes.first_variables()
+        first = notes.first_variables()
         changed = {key for key, _ in now.items() ^ wanted.items()}
         _assign(changed, {**first, **wanted})
         _load(script, name)
         _assign(changed, {**first, **now})
 
 
-def _guess(script: Path) -> None:
+def load_leading(script: Path) -> None:
+    """Imports what any rank would before it could set a variable."""
     _load(script, *_leading_imports(script))
     if "numpy" in sys.modules:
         _load(script, "samestep.worker.job")  # The package itself loads lazily.
