@@ -245,3 +245,31 @@ Every finding came from a short job, most of them an ordinary program that the a
 to read `RANK` and not `job.rank`, which hid from its test that parts now ran twice with no fault. The
 release's version failed, and passes again. The other failure was the test of `Order.locate`, an
 undocumented method that was removed with its assertions.
+
+## The sixth round
+
+All on 6f180bb, with everything running at once on 32 cores. No seed was run twice.
+
+| Run | Size | Result |
+| --- | --- | --- |
+| `tests.promises`, seeds 436 to 447, in all three mixes. 60 s each | 426 faults, 17,310 steps, 804,020 results, 2,339 `status` answers | Every promise held, with no slow recovery |
+| `pytest -m '' tests/promises`, and the upgrade from 7d32c6c | 108 tests | All passed, and every history ends with the release's digest |
+| `tests.simulation job` and `ledger`, with `--seeds 30000` | 60,000 seeds | None failed |
+| `tests.soak --faults 1000 --seed 60` | 3,505 steps, 484 views | The digest and the state of a run without faults |
+| One rank sets a variable before an import. Machines swap ranks by way of a spare, or a worker is killed after a shrink (`test_moves.py`) | 8 jobs | The digest of a run without faults. All 8 fail on the commit before |
+| Six threads contribute in a random order, and then read: five kinds of call, four dtypes | 6 jobs on 1 to 6 workers, half with kills | Right results, and the digest of a run without threads |
+| Other short jobs | | **Two findings** |
+
+| Finding | On 6f180bb |
+| --- | --- |
+| **A killed worker changed the digest**, with exit 0 | Rank 0 imports a library at the top. Rank 1 sets a variable, and first imports it in step 3, after its notes end. Its standby had loaded it without the variable. The last test of `test_moves.py` shows it |
+| Threads that each contribute a key and then wait for it stopped the job, with exit 3 and no fault | The manual allowed that. A waiting thread holds up the others, so two ranks can each wait for a key that the other has yet to give. It stopped all five jobs with several ranks, and neither with one. No sum was wrong |
+
+A survivor of a shrink keeps its process, and so the variables of its old rank. A job whose slot 0
+used a value that only rank 0 had set therefore ended in another digest, with exit 0, once rank 0's
+machine was gone. The manual says that `RANK` goes stale then, and to keep ranks out of results.
+
+The first version of `test_moves.py` passed on the faulty commit too. Its program put the library on
+the path itself, so no standby could load it. Only running it against the old code showed that.
+
+The changes to tests in 6f180bb and ba85815 were read, and none is less strict.
