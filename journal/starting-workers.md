@@ -90,6 +90,10 @@ the first `putenv` and starting again would keep the speed, but runs the start o
 So such a rank now gets only the leading imports, as on a new spare. A program that imports late pays
 about a second more for each lost machine, where it had paid that only for a spare's first turn.
 
+The outside check then found the next hole. A standby followed one rank's notes, and a library that
+was missing from another rank's passed the comparison, though that rank might import it later under
+its own variables. A standby now loads only what every rank on its machine has imported.
+
 ## Figures for the template, with a rehearsal
 
 From `experiments/small_machines.py`: two machines of 8 workers and a spare, each confined to four

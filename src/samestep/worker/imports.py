@@ -37,7 +37,7 @@ class Preloaded:
     """Imports every library that the program is known to need, but none of its own modules."""
 
     def __init__(self, script: Path) -> None:
-        self._followed = notes.of_any_rank()
+        self._followed = notes.of_every_rank()
         for name, variables in self._followed.items():
             if name not in sys.modules:
                 self._load_with(variables, script, name)
@@ -45,7 +45,7 @@ class Preloaded:
     def suits_rank(self) -> bool:
         """Once it has a rank. The program's variables may depend on that."""
         own = notes.of_this_rank()
-        return bool(own) and all(own.get(name, was) == was for name, was in self._followed.items())
+        return all(own.get(name) == variables for name, variables in self._followed.items())
 
     def _load_with(self, wanted: notes.Variables, script: Path, name: str) -> None:
         """The program will set its variables again. Those that a library sets must stay."""

@@ -47,8 +47,10 @@ def record_imports() -> None:
             draft.replace(path)
 
 
-def of_any_rank() -> Notes:
-    return _read(min(_folder().glob("*.json"), default=None))
+def of_every_rank() -> Notes:
+    """The modules that all of this machine's ranks imported, as one of them did."""
+    first, *others = [_read(path) for path in sorted(_folder().glob("*.json"))] or [{}]
+    return {name: first[name] for name in first if all(name in other for other in others)}
 
 
 def of_this_rank() -> Notes:
@@ -83,7 +85,7 @@ def _own_path() -> Path:
     return _folder() / f"{os.environ['RANK']}-of-{os.environ['WORLD_SIZE']}.json"
 
 
-def _read(path: Path | None) -> Notes:
+def _read(path: Path) -> Notes:
     with suppress(OSError, ValueError):
-        return dict(json.loads(path.read_bytes())) if path else {}
+        return dict(json.loads(path.read_bytes()))
     return {}
