@@ -132,7 +132,6 @@ with samestep.join(data, seed=1, global_batch=2, state=state) as job:
 """
 
 
-@pytest.mark.xfail(reason="A rank's notes end with its first step", strict=True)
 def test_a_library_that_one_rank_imports_early_and_another_late(shell):
     install_library(shell)
     (shell.folder / "job.py").write_text(LATE_IMPORT_JOB)
