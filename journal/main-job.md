@@ -70,3 +70,22 @@ No time-out is in that, so the cluster's other seconds are probably cold imports
 this host cannot show. Two short waits were found. A roll call kept a lost member on its list until the
 leader's next tick, and the time-out itself was noticed only at a tick, each up to 50 ms late. Both
 are gone. And agents that start well before the coordinators dial only every 0.5 s, which was left.
+
+## The full-size job, and a rise that was not there
+
+On 8 machines the ordinary step had risen after each fault, from 479 to 672 ms, and we suspected a
+lasting cost of recovery. On 64 machines, medians of 40 steps at a time show none:
+
+| Run | ms |
+| --- | --- |
+| Five faults | 676, 692, 670, 701, 709, 689, 691, 708, 671, 701, 641, 647, 631, 654, 639 |
+| Its twin | 693, 681, 645, 710, 658, 703, 692, 642, 631, 632, 612, 635, 630, 604, 644 |
+
+So it was probably drift, or one slow spare in a job that could not yet give it a smaller slice.
+
+The goal of 93% with a fault a minute is missed by a hair without the power loss, and by far with
+it. The two lost machines cost 4.2 and 2.3 s beyond their time-out. The benchmark imports its own
+modules first, so a spare preloads almost nothing, and its eight workers then share four cores to
+import, build a manifest and fill fresh memory. Running the program's start on a spare was built and
+taken out again (`starting-workers.md`). `experiments/target_on_one_machine.py` rehearses this run
+in network namespaces. There, with 40 one-worker machines, a lost one cost 0.2 s beyond the time-out.

@@ -57,3 +57,12 @@ its work. That will be the next limit, at a few thousand machines.
 
 We expected the first run of 1,000 agents to fail in the rush of connections, or in sending everyone a
 list of everyone. Neither happened, and nothing had to be changed for width.
+
+## On 1,000 separate machines
+
+From 1,000 agents on 230 machines we had projected a small step of 50 to 100 ms, since more messages
+would cross the network. It was 48 ms, against 53 on the shared machines, and the p99 fell from 142 to
+80: sharing cores had cost more than the network does. We had also projected that 64 MiB would take
+as long on 512 machines as on 169 (2.4 s). It took 2.9 s, and steps varied more, as the slowest of
+more machines would. The leader used 22 to 33% of a core, more than the 20% before, at 21 steps a
+second. Nothing was changed for this run either.

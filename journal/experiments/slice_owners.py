@@ -1,4 +1,4 @@
-"""Two other ways to choose who owns each slice. Neither was kept: see ../slice-owners.md.
+"""Fixed weights for the slices, and spares as their owners: see ../slice-owners.md.
 
 As a command, this is `samestep agent` with another schedule:
 
