@@ -138,3 +138,47 @@ def test_a_library_that_one_rank_imports_early_and_another_late(shell):
     calm = shell.run("run", "--dir", "calm", "--workers", 2, "job.py")
     (shell.folder / "doomed").touch()
     assert shell.run("run", "--dir", "run", "--workers", 2, "job.py").out == calm.out
+
+
+SECOND_LIBRARY_JOB = """
+import os, time
+import numpy, samestep
+os.environ["SCALE"] = "3"
+import second
+
+def function(part):
+    if state["steps"] < 3:
+        return {"x": 0}
+    import library
+    return {"x": library.scale * second.scale}
+
+state, data = {"x": 0, "steps": 0}, samestep.Manifest.from_counts([20])
+with samestep.join(data, seed=1, global_batch=2, state=state) as job:
+    for step, total in job.map_reduce(function):
+        state["x"] += total["x"]
+        state["steps"] += 1
+        if step.number == 5 and job.rank == 1 and os.path.exists("doomed"):
+            os.remove("doomed")
+            time.sleep(5)  # For a standby to get ready.
+            os.kill(os.getpid(), 9)
+"""
+
+
+def a_kill_changes_nothing(shell, second_library):
+    install_library(shell)
+    (shell.folder / "site-packages" / "second.py").write_text(second_library)
+    (shell.folder / "job.py").write_text(SECOND_LIBRARY_JOB)
+    calm = shell.run("run", "--dir", "calm", "--workers", 2, "job.py")
+    (shell.folder / "doomed").touch()
+    assert shell.run("run", "--dir", "run", "--workers", 2, "job.py").out == calm.out
+
+
+@pytest.mark.xfail(reason="On a standby the library's turn comes first", strict=True)
+def test_a_library_that_overrides_a_variable_of_the_program(shell):
+    a_kill_changes_nothing(shell, "import os; os.environ['SCALE'] = '7'; scale = 1")
+
+
+@pytest.mark.xfail(reason="A standby loads libraries before it has a place", strict=True)
+@pytest.mark.parametrize("name", ["RANK", "WORLD_SIZE"])
+def test_a_library_that_reads_its_place_in_the_job(shell, name):
+    a_kill_changes_nothing(shell, f"import os; scale = 1 + int(os.getenv('{name}', 0))")
