@@ -273,3 +273,27 @@ The first version of `test_moves.py` passed on the faulty commit too. Its progra
 the path itself, so no standby could load it. Only running it against the old code showed that.
 
 The changes to tests in 6f180bb and ba85815 were read, and none is less strict.
+
+## The seventh round
+
+All on ff1a9ea, with everything running at once on 16 cores. No seed was run twice.
+
+The sixth round's first finding is fixed: a standby loads only what every rank of its machine
+imported. The only change to a test was to drop that finding's `xfail` mark. The second changed the
+manual and not the code: every thread must now finish contributing before any asks for a result. A job
+that does so gave the digest of one without threads, on 2 and 4 workers. The job that does not still
+stops on 2 workers, with exit 3 and the keys' names.
+
+| Run | Size | Result |
+| --- | --- | --- |
+| `tests.promises`, seeds 448 to 459, in all three mixes. 60 s each | 385 faults, 24,026 steps, 970,025 results, 2,370 `status` answers | Every promise held. Seeds 453 and 457 each had a slow recovery, of 9 s, after agents lost their disks |
+| `pytest -m '' tests/promises`, and the upgrade from 7d32c6c | 117 tests | All passed, and every history ends with the release's digest |
+| Three ranks import libraries at different times and under different variables, and one or two are killed | 18 jobs | 15 kept their digest. Five of those were also run before the fix, where two lost it. The other 3 make **two findings** |
+
+In both, **a killed worker changes the digest**, with exit 0, as it does in the release. The last two
+tests of `test_moves.py` show them.
+
+| Finding | On ff1a9ea |
+| --- | --- |
+| A library reads `RANK` or `WORLD_SIZE` as it loads | A standby loads it with neither set. The page on the architecture admitted that for `RANK`, but the page on clusters promised the workers' variables |
+| A library overrides a variable that the program has just set, and another first reads it after the notes end | On a standby the library has run before the program starts, so the program's value wins |
