@@ -94,6 +94,17 @@ The outside check then found the next hole. A standby followed one rank's notes,
 was missing from another rank's passed the comparison, though that rank might import it later under
 its own variables. A standby now loads only what every rank on its machine has imported.
 
+The next check found two more: a library that overrides a variable which the program has just set,
+and one that reads `RANK`. That made five wrong results from one cause. Loading a library early moves
+it past the program's own statements, and no record of variables can make that the same thing. Our
+wrong guess was that the holes could be counted.
+
+**So the notes are gone** (`experiments/import_notes.py` keeps them). A standby runs the import
+statements that open the script, exactly as written, and nothing of the program can precede those. If
+one looks up its rank, the standby starts again and stops short of it. The cost falls on programs that
+import late: each replacement waits for those imports. With hourly crashes, even five seconds is
+0.14% of the rate.
+
 ## Figures for the template, with a rehearsal
 
 From `experiments/small_machines.py`: two machines of 8 workers and a spare, each confined to four

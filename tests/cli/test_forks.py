@@ -121,17 +121,16 @@ def test_a_new_spare_loads_only_what_the_program_cannot_affect(shell, then, load
         import pathlib, sys
         from samestep.worker.imports import load_leading
         sys.path[:0] = ["site-packages", "."]
-        load_leading(pathlib.Path(sys.argv[1]))
+        load_leading(pathlib.Path(sys.argv[1]), None, print)
         print(*sorted(sys.modules.keys() & {"torch", "torch._dynamo", "wave", "own", "colorsys"}))
     """
     command = [sys.executable, "-c", textwrap.dedent(standby), script]
-    env = os.environ | {"SAMESTEP_IMPORTS": "absent"}
-    assert subprocess.check_output(command, cwd=shell.folder, env=env, text=True).split() == loaded
+    assert subprocess.check_output(command, cwd=shell.folder, text=True).split() == loaded
     assert not (shell.folder / "ran").exists()
 
 
-@pytest.mark.parametrize(("value", "early"), [("'1'", True), ("os.environ['RANK']", False)])
-def test_a_standby_is_used_only_if_its_variables_suit_the_rank(shell, value, early):
+@pytest.mark.parametrize("value", ["'1'", "os.environ['RANK']"])
+def test_a_standby_loads_nothing_that_follows_a_statement(shell, value):
     env = stand_in_for_torch(shell, "seen, early = os.getenv('SET'), 'RANK' not in os.environ")
     program = f"""
         import json, os
@@ -148,7 +147,27 @@ def test_a_standby_is_used_only_if_its_variables_suit_the_rank(shell, value, ear
     shell.status_when(lambda now: now.view > before.view)
     shell.until(lambda: len(said(run)) == 3)
     shell.run("stop", "--dir", "run")
-    assert sorted(said(run.ends_with(75)))[1:] == [["1", "1", False], ["1", "1", early]]
+    assert sorted(said(run.ends_with(75)))[1:] == [["1", "1", False]] * 2
+
+
+@pytest.mark.parametrize("look", ["os.getenv('RANK')", "os.environ.copy().get('RANK')"])
+def test_a_standby_stops_short_of_a_library_that_asks_for_its_rank(shell, look):
+    env = stand_in_for_torch(shell, "")
+    write(shell.folder / "site-packages/plain.py", "import os; early = b'RANK' not in os.environb")
+    write(shell.folder / "site-packages/ranked.py", f"import os; rank = {look}")
+    program = """
+        import json, plain
+        import ranked, samestep
+        print(json.dumps([ranked.rank, plain.early]))
+    """
+    script = write(shell.folder / "job.py", program, steps=10**9)
+    run = shell.start(*RUN, "--workers", 2, script, env=env)
+    before = shell.status_when(lambda now: now.committed_steps and all(w.pid for w in now.workers))
+    shell.until(lambda: len(children(before.agents[0].pid)) == 4)
+    os.kill(before.workers[1].pid, signal.SIGKILL)
+    shell.until(lambda: len(said(run)) == 3)
+    shell.run("stop", "--dir", "run")
+    assert sorted(said(run.ends_with(75))) == [["0", False], ["1", False], ["1", True]]
 
 
 def test_a_rank_that_is_new_to_a_machine_does_not_get_its_standby(shell):

@@ -173,12 +173,10 @@ def a_kill_changes_nothing(shell, second_library):
     assert shell.run("run", "--dir", "run", "--workers", 2, "job.py").out == calm.out
 
 
-@pytest.mark.xfail(reason="On a standby the library's turn comes first", strict=True)
 def test_a_library_that_overrides_a_variable_of_the_program(shell):
     a_kill_changes_nothing(shell, "import os; os.environ['SCALE'] = '7'; scale = 1")
 
 
-@pytest.mark.xfail(reason="A standby loads libraries before it has a place", strict=True)
 @pytest.mark.parametrize("name", ["RANK", "WORLD_SIZE"])
 def test_a_library_that_reads_its_place_in_the_job(shell, name):
     a_kill_changes_nothing(shell, f"import os; scale = 1 + int(os.getenv('{name}', 0))")

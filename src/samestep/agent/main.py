@@ -61,7 +61,7 @@ def serve(
         agent = Agent(
             loop,
             TcpNetwork(loop, coordinators, secret, listen, policy),
-            WorkerProcesses(loop, command, folder, seats=workers, threads=threads),
+            WorkerProcesses(loop, command, seats=workers, threads=threads),
             BackgroundDisk(loop, Checkpoints([*shared, folder / FOLDER])),
         )
         host = agent.network.address.rpartition(":")[0]

@@ -15,13 +15,11 @@ from asyncio import AbstractEventLoop
 from collections.abc import Callable
 from contextlib import suppress
 from importlib.resources import files
-from pathlib import Path
 from typing import Literal
 
 from samestep.transport.linux import adopt_orphans, pidfd_open
 
-Role = Literal["worker", "standby", "spare"]
-"""A standby waits to replace one of its machine's ranks. A spare may be given any rank."""
+Role = Literal["worker", "standby"]
 
 _BOOT = str(files("samestep") / "worker" / "boot.py")
 _THREAD_VARIABLES = "OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS"
@@ -97,9 +95,7 @@ class Process:
 
 
 class Template(Process):
-    def __init__(
-        self, loop: AbstractEventLoop, command: list[str], *, imports: Path, threads: int
-    ) -> None:
+    def __init__(self, loop: AbstractEventLoop, command: list[str], *, threads: int) -> None:
         super().__init__(loop, socket.SOCK_SEQPACKET)
         adopt_orphans()
         environment = {
@@ -109,7 +105,6 @@ class Template(Process):
             "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
             **os.environ,
             **dict.fromkeys(_THREAD_VARIABLES, str(threads)),
-            "SAMESTEP_IMPORTS": str(imports),
         }
         stdin, stdout, stderr = self._streams
         self._child = subprocess.Popen(
@@ -147,12 +142,12 @@ class Template(Process):
 
 
 class Fork(Process):
-    """It waits, with the imports that its role allows, until `begin` gives it a rank."""
+    """It waits, with the script's leading imports loaded if a standby, until it is given a rank."""
 
     def __init__(self, loop: AbstractEventLoop, template: Template, role: Role) -> None:
         super().__init__(loop, socket.SOCK_STREAM)
         self.socket, theirs = socket.socketpair()
-        self.template, self.role = template, role
+        self.template = template
         self._once_born: Callable[[], None] = lambda: None
         template.request(role, [*self._streams, theirs.detach()])
         loop.add_reader(self._input, self._hear_pid)

@@ -4,12 +4,10 @@ import asyncio
 import logging
 import os
 import re
-import shutil
 import signal
 import time
 from contextlib import suppress
 from functools import partial
-from pathlib import Path
 
 from samestep.agent.cores import confine
 from samestep.agent.process import Fork, Process, Role, Template
@@ -37,22 +35,16 @@ class WorkerProcesses:
         self,
         loop: asyncio.AbstractEventLoop,
         command: list[str],
-        folder: Path,
         *,
         seats: int,
         threads: int,
     ) -> None:
         self._loop, self._seats, self._threads = loop, seats, threads
-        self._imports = folder / "imports"
-        shutil.rmtree(self._imports, ignore_errors=True)  # They may be another program's.
-        self._new_template = partial(
-            Template, loop, command, imports=self._imports, threads=threads
-        )
+        self._new_template = partial(Template, loop, command, threads=threads)
         self._template = self._new_template()
         self._children: list[Process] = [self._template]
         self._workers: dict[int, _Worker] = {}
         self._standbys: list[Fork] = []
-        self._ranks_run: set[tuple[int, int]] = set()  # With their world sizes.
         self._spawned_at = time.monotonic()
         self._closing = False
         self._crash_sites: set[tuple[str, ...]] = set()
@@ -66,7 +58,8 @@ class WorkerProcesses:
         return tuple(0 if process.exited.done() else process.pid for process in processes)
 
     def start(self, seat: int, rank: int, world_size: int) -> None:
-        process = self._process_for(rank, world_size)
+        self._drop_dead_standbys()
+        process = self._standbys.pop(0) if self._standbys else self._fork("worker")
         self._spawned_at = time.monotonic()
         link = Link(
             self._loop,
@@ -99,15 +92,14 @@ class WorkerProcesses:
             worker.link.send(envelope, file=region)
 
     def keep_standbys(self, *, spare: bool) -> None:
-        """A spare machine has one for each seat. Any other has one, once it knows the imports."""
+        """A spare machine has one for each seat. Any other has one, once its workers run."""
         self._reap_orphans()
         if time.monotonic() - self._spawned_at < _SETTLE_S:
             return
         self._drop_dead_standbys()
-        role: Role = "spare" if spare else "standby"
-        lacking = (self._seats if spare else 1) - sum(each.role == role for each in self._standbys)
-        if lacking > 0 and (spare or any(self._imports.glob("*.json"))):
-            self._standbys += [self._fork(role) for _ in range(lacking)]
+        lacking = (self._seats if spare else 1) - len(self._standbys)
+        if lacking > 0 and (spare or self._member.crew.holds is not None):
+            self._standbys += [self._fork("standby") for _ in range(lacking)]
             self._spawned_at = time.monotonic()
 
     async def close(self, farewell: Farewell) -> None:
@@ -123,17 +115,6 @@ class WorkerProcesses:
             await child.exited
             for relay in child.relays:
                 relay.join(1.0)
-
-    def _process_for(self, rank: int, world_size: int) -> Fork:
-        """A standby's imports suit only a rank that has shown here which variables it sets."""
-        self._drop_dead_standbys()
-        known = (rank, world_size) in self._ranks_run
-        self._ranks_run.add((rank, world_size))
-        for process in self._standbys:
-            if known or process.role == "spare":
-                self._standbys.remove(process)
-                return process
-        return self._fork("worker")
 
     def _fork(self, role: Role) -> Fork:
         if self._template.exited.done():

@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from samestep.transport.linux import die_with
-from samestep.worker import imports, notes
+from samestep.worker import imports
 
 
 def main() -> None:
@@ -32,21 +32,25 @@ def main() -> None:
     sys.path.insert(0, str(script.parent))
     role = os.environ.pop("SAMESTEP_ROLE", None) or _serve(script, int(agent))
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
-    variables = dict(os.environ)
-    notes.watch_imports()
-    if role == "spare":
-        imports.load_leading(script)
-    preloaded = imports.Preloaded(script) if role == "standby" else None
-    place = json.loads(sys.stdin.read() or "{}")  # Empty if it was read before a restart.
-    os.environ.update(place)
-    if preloaded and not preloaded.suits_rank():
-        _restart("worker", variables | place)
+    if role == "standby":
+        _preload(script)
+    os.environ.update(json.loads(sys.stdin.read() or "{}"))  # Empty if the agent has gone.
     try:
         runpy.run_path(sys.argv[0], run_name="__main__")
     except Exception as error:
         from samestep.worker.session import report_crash
 
         report_crash(error)
+
+
+def _preload(script: Path) -> None:
+    """A library that needs its rank cannot be unloaded, so start again and stop short of it."""
+    limit, variables = os.environ.pop("SAMESTEP_IMPORTS", None), dict(os.environ)
+    imports.load_leading(
+        script,
+        None if limit is None else int(limit),
+        lambda count: _restart("standby", variables | {"SAMESTEP_IMPORTS": str(count)}),
+    )
 
 
 def _serve(script: Path, agent: int) -> str:

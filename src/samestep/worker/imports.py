@@ -1,104 +1,92 @@
-"""Loading a program's libraries early, each with the variables that the program would have set.
+"""Loading a program's libraries before it has a rank.
 
-What to load comes from the script's text and from this machine's own workers: no name comes over
-the network, and only a worker runs any of the program. This module imports only the standard
-library, so that a program may set variables before NumPy loads.
+Only the script's leading imports are loaded, since no code of the program could have come before
+them. Any later library might see other variables than it does in a first worker, and compute other
+bits. This module imports only the standard library, so that a program may configure NumPy.
 """
 
 import ast
-import importlib
 import importlib.util
 import os
 import sys
-from collections.abc import Iterable, Iterator
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
 from itertools import takewhile
 from pathlib import Path
-
-from samestep.worker import notes
+from typing import Any
 
 SHARED = "numpy", "torch"
 """All that is loaded before a fork, with samestep itself. Any other library might keep a file, a
 random name or its rank from the time of its import, so each worker imports its own."""
 
-_IMPORTS = ast.Import, ast.ImportFrom
+_PLACE = "RANK", "LOCAL_RANK", "WORLD_SIZE"
 
 
 def load_shared(script: Path) -> None:
-    """Imports those of `SHARED` that the script imports before any code could set a variable."""
+    """Imports those of `SHARED` that the script imports before any other installed library."""
     known = {*sys.stdlib_module_names, *SHARED, "samestep"}
-    early = takewhile(lambda name: name.partition(".")[0] in known, _leading_imports(script))
+    early = takewhile(lambda name: name.partition(".")[0] in known, _imported(_leading(script)))
     packages = (name.removeprefix("samestep.").partition(".")[0] for name in early)
     if shared := [name for name in packages if name in SHARED]:
-        _load(script, *shared, "numpy.random", "samestep.worker.job")
+        _load(*shared, "numpy.random", "samestep.worker.job")
 
 
-class Preloaded:
-    """Imports every library that the program is known to need, but none of its own modules."""
+def load_leading(script: Path, limit: int | None, too_far: Callable[[int], object]) -> None:
+    """Runs the script's first `limit` imports.
 
-    def __init__(self, script: Path) -> None:
-        self._followed = notes.of_every_rank()
-        for name, variables in self._followed.items():
-            if name not in sys.modules:
-                self._load_with(variables, script, name)
-
-    def suits_rank(self) -> bool:
-        """Once it has a rank. The program's variables may depend on that."""
-        own = notes.of_this_rank()
-        return all(own.get(name) == variables for name, variables in self._followed.items())
-
-    def _load_with(self, wanted: notes.Variables, script: Path, name: str) -> None:
-        """The program will set its variables again. Those that a library sets must stay."""
-        now = notes.variables_now()
-        if now == wanted:
-            return _load(script, name)
-        first = notes.first_variables()
-        changed = {key for key, _ in now.items() ^ wanted.items()}
-        _assign(changed, {**first, **wanted})
-        _load(script, name)
-        _assign(changed, {**first, **now})
-
-
-def load_leading(script: Path) -> None:
-    """Imports what any rank would before it could set a variable."""
-    _load(script, *_leading_imports(script))
+    If one asks for its place in the job, `too_far` gets the number of those before it.
+    """
+    for count, statement in enumerate(_leading(script)[:limit]):
+        with _watching_place(partial(too_far, count)), suppress(Exception, SystemExit):
+            exec(compile(ast.Module([statement], []), script, "exec"), {})
     if "numpy" in sys.modules:
-        _load(script, "samestep.worker.job")  # The package itself loads lazily.
+        _load("samestep.worker.job")  # The package itself loads lazily.
     # The first optimizer imports this, which takes as long as torch did. It reads variables that
     # change what compiled code computes.
-    if "torch" in sys.modules and _leaves_variables_alone(script):
-        _load(script, "torch._dynamo")
+    if limit is None and "torch" in sys.modules and _leaves_variables_alone(script):
+        _load("torch._dynamo")
 
 
-def _load(script: Path, *names: str) -> None:
+def _load(*names: str) -> None:
     for name in names:
         with suppress(Exception, SystemExit):  # The program will meet it too, and report it.
-            if _is_library(name, script):
-                importlib.import_module(name)
+            importlib.import_module(name)
 
 
-def _assign(names: Iterable[str], values: notes.Variables) -> None:
-    for name in names:
-        if (value := values.get(name)) is None:
-            os.environ.pop(name, None)
-            os.unsetenv(name)
-        else:
-            os.environ[name] = value
+@contextmanager
+def _watching_place(asked: Callable[[], object]) -> Iterator[None]:
+    plain: Any = type(os.environ)
+
+    class Watched(plain):  # type: ignore[misc]
+        def __getitem__(self, name: str) -> object:
+            return asked() if name in _PLACE else super().__getitem__(name)
+
+        def keys(self) -> object:  # How every copy of the variables is made.
+            return asked()
+
+    os.environ.__class__ = Watched
+    yield
+    os.environ.__class__ = plain
 
 
-def _leading_imports(script: Path) -> list[str]:
-    """The libraries that the script imports before it runs any code of its own."""
+def _leading(script: Path) -> list[ast.stmt]:
+    """The statements that import libraries before the script runs any code of its own."""
     module = _parse(script)
-    statements = module.body[ast.get_docstring(module) is not None :]
-    leading = takewhile(lambda node: isinstance(node, _IMPORTS), statements)
-    return list(takewhile(lambda name: _is_library(name, script), _imported(leading)))
+    found: list[ast.stmt] = []
+    for node in module.body[ast.get_docstring(module) is not None :]:
+        for each in [ast.Import([a]) for a in node.names] if type(node) is ast.Import else [node]:
+            if not any(_is_library(name, script) for name in _imported([each])):
+                return found
+            found.append(ast.copy_location(each, node))
+    return found
 
 
 def _leaves_variables_alone(script: Path) -> bool:
     """Whether it has only its leading imports, and names nothing like `environ` or `putenv`."""
     module = _parse(script)
-    imported = list(_imported(ast.walk(module)))
-    return imported == _leading_imports(script) and "env" not in ast.unparse(module).lower()
+    only_leading = list(_imported(ast.walk(module))) == list(_imported(_leading(script)))
+    return only_leading and "env" not in ast.unparse(module).lower()
 
 
 def _parse(script: Path) -> ast.Module:

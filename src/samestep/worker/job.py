@@ -25,7 +25,6 @@ from samestep.data.manifest import Manifest
 from samestep.worker.environment import describe
 from samestep.worker.evaluation import Evaluator, Function
 from samestep.worker.mapping import map_slots
-from samestep.worker.notes import record_imports
 from samestep.worker.run import Run
 from samestep.worker.seeding import loop_seed, seed_generators
 from samestep.worker.session import Abandoned, Session, session
@@ -76,7 +75,6 @@ class Job:
             raise UsageError("a program may call `samestep.join` only once")
         self._session, self._order, self._feed, self._state = link, order, feed, state
         self._finished = False
-        self._steps_run = 0
         link.state = state
         link.queue(Joined(start))
         admit, snapshot = link.receive()
@@ -168,8 +166,6 @@ class Job:
             now, why = self._state.digests(0, whole=True), "Every restart runs it again"
             self._refuse_change(self._joined_with, now, "the code between `join` and the loop", why)
             self._joined_with = None
-        if self._steps_run == 1:
-            record_imports()
         while not isinstance(go := self._session.receive()[0], Go):
             pass  # Results for a run that was abandoned.
         task, number = go.assignment.task, go.assignment.step
@@ -190,7 +186,7 @@ class Job:
             committed = []
         finally:
             run.release()
-        self._session.in_body, self._steps_run = False, self._steps_run + 1
+        self._session.in_body = False
         self._session.pool.age()
         self._evaluator.reached(number + bool(committed))
         seed_generators(loop_seed(self._order.seed, number))

@@ -1,17 +1,24 @@
-"""Each rank's notes: the modules that its worker imported, in order, and with which variables set.
+"""Preloading whatever earlier workers imported. It lost: see ../starting-workers.md.
+
+Each rank's notes hold the modules that its worker imported, in order, and with which
+variables set.
 
 A library may read a variable as it loads, so a replacement that loaded it under another value might
 compute other bits. This module imports only the standard library.
 """
 
 import ctypes
+import importlib
 import json
 import os
 import sys
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import cache
 from itertools import count, takewhile
 from pathlib import Path
+
+from samestep.worker.imports import _is_library
 
 Variables = dict[str, str | None]  # How they differ from the agent's. None for one that is unset.
 Notes = dict[str, Variables]  # By module, as their imports began.
@@ -89,3 +96,45 @@ def _read(path: Path) -> Notes:
     with suppress(OSError, ValueError):
         return dict(json.loads(path.read_bytes()))
     return {}
+
+
+class Preloaded:
+    """Imports every library that the program is known to need, but none of its own modules."""
+
+    def __init__(self, script: Path) -> None:
+        self._followed = of_every_rank()
+        for name, variables in self._followed.items():
+            if name not in sys.modules:
+                self._load_with(variables, script, name)
+
+    def suits_rank(self) -> bool:
+        """Once it has a rank. The program's variables may depend on that."""
+        own = of_this_rank()
+        return all(own.get(name) == variables for name, variables in self._followed.items())
+
+    def _load_with(self, wanted: Variables, script: Path, name: str) -> None:
+        """The program will set its variables again. Those that a library sets must stay."""
+        now = variables_now()
+        if now == wanted:
+            return _load(script, name)
+        first = first_variables()
+        changed = {key for key, _ in now.items() ^ wanted.items()}
+        _assign(changed, {**first, **wanted})
+        _load(script, name)
+        _assign(changed, {**first, **now})
+
+
+def _load(script: Path, *names: str) -> None:
+    for name in names:
+        with suppress(Exception, SystemExit):  # The program will meet it too, and report it.
+            if _is_library(name, script):
+                importlib.import_module(name)
+
+
+def _assign(names: Iterable[str], values: Variables) -> None:
+    for name in names:
+        if (value := values.get(name)) is None:
+            os.environ.pop(name, None)
+            os.unsetenv(name)
+        else:
+            os.environ[name] = value
