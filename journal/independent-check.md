@@ -297,3 +297,36 @@ tests of `test_moves.py` show them.
 | --- | --- |
 | A library reads `RANK` or `WORLD_SIZE` as it loads | A standby loads it with neither set. The page on the architecture admitted that for `RANK`, but the page on clusters promised the workers' variables |
 | A library overrides a variable that the program has just set, and another first reads it after the notes end | On a standby the library has run before the program starts, so the program's value wins |
+
+## The eighth round
+
+All on 8d87884, with everything running at once on 32 cores. No seed was run twice.
+
+Both of the seventh round's findings are fixed: a standby runs only the imports that open the script,
+and stops short of one that asks for its place. Their tests lost only their `xfail` marks.
+
+| Run | Size | Result |
+| --- | --- | --- |
+| `tests.promises`, seeds 460 to 471, in all three mixes. 60 s each | 395 faults, 13,157 steps, 635,699 results, 2,257 `status` answers | Every promise held, with no slow recovery |
+| `pytest -m '' tests/promises`, and the upgrade from 7d32c6c | 120 tests | All passed, and every history ends with the release's digest |
+| `tests.soak --faults 1000 --seed 61` | 1,003 faults, 4,535 steps, 449 views | The digest and the state of a run without faults |
+| The seventh round's short jobs | 18 jobs | All kept their digest |
+| New short jobs, each with no fault, a killed worker and a move to a spare | 13 jobs | 9 kept their digest. The other 4 are **findings** |
+
+In each finding **a killed worker changes the digest**, with exit 0. So does a move to a spare, except
+in the last, where a machine's one worker had all the cores. `test_standbys.py` shows them.
+
+| Finding | On 8d87884 | In the release |
+| --- | --- | --- |
+| The program calls a library's function that sets `TORCH_COMPILE_DISABLE`, and then `torch.compile` | The script's text names no variable, so a standby loads `torch._dynamo` first. The manual says that it runs nothing but the imports | **Right** |
+| A library looks for a file beside `__main__.__file__` as it loads | In a standby that is `boot.py` | The same |
+| A library copies `os.environ.items()` as it loads, and uses `WORLD_SIZE` | The standby does not notice that copy | The same |
+| A library counts its cores with `sched_getaffinity` as it loads | A first worker is confined to its share before its imports, and a standby after them | The same |
+
+One of the nine lost its standby: a library changed the working folder, so the script was not found.
+The next worker finished the job. The first attempt at the moves killed the agent, which `run` restarted
+before any spare was used, so they were made again with a paused one.
+
+**One test had become weaker.** `test_a_standby_loads_nothing_that_follows_a_statement` passes even if
+a standby is made to run every import, because its library looks for `RANK`, which now stops a standby
+by itself. With `os.environb` it fails as it should. Three other tests do notice that change.
