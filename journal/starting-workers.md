@@ -105,6 +105,13 @@ one looks up its rank, the standby starts again and stops short of it. The cost 
 import late: each replacement waits for those imports. With hourly crashes, even five seconds is
 0.14% of the rate.
 
+**Then the standbys went too** (`experiments/leading_imports.py`). Even the leading imports saw another
+world in one: another `__main__`, other cores, and no rank in `os.environ.items()`. Our own guess at
+`torch._dynamo` changed real torch's bits. That was nine wrong results from one cause, and each patch
+had been found wanting within ten minutes. Now every worker is the same fork of the same template, so
+there is no difference left to find. That is the rule we should have begun with. With torch imported
+first, a killed worker costs what it did. Imported late, it costs the import, about 1.4 s.
+
 ## Figures for the template, with a rehearsal
 
 From `experiments/small_machines.py`: two machines of 8 workers and a spare, each confined to four

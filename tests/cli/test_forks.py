@@ -3,8 +3,6 @@
 import json
 import os
 import signal
-import subprocess
-import sys
 import textwrap
 from pathlib import Path
 
@@ -104,34 +102,9 @@ def test_an_import_that_holds_a_thread_or_a_file_is_not_shared(shell, holds):
     assert said(shell.run(*RUN, "--workers", 2, script, env=env)) == [True, True]
 
 
-@pytest.mark.parametrize(
-    ("then", "loaded"),
-    [
-        ("", ["torch", "torch._dynamo", "wave"]),
-        ("os.environ['TORCHINDUCTOR_USE_FAST_MATH'] = '1'", ["torch", "wave"]),
-        ("import own, colorsys", ["torch", "wave"]),
-    ],
-)
-def test_a_new_spare_loads_only_what_the_program_cannot_affect(shell, then, loaded):
-    write(shell.folder / "own.py", "")
-    write(shell.folder / "site-packages/torch/__init__.py", "")
-    write(shell.folder / "site-packages/torch/_dynamo.py", "")
-    script = write(shell.folder / "job.py", f"import os, torch, wave\n{then}\nos.mkdir('ran')")
-    standby = """
-        import pathlib, sys
-        from samestep.worker.imports import load_leading
-        sys.path[:0] = ["site-packages", "."]
-        load_leading(pathlib.Path(sys.argv[1]), None, print)
-        print(*sorted(sys.modules.keys() & {"torch", "torch._dynamo", "wave", "own", "colorsys"}))
-    """
-    command = [sys.executable, "-c", textwrap.dedent(standby), script]
-    assert subprocess.check_output(command, cwd=shell.folder, text=True).split() == loaded
-    assert not (shell.folder / "ran").exists()
-
-
 @pytest.mark.parametrize("value", ["'1'", "os.environ['RANK']"])
-def test_a_standby_loads_nothing_that_follows_a_statement(shell, value):
-    env = stand_in_for_torch(shell, "seen, early = os.getenv('SET'), 'RANK' not in os.environ")
+def test_a_replacement_loads_nothing_ahead_of_the_program(shell, value):
+    env = stand_in_for_torch(shell, "seen, early = os.getenv('SET'), b'RANK' not in os.environb")
     program = f"""
         import json, os
         os.environ["SET"] = {value}
@@ -142,7 +115,6 @@ def test_a_standby_loads_nothing_that_follows_a_statement(shell, value):
     script = write(shell.folder / "job.py", program, steps=10**9)
     run = shell.start(*RUN, "--workers", 2, script, env=env)
     before = shell.status_when(lambda now: now.committed_steps and all(w.pid for w in now.workers))
-    shell.until(lambda: len(children(before.agents[0].pid)) == 4)
     os.kill(before.workers[1].pid, signal.SIGKILL)
     shell.status_when(lambda now: now.view > before.view)
     shell.until(lambda: len(said(run)) == 3)
@@ -151,7 +123,7 @@ def test_a_standby_loads_nothing_that_follows_a_statement(shell, value):
 
 
 @pytest.mark.parametrize("look", ["os.getenv('RANK')", "os.environ.copy().get('RANK')"])
-def test_a_standby_stops_short_of_a_library_that_asks_for_its_rank(shell, look):
+def test_a_replacement_has_its_rank_before_any_library_that_is_not_shared(shell, look):
     env = stand_in_for_torch(shell, "")
     write(shell.folder / "site-packages/plain.py", "import os; early = b'RANK' not in os.environb")
     write(shell.folder / "site-packages/ranked.py", f"import os; rank = {look}")
@@ -163,14 +135,13 @@ def test_a_standby_stops_short_of_a_library_that_asks_for_its_rank(shell, look):
     script = write(shell.folder / "job.py", program, steps=10**9)
     run = shell.start(*RUN, "--workers", 2, script, env=env)
     before = shell.status_when(lambda now: now.committed_steps and all(w.pid for w in now.workers))
-    shell.until(lambda: len(children(before.agents[0].pid)) == 4)
     os.kill(before.workers[1].pid, signal.SIGKILL)
     shell.until(lambda: len(said(run)) == 3)
     shell.run("stop", "--dir", "run")
-    assert sorted(said(run.ends_with(75))) == [["0", False], ["1", False], ["1", True]]
+    assert sorted(said(run.ends_with(75))) == [["0", False], ["1", False], ["1", False]]
 
 
-def test_a_rank_that_is_new_to_a_machine_does_not_get_its_standby(shell):
+def test_a_rank_that_is_new_to_a_machine_sets_its_own_variables(shell):
     env = stand_in_for_torch(shell, "seen = os.getenv('SET')")
     program = """
         import json, os
@@ -186,7 +157,6 @@ def test_a_rank_that_is_new_to_a_machine_does_not_get_its_standby(shell):
         lambda now: now.committed_steps and len([w for w in now.workers if w.pid]) == 2
     )
     first, second = (psutil.Process(worker.pid) for worker in before.workers)
-    shell.until(lambda: len(children(second.ppid())) == 3)
     silent = first.parent()
     silent.suspend()
     shrunk = shell.status_when(lambda now: now.world_size == 1)
@@ -223,11 +193,9 @@ def test_a_template_that_hangs_is_replaced(shell):
     run = shell.start(*RUN, "--workers", 2, "--deadline", 0.5, *shell.endless)
     before = shell.status_when(lambda now: now.committed_steps and all(w.pid for w in now.workers))
     agent, workers = before.agents[0].pid, {each.pid for each in before.workers}
-    shell.until(lambda: len(children(agent)) == 4)
-    template, standby = (pid for pid in children(agent) if pid not in workers)
+    (template,) = set(children(agent)) - workers
     os.kill(template, signal.SIGSTOP)
-    for pid in standby, max(workers):
-        os.kill(pid, signal.SIGKILL)
+    os.kill(max(workers), signal.SIGKILL)
     steps = shell.status_when(lambda now: now.view > before.view).committed_steps
     shell.status_when(lambda now: now.committed_steps > steps)
     shell.run("stop", "--dir", "run")

@@ -32,7 +32,6 @@ def a_kill_changes_nothing(shell, library, imports="library", setup="value = lib
     assert shell.run("run", "--dir", "run", "--workers", 2, "job.py").out == calm.out
 
 
-@pytest.mark.xfail(reason="A standby loads torch._dynamo out of turn", strict=True)
 def test_a_function_of_a_library_that_configures_torch(shell):
     pytest.importorskip("torch")
     library = "def no_compiling(): os.environ['TORCH_COMPILE_DISABLE'] = '1'"
@@ -44,19 +43,16 @@ def test_a_function_of_a_library_that_configures_torch(shell):
     a_kill_changes_nothing(shell, library, "torch, library", setup, wait=15)
 
 
-@pytest.mark.xfail(reason="In a standby the main module is not yet the script", strict=True)
 def test_a_library_that_looks_beside_the_script(shell):
     beside = "os.path.join(os.path.dirname(__main__.__file__), 'site-packages')"
     a_kill_changes_nothing(shell, f"x = int(os.path.exists({beside}))")
 
 
-@pytest.mark.xfail(reason="A standby does not notice this copy", strict=True)
 def test_a_library_that_copies_the_variables_one_by_one(shell):
     copy = "{name.lower(): value for name, value in os.environ.items()}"
     a_kill_changes_nothing(shell, f"x = int({copy}.get('world_size', 1))")
 
 
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="Workers would share all the cores")
-@pytest.mark.xfail(reason="A standby gets its share of the cores after its imports", strict=True)
 def test_a_library_that_counts_its_cores(shell):
     a_kill_changes_nothing(shell, "x = len(os.sched_getaffinity(0))")

@@ -104,7 +104,7 @@ class Agent:
                 await asyncio.wait([self._farewell], timeout=min(policy.beat_s / 2, 0.1))
                 self.now()
                 member.tick()
-                self.workers.keep_standbys(spare=member.place is None and member.view is not None)
+                self.workers.tend()
             farewell = self._farewell.result()
             failed = farewell.code not in (Exit.FINISHED, Exit.STOPPED, Exit.INTERRUPTED)
             level = logging.ERROR if failed and not quiet_end else logging.INFO

@@ -15,11 +15,8 @@ from asyncio import AbstractEventLoop
 from collections.abc import Callable
 from contextlib import suppress
 from importlib.resources import files
-from typing import Literal
 
 from samestep.transport.linux import adopt_orphans, pidfd_open
-
-Role = Literal["worker", "standby"]
 
 _BOOT = str(files("samestep") / "worker" / "boot.py")
 _THREAD_VARIABLES = "OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS"
@@ -32,7 +29,7 @@ class Process:
     def __init__(self, loop: AbstractEventLoop, kind: socket.SocketKind) -> None:
         self.pid = 0
         self.on_exit: Callable[[int], None] = lambda code: None
-        self.label: Callable[[], str] = lambda: "standby"
+        self.label: Callable[[], str] = lambda: "template"
         self.exited = loop.create_future()
         self._loop = loop
         self._input, theirs = socket.socketpair(type=kind)
@@ -118,38 +115,37 @@ class Template(Process):
         _close(self._streams)
         self._watch(self._child.pid)
         self._input.setblocking(False)
-        self._requests: list[tuple[Role, list[int]]] = []
+        self._requests: list[list[int]] = []
 
-    def request(self, role: Role, descriptors: list[int]) -> None:
+    def request(self, descriptors: list[int]) -> None:
         """Takes over the descriptors. If it dies first, they are closed with no fork."""
-        self._requests.append((role, descriptors))
+        self._requests.append(descriptors)
         self._send()
 
     def _send(self) -> None:
         while self._requests:
-            role, descriptors = self._requests[0]
             try:
-                socket.send_fds(self._input, [role.encode()], descriptors)
+                socket.send_fds(self._input, [b"fork"], self._requests[0])
             except BlockingIOError:
                 self._loop.call_later(0.01, self._send)
                 return
             except OSError:
                 pass
-            _close(self._requests.pop(0)[1])
+            _close(self._requests.pop(0))
 
     def _wait(self) -> int:
         return self._child.wait()
 
 
 class Fork(Process):
-    """It waits, with the script's leading imports loaded if a standby, until it is given a rank."""
+    """A worker. It waits until `begin` gives it a rank."""
 
-    def __init__(self, loop: AbstractEventLoop, template: Template, role: Role) -> None:
+    def __init__(self, loop: AbstractEventLoop, template: Template) -> None:
         super().__init__(loop, socket.SOCK_STREAM)
         self.socket, theirs = socket.socketpair()
         self.template = template
         self._once_born: Callable[[], None] = lambda: None
-        template.request(role, [*self._streams, theirs.detach()])
+        template.request([*self._streams, theirs.detach()])
         loop.add_reader(self._input, self._hear_pid)
 
     def begin(self, variables: dict[str, str], prepare: Callable[[int], None]) -> None:

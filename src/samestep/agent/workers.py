@@ -1,4 +1,4 @@
-"""A machine's worker processes, and the standbys that wait to replace them."""
+"""A machine's worker processes. First ones and replacements are all forks of one template."""
 
 import asyncio
 import logging
@@ -10,7 +10,7 @@ from contextlib import suppress
 from functools import partial
 
 from samestep.agent.cores import confine
-from samestep.agent.process import Fork, Process, Role, Template
+from samestep.agent.process import Fork, Process, Template
 from samestep.core.errors import Exit
 from samestep.core.messages import Farewell
 from samestep.core.worker_messages import Crashing, FromWorker, ToWorker
@@ -21,7 +21,7 @@ from samestep.transport.post import Envelope, Post
 
 log = logging.getLogger(__name__)
 _FRAME = re.compile(r'File ".*", line \d+')
-_SETTLE_S = 1.0  # A new standby's imports should not compete with a recovery.
+_RETRY_S = 1.0  # Between templates, in case each one dies at once.
 _GRACE_S = 5.0  # For workers to run their `finally` blocks when the job ends early.
 
 
@@ -44,7 +44,6 @@ class WorkerProcesses:
         self._template = self._new_template()
         self._children: list[Process] = [self._template]
         self._workers: dict[int, _Worker] = {}
-        self._standbys: list[Fork] = []
         self._spawned_at = time.monotonic()
         self._closing = False
         self._crash_sites: set[tuple[str, ...]] = set()
@@ -58,9 +57,7 @@ class WorkerProcesses:
         return tuple(0 if process.exited.done() else process.pid for process in processes)
 
     def start(self, seat: int, rank: int, world_size: int) -> None:
-        self._drop_dead_standbys()
-        process = self._standbys.pop(0) if self._standbys else self._fork("worker")
-        self._spawned_at = time.monotonic()
+        process = self._fork()
         link = Link(
             self._loop,
             process.socket,
@@ -81,8 +78,7 @@ class WorkerProcesses:
         worker = self._workers.pop(seat)
         worker.process.kill(show_stack=show_stack)
         worker.link.close()
-        unborn = [each for each in (worker.process, *self._standbys) if not each.pid]
-        if show_stack and any(each.template is self._template for each in unborn):
+        if show_stack and not worker.process.pid and worker.process.template is self._template:
             self._replace_template()  # It is late too, and would hold up the next worker.
 
     def send(self, seat: int, message: ToWorker, data: Bytes | None = None) -> None:
@@ -91,16 +87,11 @@ class WorkerProcesses:
             envelope, region = worker.post.wrap(message, data)
             worker.link.send(envelope, file=region)
 
-    def keep_standbys(self, *, spare: bool) -> None:
-        """A spare machine has one for each seat. Any other has one, once its workers run."""
+    def tend(self) -> None:
+        """Call now and then, so that a template is ready before a worker needs replacing."""
         self._reap_orphans()
-        if time.monotonic() - self._spawned_at < _SETTLE_S:
-            return
-        self._drop_dead_standbys()
-        lacking = (self._seats if spare else 1) - len(self._standbys)
-        if lacking > 0 and (spare or self._member.crew.holds is not None):
-            self._standbys += [self._fork("standby") for _ in range(lacking)]
-            self._spawned_at = time.monotonic()
+        if self._template.exited.done() and time.monotonic() - self._spawned_at > _RETRY_S:
+            self._replace_template()
 
     async def close(self, farewell: Farewell) -> None:
         self._closing = True
@@ -116,21 +107,17 @@ class WorkerProcesses:
             for relay in child.relays:
                 relay.join(1.0)
 
-    def _fork(self, role: Role) -> Fork:
+    def _fork(self) -> Fork:
         if self._template.exited.done():
             self._replace_template()
-        fork = Fork(self._loop, self._template, role)
+        fork = Fork(self._loop, self._template)
         self._children = [*(each for each in self._children if not each.done), fork]
         return fork
 
     def _replace_template(self) -> None:
         self._template.kill(show_stack=True)
-        for standby in [each for each in self._standbys if not each.pid]:
-            self._standbys.remove(standby)
-            standby.kill()
-            standby.socket.close()
-        self._template = self._new_template()
-        self._children.append(self._template)
+        self._template, self._spawned_at = self._new_template(), time.monotonic()
+        self._children = [*(each for each in self._children if not each.done), self._template]
 
     def _reap_orphans(self) -> None:
         """The agent adopts not only forks, but whatever a worker leaves behind."""
@@ -175,8 +162,3 @@ class WorkerProcesses:
         worker, seats = self._workers.get(seat), self._member.crew.seats
         current = worker is not None and worker.process is process and seat < len(seats)
         return seats[seat].rank if current else first_rank
-
-    def _drop_dead_standbys(self) -> None:
-        for process in [each for each in self._standbys if each.exited.done()]:
-            self._standbys.remove(process)
-            process.socket.close()

@@ -15,7 +15,6 @@ import socket
 import sys
 import time
 from pathlib import Path
-from typing import NoReturn
 
 from samestep.transport.linux import die_with
 from samestep.worker import imports
@@ -30,10 +29,9 @@ def main() -> None:
     faulthandler.register(signal.SIGUSR2)
     script = Path(sys.argv[0]).resolve()
     sys.path.insert(0, str(script.parent))
-    role = os.environ.pop("SAMESTEP_ROLE", None) or _serve(script, int(agent))
+    if not os.environ.pop("SAMESTEP_RESTARTED", None):
+        _serve(script, int(agent))
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
-    if role == "standby":
-        _preload(script)
     os.environ.update(json.loads(sys.stdin.read() or "{}"))  # Empty if the agent has gone.
     try:
         runpy.run_path(sys.argv[0], run_name="__main__")
@@ -43,25 +41,15 @@ def main() -> None:
         report_crash(error)
 
 
-def _preload(script: Path) -> None:
-    """A library that needs its rank cannot be unloaded, so start again and stop short of it."""
-    limit, variables = os.environ.pop("SAMESTEP_IMPORTS", None), dict(os.environ)
-    imports.load_leading(
-        script,
-        None if limit is None else int(limit),
-        lambda count: _restart("standby", variables | {"SAMESTEP_IMPORTS": str(count)}),
-    )
-
-
-def _serve(script: Path, agent: int) -> str:
-    """Forks on each request. Returns only in a fork, with its role."""
+def _serve(script: Path, agent: int) -> None:
+    """Forks on each request. Returns only in a fork."""
     requests, at_start = socket.socket(fileno=os.dup(0)), _holdings()
     imports.load_shared(script)
     gc.freeze()  # Or each fork's first collection would write to, and so copy, every object.
     forkable = _holdings() == at_start
     while True:
-        role, descriptors, _, _ = socket.recv_fds(requests, 100, 4)
-        if not role:
+        request, descriptors, _, _ = socket.recv_fds(requests, 100, 4)
+        if not request:
             os._exit(0)
         if _fork_for(agent):
             break
@@ -75,17 +63,12 @@ def _serve(script: Path, agent: int) -> str:
     os.environ["SAMESTEP_AGENT_FD"] = str(link)
     os.write(0, b"%d" % os.getpid())
     if not forkable:
-        _restart(role.decode(), dict(os.environ))
+        os.execve(sys.executable, sys.orig_argv, os.environ | {"SAMESTEP_RESTARTED": "1"})
     # Each process would have seeded these from the system. Python reseeds its own.
     if numpy_random := sys.modules.get("numpy.random"):
         numpy_random.seed()
     if torch := sys.modules.get("torch"):
         torch.default_generator.seed()
-    return role.decode()
-
-
-def _restart(role: str, variables: dict[str, str]) -> NoReturn:
-    os.execve(sys.executable, sys.orig_argv, variables | {"SAMESTEP_ROLE": role})
 
 
 def _holdings() -> int:
