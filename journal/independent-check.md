@@ -330,3 +330,30 @@ before any spare was used, so they were made again with a paused one.
 **One test had become weaker.** `test_a_standby_loads_nothing_that_follows_a_statement` passes even if
 a standby is made to run every import, because its library looks for `RANK`, which now stops a standby
 by itself. With `os.environb` it fails as it should. Three other tests do notice that change.
+
+## The ninth round
+
+All on 1d5bf2c, with everything running at once on 32 cores. No seed was run twice.
+
+The eighth round's four findings are fixed: there are no standbys, and every worker is a fork of the
+template. Their tests lost only their `xfail` marks. The weak test now uses `os.environb`.
+
+| Run | Size | Result |
+| --- | --- | --- |
+| `tests.promises`, seeds 472 to 483, in all three mixes. 60 s each | 414 faults, 18,311 steps, 786,069 results, 2,377 `status` answers | Every promise held. Seed 477 had a slow recovery, of 10 s, after all four agents were killed and three lost or tore their checkpoints |
+| `pytest -m '' tests/promises`, and the upgrade from 7d32c6c | 124 tests | All passed, and every history ends with the release's digest |
+| `tests.soak --faults 500 --seed 62` | 503 faults, 1,886 steps, 241 views | The digest and the state of a run without faults |
+| The eighth round's short jobs, each with no fault, a killed worker and a move to a spare | 13 jobs | All kept their digest |
+
+The job that counts its cores gives another digest on the moves' shape, where a machine's one worker
+has all the cores. So its move was compared with a run of that shape without faults. A first such run
+crashed a rank on a file that the move had left, and was made again. Both ended in the move's digest.
+
+**No promise is checked less strictly.** `test_forks.py` lost a test of a function that is gone. Its
+other tests still show that the template loads none of the program's own modules. It also lost its
+waits for a standby, so it might not notice a return of late preloading. The tests in
+`tests/promises` keep their sleeps for that.
+
+The soak's "kill a standby" and the nemesis's `strike_idlers` now strike the template, which is an idle
+agent's only child. The first found a victim 14 times. The second did in 17 of 21 draws, and in the
+other 4 there was no worker to kill either. Both can also hit a worker that `status` has yet to list.

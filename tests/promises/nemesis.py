@@ -154,7 +154,7 @@ class Nemesis:
             yield f"pids {[victim.pid for victim in victims]}"
 
     def strike_idlers(self):
-        """Kills or pauses templates and standbys, then kills ranks that they would replace."""
+        """Kills or pauses templates, then kills ranks whose replacements they would fork."""
         ranks = {worker["pid"] for worker in self.cluster.latest.get("workers", [])}
         idlers = self._some([process for process in self._workers() if process.pid not in ranks])
         victims = self._some([process for process in self._workers() if process.pid in ranks])

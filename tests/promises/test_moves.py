@@ -32,7 +32,7 @@ with samestep.join(data, seed=1, global_batch=4, slots=4, state=state) as job:
 
 
 def install_library(shell):
-    """It must be on the path from the start, or no standby could load it."""
+    """It must be on the path from the start, or a template that loaded it would go unseen."""
     folder = shell.folder / "site-packages"
     folder.mkdir()
     (folder / "library.py").write_text("import os; scale = int(os.getenv('SCALE', 1))")
@@ -62,7 +62,7 @@ class Job:
         )
 
     def strike(self, rank, *, machine):
-        time.sleep(4)  # For standbys to get ready.
+        time.sleep(4)  # Anything that an agent loads ahead has time to load.
         worker = psutil.Process(self.status.workers[rank].pid)
         agent = worker.parent()
         agent.suspend() if machine else worker.kill()
@@ -127,7 +127,7 @@ with samestep.join(data, seed=1, global_batch=2, state=state) as job:
         state["steps"] += 1
         if step.number == 5 and job.rank == 1 and os.path.exists("doomed"):
             os.remove("doomed")
-            time.sleep(5)  # For a standby to get ready.
+            time.sleep(5)  # Anything that an agent loads ahead has time to load.
             os.kill(os.getpid(), 9)
 """
 
@@ -159,7 +159,7 @@ with samestep.join(data, seed=1, global_batch=2, state=state) as job:
         state["steps"] += 1
         if step.number == 5 and job.rank == 1 and os.path.exists("doomed"):
             os.remove("doomed")
-            time.sleep(5)  # For a standby to get ready.
+            time.sleep(5)  # Anything that an agent loads ahead has time to load.
             os.kill(os.getpid(), 9)
 """
 

@@ -1,4 +1,4 @@
-"""What a standby loaded while it waited changes no bits. Each job's rank 1 is killed once."""
+"""A replacement loads libraries just as a first worker did. Each job's rank 1 is killed once."""
 
 import os
 
@@ -16,7 +16,7 @@ with samestep.join(data, seed=1, global_batch=2, state=state) as job:
         if step.number == 5 and job.rank == 1 and os.path.exists("doomed"):
             os.remove("doomed")
             with job.unhurried():
-                time.sleep({wait})  # For a standby to get ready.
+                time.sleep({wait})  # Anything that an agent loads ahead has time to load.
             os.kill(os.getpid(), 9)
 """
 

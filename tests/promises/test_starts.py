@@ -119,7 +119,7 @@ with samestep.join(data, seed=1, global_batch=1, state={"x": 0}) as job:
     print("threads", torch.get_num_threads())
     for step, _ in job.map_reduce(lambda part: {"count": 1}):
         if step.number == 1 and job.rank == 1:
-            time.sleep(5)  # For a standby to get ready.
+            time.sleep(5)  # Anything that an agent loads ahead has time to load.
             os.kill(os.getpid(), 9)
 """
 
