@@ -138,3 +138,15 @@ same time, costs a lone key about 0.08 ms.
 - That a third writer slows the shared disk. Two take as long as three.
 - That giving the coordinators cores of their own would keep them warm through a 64 MiB sum.
   Nothing showed above a noise of 10%.
+
+## On a machine that ran nothing else
+
+The fifth that polling gained above did not show there. At 4 KiB, three alternating runs of 2,000 steps:
+
+| p50, ms | Before polling (`7d32c6c`) | After (`8d87884`) | Gloo |
+| --- | --- | --- | --- |
+| `part.buffer` | 4.32, 2.46, 2.97 | 3.01, 3.08, 3.24 | 7.25, 5.49, 5.41 |
+| `map_reduce` | 3.33, 2.13, 2.45 | 3.12, 2.44, 2.44 | |
+
+Everything takes twice as long on that host, Gloo too, and we did not find out why. So the gain is
+shown on one host and absent on another, and we claim none.
