@@ -1,5 +1,8 @@
 # Starting workers: a template for two libraries, and no rehearsal
 
+Every worker is now a plain fork of the template. The standbys and rehearsals below were both built
+and taken out again; [the last steps](#which-variables-a-library-sees) say why.
+
 ## The problem
 
 A job's first silent machine cost the time-out + 2.3 to 4.6 s, and its second only + 0.7. With 32
