@@ -9,8 +9,8 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from samestep.core import schedule
+from samestep.core.entries import Policy
 from samestep.core.errors import Exit
-from samestep.core.messages import Policy
 from samestep.protocol import balance, healer, layout
 
 from . import program
@@ -28,6 +28,7 @@ class Home:
 
     address: str
     workers: int
+    job: int = 0
     files: dict = field(default_factory=dict)
     full_until: float = 0.0
     reads_hang: bool = False

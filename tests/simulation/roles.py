@@ -18,12 +18,12 @@ _TICK_S = 0.05
 
 
 class Agent(Process):
-    """Its own `MemberPort`, and that port's network, workers and disk."""
+    """Its own `MemberPort`, and that port's network and workers."""
 
     def __init__(self, job, home):
         super().__init__(job.world, home.address)
         self.job, self.home = job, home
-        self.network = self.workers = self.disk = self
+        self.network, self.workers, self.disk = self, self, Disk(self)
         self.machine = Machine(next(job.ids), home.address, home.workers, home.address)
         self.crew = {}
         self.member = Member(self, self.machine, job.policy)
@@ -125,7 +125,21 @@ class Agent(Process):
             self.world.announce(self.address, worker.address, message)
             worker.after(0, worker.hear, message, data)
 
-    # Disk. A file's content is None once it has rotted.
+
+class Disk:
+    """An agent's folder. A file's content is None once it has rotted."""
+
+    def __init__(self, agent):
+        self.home, self.world, self.after = agent.home, agent.world, agent.after
+        self._referee = agent.job.referee
+
+    @property
+    def job(self):
+        return self.home.job
+
+    def claim(self, job):
+        require(self.home.job in (0, job), f"{self.home.address} entered another job's view")
+        self.home.job = job
 
     def files(self):
         return list(self.home.files)
@@ -146,15 +160,14 @@ class Agent(Process):
                 then(0, "no space left")
                 return
             self.home.files[step, checksum(state)] = state.copy()
-            self.job.referee.saved.add((step, checksum(state)))
+            self._referee.saved.add((step, checksum(state)))
             then(checksum(state), "")
 
         self.after(self.world.duration(0.3), finish)
 
-    def prune(self, oldest_kept):
-        for step, digest in self.files():
-            if 0 < step < oldest_kept:
-                del self.home.files[step, digest]
+    def discard(self, files):
+        for file in files:
+            self.home.files.pop(file, None)
 
 
 class JobCoordinator(Coordinator):

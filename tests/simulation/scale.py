@@ -7,7 +7,8 @@ from collections import Counter, defaultdict
 from typing import NamedTuple
 from unittest.mock import patch
 
-from samestep.core.messages import Beat, Briefing, Policy, Standing, Vote
+from samestep.core.entries import Policy
+from samestep.core.messages import Beat, Briefing, Standing, Vote
 from samestep.protocol import layout
 
 from .job import Job

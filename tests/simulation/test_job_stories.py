@@ -2,9 +2,8 @@
 
 import pytest
 
-from samestep.core.entries import Source
+from samestep.core.entries import Policy, Source
 from samestep.core.errors import Exit
-from samestep.core.messages import Policy
 
 from .job import Job
 from .world import World

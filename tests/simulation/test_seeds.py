@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from samestep.core import schedule
-from samestep.core.messages import Policy
+from samestep.core.entries import Policy
 
 from . import scale
 from .job import Job

@@ -17,6 +17,7 @@ _LOOK_EVERY_S = 5.0  # Other machines may write to a shared folder.
 
 class BackgroundDisk:
     def __init__(self, loop: AbstractEventLoop, checkpoints: Checkpoints) -> None:
+        self.job = 0
         self._loop, self._checkpoints = loop, checkpoints
         self._thread = ThreadPoolExecutor(1, "checkpoints")
         self._files = set(checkpoints.paths())
@@ -58,8 +59,11 @@ class BackgroundDisk:
 
         self._do(work, lambda outcome: then(*outcome))
 
-    def prune(self, oldest_kept: int) -> None:
-        self._do(lambda: self._checkpoints.prune(oldest_kept), lambda _: None)
+    def claim(self, job: int) -> None:
+        self.job = job
+
+    def discard(self, files: Sequence[tuple[int, int]]) -> None:
+        self._do(lambda: self._checkpoints.discard(files), lambda _: None)
 
     def close(self) -> None:
         self._timer.cancel()

@@ -17,9 +17,9 @@ from samestep.agent.disk import BackgroundDisk
 from samestep.agent.network import TcpNetwork
 from samestep.agent.threads import Threads
 from samestep.agent.workers import WorkerProcesses
-from samestep.core.entries import Machine
+from samestep.core.entries import Machine, Policy
 from samestep.core.errors import Exit, without_traceback
-from samestep.core.messages import Beat, Farewell, Policy
+from samestep.core.messages import Beat, Farewell
 from samestep.protocol.member import Member
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.lock import lock_folder

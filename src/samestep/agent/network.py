@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from samestep.core.entries import Machine, View
+from samestep.core.entries import Machine, Policy, View
 from samestep.core.messages import (
     Beat,
     BetweenAgents,
@@ -21,7 +21,6 @@ from samestep.core.messages import (
     FromLeader,
     Greeting,
     OfAttempt,
-    Policy,
     Standing,
     ToLeader,
 )

@@ -11,8 +11,8 @@ from typing import Annotated, Any
 from typer import Argument, Option
 
 from samestep.cli.options import MAX_WORKERS, CheckpointDir, Verbose
+from samestep.core.entries import Policy
 from samestep.core.errors import UsageError
-from samestep.core.messages import Policy
 
 _DEFAULT = Policy(machines=1)
 

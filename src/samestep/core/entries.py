@@ -32,7 +32,7 @@ class Settings(Record, frozen=True):
 
 
 class Start(Record, frozen=True, tag=1):
-    """What the workers passed to `join`. It is written again when the limit is raised."""
+    """The program, and what it passed to `join`. It is written again whenever that changes."""
 
     settings: Settings
     limit: int  # The job ends when this many steps are committed.
@@ -43,10 +43,33 @@ class Start(Record, frozen=True, tag=1):
     # Each source's records and weight, and whether it is read in blocks. Enough to work out most
     # orders with no manifest at hand, and small enough to ride in every heartbeat.
     sources: tuple[tuple[int, float, bool], ...] = ()
+    code: dict[str, int] = {}  # A digest of each of the program's own files, by its name.
+    values: dict[str, str] = {}  # The first plain values of the state, before any restore.
 
     @property
     def digest(self) -> int:
         return digest_of((self.settings, self.limit))
+
+
+class Policy(Record, frozen=True):
+    """The options of `samestep agent` that hold for the whole job."""
+
+    machines: int
+    min_machines: int | None = None
+    deadline_s: float = 60.0
+    machine_timeout_s: float = 10.0
+    checkpoint_every_s: float = 300.0
+    keep_checkpoints: int = 2  # Besides those that are kept for good.
+    until: int | None = None  # Checkpoint and stop on entering this step.
+    replay_from: int | None = None  # Start from no later state than this step's.
+    keep_every: int | None = None  # Keep a checkpoint of each multiple of this step for good.
+    # Without the self-test a job starts one worker less, but hidden state shows only at the first
+    # real fault. Turn it off where a worker's start is very costly. See journal/proofs.md.
+    self_test: bool = True
+
+    @property
+    def beat_s(self) -> float:
+        return min(self.machine_timeout_s / 10, self.deadline_s / 4, 1.0)
 
 
 class Machine(Record, frozen=True):
@@ -77,6 +100,11 @@ class View(Record, frozen=True, tag=2):
     dismissed: tuple[int, ...]  # Ids of the machines that a resize sends away.
     reason: str
     time: float
+    job: int = 0  # See `History.job`.
+    policy: Policy | None = None  # Version 0.2 did not record it.
+    planned: bool = False  # No fault ended the view before.
+    proof: int | None = None  # Restored workers prove themselves on this rank's work.
+    cut_short: tuple[int, ...] = ()  # Ranks that may have lost the loop's pass before `start`.
 
     @property
     def world_size(self) -> int:
@@ -94,6 +122,14 @@ class Timing(Record, frozen=True):
     commit_us: int = 0  # How long the ledger took over the entry before.
 
 
+class StateCheck(Record, frozen=True):
+    """What the ranks agreed their whole state to be, on entering a step."""
+
+    digest: int
+    marks: bytes  # Two bytes of each part's digest, as in `Commit.marks`.
+    nans: tuple[str, ...]  # The state's keys that hold a NaN.
+
+
 class Commit(Record, frozen=True, tag=3):
     """One saved step. Its size is bounded, apart from `keys`, which seldom change."""
 
@@ -102,20 +138,24 @@ class Commit(Record, frozen=True, tag=3):
     next_slots: int
     digest: int  # Of the step's results.
     chain: int  # Of every step's digest so far.
-    state_sample: int  # Of the slice of the state that was checked at this step.
+    state_sample: int  # Zero, except in version 0.2, which had no `state`.
     keys: tuple[str, ...] | None  # The results' names in order. None: as at the step before.
     marks: bytes  # Two bytes of each result's digest. Key i shares mark i % MAX_MARKS.
     scalars: dict[int, int | float]  # The first few scalar results, by their place in `keys`.
     timing: Timing
     time: float
+    state: StateCheck | None = None  # A large state is not checked at every step.
 
 
 class Checkpoint(Record, frozen=True, tag=4):
     """The state as of entering `step` is synced to disk."""
 
     step: int
-    digest: int
+    digest: int  # Of the file.
     time: float
+    state: StateCheck | None = None
+    names: tuple[str, ...] = ()  # Given by `job.checkpoint`.
+    lasting: bool = False  # `--keep-every` asked for it.
 
 
 class Finish(Record, frozen=True, tag=5):
@@ -149,7 +189,32 @@ class Fork(Record, frozen=True, tag=8):
     time: float
 
 
-Entry = Start | View | Commit | Checkpoint | Finish | Halt | Resize | Fork
+class Evaluation(Record, frozen=True, tag=9):
+    """The sums of one call of `job.evaluate`, made on the way to `step`."""
+
+    step: int
+    key: int
+    sums: bytes
+    time: float
+
+
+class Break(Record, frozen=True, tag=10):
+    """The program left its loop instead of running `step`. That ends the job for good."""
+
+    step: int
+    time: float
+
+
+class Trial(Record, frozen=True, tag=11):
+    """A step's results are held back, until restored workers have computed the same."""
+
+    commit: Commit  # What would have been committed.
+    whole_job: bool  # Whether every worker is restored, from a checkpoint, or just the last rank.
+
+
+Entry = (
+    Start | View | Commit | Checkpoint | Finish | Halt | Resize | Fork | Evaluation | Break | Trial
+)
 
 encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Entry).decode

@@ -8,27 +8,10 @@ from enum import IntEnum
 
 from msgspec import field
 
-from samestep.core.entries import Machine, Record, Start, Timing, View
+from samestep.core.entries import Machine, Policy, Record, Start, Timing, View
 from samestep.core.errors import Exit
 from samestep.core.evaluation import Answer, Ask, Grant
 from samestep.core.spec import Name, Spec
-
-
-class Policy(Record, frozen=True):
-    """The options of `samestep agent` that the leader enforces."""
-
-    machines: int
-    min_machines: int | None = None
-    deadline_s: float = 60.0
-    machine_timeout_s: float = 10.0
-    checkpoint_every_s: float = 300.0
-    keep_checkpoints: int = 2  # Besides the initial one.
-    until: int | None = None  # Checkpoint and stop on entering this step.
-    replay_from: int | None = None  # Start from no later state than this step's.
-
-    @property
-    def beat_s(self) -> float:
-        return min(self.machine_timeout_s / 10, self.deadline_s / 4, 1.0)
 
 
 class Task(IntEnum):
@@ -53,7 +36,6 @@ class Standing(Record, frozen=True, tag=True):
     replayed: bool = False
     start_digest: int = 0  # Workers may run only if what they passed to `join` has this digest.
     save: bool = False  # Checkpoint the state of this step.
-    oldest_kept: int = 0  # Checkpoints below this step may go, except the initial one.
     inquire: bool = False  # Nothing moves, so explain what you wait for.
     shares: bytes = b""  # Each place's weight as an owner of slices. It is fixed for an attempt.
 
@@ -63,6 +45,7 @@ class Briefing(Record, frozen=True, tag=True):
 
     standing: Standing
     view: View | None = None
+    discard: tuple[tuple[int, int], ...] = ()  # Those of the agent's `files` that may go.
 
 
 class Evict(Record, frozen=True, tag=True):
@@ -141,6 +124,7 @@ class Beat(Record, frozen=True, tag=True):
     worker_pids: tuple[int, ...] = ()
     unhurried: bool = False  # Some rank is at work that no deadline applies to.
     slow_disk: bool = False  # Reading a checkpoint has taken it longer than a deadline.
+    job: int = 0  # Whose its folder is, if anyone's.
 
 
 class Greeting(Record, frozen=True, tag=True):

@@ -7,20 +7,29 @@ from samestep.core.entries import (
     Checkpoint,
     Commit,
     Entry,
+    Evaluation,
     Finish,
     Fork,
     Halt,
+    Machine,
     Resize,
     Source,
     Start,
     View,
+    digest_of,
 )
 from samestep.core.errors import Exit
 from samestep.core.messages import Farewell
 
 
+def first_job_id(machines: tuple[Machine, ...], time: float) -> int:
+    """The id of the job whose first view this is. Agents' ids are random, so it is too."""
+    return digest_of(([machine.id for machine in machines], time)) >> 1
+
+
 class History:
     def __init__(self) -> None:
+        self.job = 0  # The job's id, once it has a view.
         self.start: Start | None = None
         self.first_start: Start | None = None
         self.start_digest = 0
@@ -32,6 +41,8 @@ class History:
         self.cursor = 0  # The number of committed steps, which is also the next step's number.
         self.key_lists: list[tuple[int, tuple[str, ...]]] = []  # Each with its first step.
         self.checkpoints: dict[int, Checkpoint] = {}
+        self.named: dict[str, int] = {}  # The step of each checkpoint that the program has named.
+        self.evaluations: dict[int, dict[int, int]] = {}  # Places in the ledger, by step and key.
         self.finished = False
         self.halt: Halt | None = None  # Until the job is resumed.
         self.last_halt: Halt | None = None
@@ -87,6 +98,7 @@ class History:
                     self.key_lists.append((entry.step, entry.keys))
             case View():
                 self.view, self.step_in_view, self.halt = entry, entry.start, None
+                self.job = self.job or first_job_id(entry.machines, entry.time)
                 self.recent_views.append(entry)
                 self._served.update(machine.id for machine in entry.machines)
                 goodbye = Farewell(Exit.FINISHED, "the job was resized, and this machine left it")
@@ -101,6 +113,9 @@ class History:
                     self.slots = entry.settings.slots or self.view.world_size
             case Checkpoint():
                 self.checkpoints[entry.step] = entry
+                self.named |= dict.fromkeys(entry.names, entry.step)
+            case Evaluation():
+                self.evaluations.setdefault(entry.step, {})[entry.key] = index
             case Finish():
                 self.finished = True
             case Halt():
@@ -114,4 +129,5 @@ class History:
                 self.resize = entry
             case Fork():
                 self.forks.append(entry)
+                self.job = digest_of((self.job, entry.step, entry.time)) >> 1
                 self.finished = False

@@ -7,7 +7,7 @@ that each member says which state it holds, then append a view.
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Commit, Entry, Finish, Halt, Machine, Resize, View
+from samestep.core.entries import Commit, Entry, Evaluation, Finish, Halt, Machine, Resize, View
 from samestep.core.errors import Exit
 from samestep.core.messages import Beat, Briefing, Evict, Farewell, Standing, Task, Vote
 from samestep.protocol.agreement import start_to_record
@@ -44,7 +44,7 @@ class Leader:
         self._appending = self._stopping = self._closing = self._resizing = False
         self._abort = ""
         self._ending: Farewell | None = None
-        self._resize: Resize | None = None
+        self._queued: list[Resize | Evaluation] = []
         self._halted: tuple[Halt, float] | None = None
 
     @property
@@ -72,7 +72,8 @@ class Leader:
         if not self.roster.hear(beat, self._port.now()):
             return
         view = self._history.view if beat.view != standing.view else None
-        self._port.send(agent, Briefing(standing, view))
+        unwanted = self._saving.unwanted(beat, standing.step, self.roster.policy)
+        self._port.send(agent, Briefing(standing, view, unwanted))
         if agent in self._members:
             self._ending = self._ending or beat.failure
             self._stopping |= beat.stop
@@ -103,7 +104,12 @@ class Leader:
         self._stopping = bool(self.roster.beats)
 
     def request_resize(self, machines: int) -> None:
-        self._resize = Resize(machines, self.roster.policy.machines)
+        self._queued.append(Resize(machines, self.roster.policy.machines))
+
+    def record(self, entry: Evaluation) -> None:
+        """Appends the entry before the next commit, unless this leader is deposed first."""
+        self._queued.append(entry)
+        self._decide()
 
     def learned(self, entry: Entry) -> None:
         """A majority has the entry, and the history has applied it."""
@@ -123,7 +129,9 @@ class Leader:
                 self._halted = entry, self._port.now()
                 self._ending, self._stopping = None, False
                 self._call_roll("")
-            case _ if self.standing.task is not Task.WAIT and not isinstance(entry, Resize):
+            case Resize() | Evaluation():
+                pass
+            case _ if self.standing.task is not Task.WAIT:
                 self._announce(self._described(self.standing.step))
                 self._tell_all()
         self._decide()
@@ -147,9 +155,8 @@ class Leader:
     def _next_entry(self, review: bool) -> Entry | None:
         if self._ending is not None:
             raise Verdict(self._ending.code, self._ending.reason)
-        if self._resize is not None:
-            resize, self._resize = self._resize, None
-            return resize
+        if self._queued:
+            return self._queued.pop(0)
         view = self._history.view
         if self.standing.task is Task.WAIT or view is None:
             if self._roll.unanswered and not review:
@@ -305,7 +312,6 @@ class Leader:
             replayed=replayed,
             start_digest=history.start_digest,
             save=self._saving.step == step,
-            oldest_kept=min(step, self._saving.oldest_kept(self.roster.policy)),
             shares=self._balance.shares,
         )
 

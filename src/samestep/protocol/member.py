@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from samestep.core.combine import Bytes
-from samestep.core.entries import Machine, Source, View
+from samestep.core.entries import Machine, Policy, Source, View
 from samestep.core.errors import Exit
 from samestep.core.evaluation import Answer, Evaluated, Grant, Wanted
 from samestep.core.messages import (
@@ -25,7 +25,6 @@ from samestep.core.messages import (
     Outcome,
     Packed,
     Piece,
-    Policy,
     Saved,
     Standing,
     Task,
@@ -123,6 +122,7 @@ class Member:
             stop=self._stop,
             unhurried=any(seat.unhurried or seat.ask for seat in seats if not seat.exited),
             slow_disk=self._slow_disk,
+            job=self._port.disk.job,
         )
 
     def request_stop(self) -> None:
@@ -152,6 +152,8 @@ class Member:
                 self._hear(message, None, relay=True)
             case Briefing():
                 self._hear(message.standing, message.view, relay=False)
+                if message.discard and message.standing == self.standing:
+                    self._port.disk.discard(message.discard)
             case Evict() if self.view and message.view == self.view.number:
                 for seat in [each for each in self.crew.seats if each.rank in message.ranks]:
                     self.crew.replace(seat, show_stack=True)
@@ -176,8 +178,6 @@ class Member:
         attempt = self._attempt
         if attempt is not None and attempt.vote is not None and standing.step == self.step + 1:
             self._commit(attempt, replayed=old.replayed)
-        if standing.oldest_kept != old.oldest_kept:
-            self._port.disk.prune(standing.oldest_kept)
         self._advance()
         if standing.task is Task.WAIT or standing.inquire:
             self.beat()
@@ -198,6 +198,7 @@ class Member:
         self.place = view.machines.index(self._me) if self._me in view.machines else None
         self._trouble, self._unreachable = "", set()
         self._port.network.enter(view)
+        self._port.disk.claim(view.job)
         self._begin(view.start)
         if self.place is None:
             self.crew.dismiss()

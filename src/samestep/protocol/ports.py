@@ -53,6 +53,13 @@ class Workers(Protocol):
 
 
 class Disk(Protocol):
+    @property
+    def job(self) -> int:
+        """The job that this agent's folder belongs to, or 0 if it is free."""
+
+    def claim(self, job: int) -> None:
+        """Makes a free folder this job's. It is called on entering each view, before any save."""
+
     def files(self) -> Sequence[tuple[int, int]]:
         """The step and digest of each checkpoint."""
 
@@ -62,7 +69,8 @@ class Disk(Protocol):
     def save(self, step: int, state: Bytes, then: Callable[[int, str], None]) -> None:
         """Gives the digest once the file is synced, or else an error."""
 
-    def prune(self, oldest_kept: int) -> None: ...
+    def discard(self, files: Sequence[tuple[int, int]]) -> None:
+        """Deletes these checkpoints. It may be asked again until `files` no longer lists them."""
 
 
 class MemberPort(Protocol):

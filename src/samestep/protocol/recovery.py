@@ -3,9 +3,9 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from samestep.core.entries import Checkpoint, Machine, Source, View
+from samestep.core.entries import Checkpoint, Machine, Policy, Source, View
 from samestep.core.errors import Exit
-from samestep.core.messages import Beat, Policy
+from samestep.core.messages import Beat
 from samestep.protocol.history import History
 from samestep.protocol.tally import Verdict
 

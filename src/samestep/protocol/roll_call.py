@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from samestep.core.entries import Machine, View
 from samestep.core.errors import Exit
 from samestep.core.messages import Beat, Standing
-from samestep.protocol.history import History
+from samestep.protocol.history import History, first_job_id
 from samestep.protocol.ports import LeaderPort
 from samestep.protocol.recovery import plan_recovery
 from samestep.protocol.roster import Roster
@@ -69,13 +69,15 @@ class RollCall:
             self._wait_for("a machine that holds a checkpoint", stopping)
             return None
         leavers = set(old) - set(machines) if resize and len(machines) < len(old) else ()
+        date = self._port.date()
         return View(
             self._standing.view + 1,
             machines,
             *recovery,
             dismissed=tuple(sorted(machine.id for machine in leavers)),
             reason=self._full_reason(),
-            time=self._port.date(),
+            time=date,
+            job=self._history.job or first_job_id(machines, date),
         )
 
     def _settled(self) -> bool:

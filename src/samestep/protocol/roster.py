@@ -7,8 +7,8 @@ A wrong guess costs time and nothing else, since an evicted agent is fenced by t
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
-from samestep.core.entries import Machine
-from samestep.core.messages import Beat, Policy
+from samestep.core.entries import Machine, Policy
+from samestep.core.messages import Beat
 
 _QUIET_S = 2.0  # With no arrival for this long, stop expecting more.
 _BENCH_TIMEOUTS = 30  # Trying a bad link again costs two time-outs, so it must be rare.

@@ -6,9 +6,9 @@ state. The initial one is rank 0's by definition, so it needs no votes.
 
 from collections.abc import Mapping
 
-from samestep.core.entries import Checkpoint, View
+from samestep.core.entries import Checkpoint, Policy, View
 from samestep.core.errors import Exit
-from samestep.core.messages import Beat, Policy
+from samestep.core.messages import Beat
 from samestep.protocol.history import History
 from samestep.protocol.layout import checkpoint_writers
 from samestep.protocol.tally import Verdict
@@ -46,8 +46,10 @@ class Saving:
     def agreed(self, step: int) -> None:
         self._agreed |= step == self.step
 
-    def oldest_kept(self, policy: Policy) -> int:
-        return min(sorted(self._history.checkpoints)[-policy.keep_checkpoints :], default=0)
+    def unwanted(self, beat: Beat, step: int, policy: Policy) -> tuple[tuple[int, int], ...]:
+        oldest = min(sorted(self._history.checkpoints)[-policy.keep_checkpoints :], default=0)
+        kept = 0, self._history.origin
+        return tuple(f for f in beat.files if f[0] < min(step, oldest) and f[0] not in kept)
 
     def review(self, view: View, beats: Mapping[int, Beat], date: float) -> Checkpoint | None:
         """The entry to append, once each writer has answered or is late. Raises `Verdict`."""

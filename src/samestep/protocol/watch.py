@@ -7,7 +7,8 @@ a rank that is merely slow always gets its time in the end.
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from samestep.core.messages import Beat, Policy
+from samestep.core.entries import Policy
+from samestep.core.messages import Beat
 from samestep.core.spec import spell
 
 _STARTING_GRACE_S = 10.0  # For imports, which no deadline for a step allows for.

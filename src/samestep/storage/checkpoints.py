@@ -85,16 +85,15 @@ class Checkpoints:
             problem = f"{path} is damaged"
         raise DataError(problem)
 
-    def prune(self, oldest_kept: int) -> None:
-        """Removes older checkpoints and their abandoned drafts, except the initial one."""
+    def discard(self, files: Sequence[tuple[int, int]]) -> None:
+        """Removes these checkpoints, and the abandoned drafts of their steps and earlier ones."""
+        newest = max(step for step, _ in files)
         for path in self._listing():
-            if (
-                (match := _NAME.match(path.name))
-                and 0 < int(match[1]) < oldest_kept
-                and not match[3]
-            ):
-                with suppress(OSError):
-                    path.unlink()
+            if match := _NAME.match(path.name):
+                step, digest = int(match[1]), int(match[2], 16)
+                if (step, digest) in files or (path.suffix == ".draft" and step <= newest):
+                    with suppress(OSError):
+                        path.unlink()
 
     def _listing(self) -> list[Path]:
         return [path for folder in self._folders for path in folder.glob("step-*")]

@@ -35,10 +35,16 @@ def main() -> None:
     os.environ.update(json.loads(sys.stdin.read() or "{}"))  # Empty if the agent has gone.
     try:
         runpy.run_path(sys.argv[0], run_name="__main__")
-    except Exception as error:
-        from samestep.worker.session import report_crash
+    except BaseException as error:
+        _end(error)
+    else:
+        _end(None)
 
-        report_crash(error)
+
+def _end(error: BaseException | None) -> None:
+    from samestep.worker.ending import end_program  # Not earlier, since it imports NumPy.
+
+    end_program(error)
 
 
 def _serve(script: Path, agent: int) -> None:

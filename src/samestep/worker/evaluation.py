@@ -22,6 +22,7 @@ from samestep.core.errors import UsageError
 from samestep.core.evaluation import Answer, Author, Evaluated, Sums, TreeSum, Value, Wanted
 from samestep.data.manifest import Manifest
 from samestep.data.reader import Reader
+from samestep.worker import state_digest
 from samestep.worker.identity import identify
 from samestep.worker.run import dtype_name
 from samestep.worker.seeding import generators_kept, part_seed, seed_generators
@@ -70,11 +71,13 @@ class Evaluator:
             self._step = step
             self._calls.clear()
 
-    def evaluate(self, manifest: Manifest, function: Function, batch: int) -> dict[str, Any]:
+    def evaluate(
+        self, manifest: Manifest, function: Function, batch: int, name: str | None
+    ) -> dict[str, Any]:
         if not manifest.records:
             raise UsageError("the manifest has no records, so there is nothing to evaluate")
         parts = range(-(-manifest.records // batch))
-        before = self._state.digests(0, whole=True)
+        before = state_digest.digests(self._state.values)
         call = self._key(manifest, batch, before)
         with generators_kept(), closing(Reader(manifest)) as reader:
 
@@ -86,7 +89,7 @@ class Evaluator:
 
             author = Author(*identify(function), rank=int(os.environ["RANK"]))
             answer = _Pass(self._session, parts, leaf, author).checked_answer(call)
-        after = self._state.digests(0, whole=True)
+        after = state_digest.digests(self._state.values)
         if changed := [key for key in before | after if before.get(key) != after.get(key)]:
             raise UsageError(
                 f"the function given to evaluate changed the state's key {changed[-1]!r}, and "

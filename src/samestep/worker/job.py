@@ -29,7 +29,7 @@ from samestep.worker.run import Run
 from samestep.worker.seeding import loop_seed, seed_generators
 from samestep.worker.session import Abandoned, Session, session
 from samestep.worker.state import State
-from samestep.worker.state_guard import watch_optimizers
+from samestep.worker.state_guard import Guard
 from samestep.worker.step import BEFORE_PARTS, Part, Step
 
 Value = TypeVar("Value")
@@ -88,7 +88,8 @@ class Job:
         self._resumed_at, self._session.waited_s = time.perf_counter(), 0.0
         self._cleanup = ExitStack()
         self._cleanup.callback(feed.close)
-        self._cleanup.enter_context(watch_optimizers(state.values))
+        self._guard = Guard(state.values)
+        self._cleanup.callback(self._guard.close)
 
     def __enter__(self) -> Self:
         return self
@@ -118,7 +119,12 @@ class Job:
         )
 
     def evaluate(
-        self, manifest: Manifest | str | os.PathLike[str], function: Function, *, batch: int = 32
+        self,
+        manifest: Manifest | str | os.PathLike[str],
+        function: Function,
+        *,
+        batch: int = 32,
+        name: str | None = None,
     ) -> dict[str, Any]:
         """The sums, by key, of what `function` returns for each `batch` records of `manifest`.
 
@@ -130,7 +136,7 @@ class Job:
         corpus = manifest if isinstance(manifest, Manifest) else Manifest.load(manifest)
         self._session.in_body = True
         try:
-            return self._evaluator.evaluate(corpus, function, whole_number("batch", batch, 1))
+            return self._evaluator.evaluate(corpus, function, whole_number("batch", batch, 1), name)
         finally:
             self._session.in_body = False
 
@@ -178,6 +184,8 @@ class Job:
         step = Step(run, self._order, self._feed)
         self._session.in_body = True
         try:
+            if go.check_all:
+                self._guard.check()
             before = self._state.digests(number, whole=True) if go.check_all else None
             value = self._run_body(body, step, run) if task is Task.RUN else None
             self._finish(run, before)

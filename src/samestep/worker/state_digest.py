@@ -33,6 +33,14 @@ def keys_digest(values: dict[Any, Any]) -> int:
     return _digest(ascii(sorted(map(str, values))).encode())
 
 
+def digests(values: dict[Any, Any]) -> dict[str, int]:
+    """Of the whole state, by readable name."""
+    found = {KEYS: keys_digest(values)}
+    for key, value in values.items():
+        found |= whole_digests(value, str(key))
+    return found
+
+
 def whole_digests(value: Any, name: str) -> dict[str, int]:
     """One digest for each array in `value`, and one under `name` for all the rest."""
     flattener = Flattener()

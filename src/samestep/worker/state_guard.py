@@ -33,6 +33,18 @@ _SCALER = _Kind("amp.GradScaler", "_growth_tracker", "scaler")
 _AVERAGE = _Kind("optim.swa_utils.AveragedModel", "n_averaged", "average")
 
 
+class Guard:
+    def __init__(self, values: dict[Any, Any]) -> None:
+        self._watching = ExitStack()
+        self._watching.enter_context(watch_optimizers(values))
+
+    def check(self) -> None:
+        """Call between two passes of the loop."""
+
+    def close(self) -> None:
+        self._watching.close()
+
+
 @contextmanager
 def watch_optimizers(values: dict[Any, Any]) -> Iterator[None]:
     optimizers = sys.modules.get("torch.optim.optimizer")
