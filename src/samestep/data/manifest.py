@@ -39,7 +39,13 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     dtype: str | None = None
     window: int | None = None
     stride: int | None = None
+    header_bytes: int | None = None
+    """As the user gave it. A manifest has the size of each file's header in `Files.headers`."""
     columns: tuple[str, ...] | None = None
+    partitions: tuple[str, ...] = ()
+    """The columns that folders such as `lang=en/` give to the files in them."""
+    revision: int = 1
+    """Of the rules by which Parquet and Arrow blocks are checksummed and turned into records."""
 
 
 class Files(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -57,6 +63,12 @@ class Files(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     entries: list[Count]
     """In the table: one a record, or one a block."""
     copies: dict[int, str] = {}
+    headers: list[Count] = []
+    """The bytes before each file's tokens. Empty unless records run on from file to file."""
+    partitions: list[dict[str, int | str | None]] = []
+    """For each file, the values of the layout's partition columns. Empty if there are none."""
+    record_bytes: Count | None = None
+    """The size of all records together, as decoded. A manifest of version 1 does not say."""
 
     def original(self, file: int) -> str:
         return os.path.join(self.root, self.paths[file])
@@ -172,6 +184,7 @@ class Manifest:
         facts = [
             (s.name if len(self.sources) > 1 else "", s.weight, s.blocks, s.counts)
             + ((s.files.layout, s.files.digest) if s.files else ())
+            + ((s.files.partitions,) if s.files and s.files.partitions else ())
             for s in self.sources
         ]
         return xxhash.xxh3_128_hexdigest(msgspec.json.encode(facts))
@@ -245,6 +258,7 @@ def _read(path: Path) -> _Stored:
     for source in stored.sources:
         if (files := source.files) and not (
             0 < len(source.counts) == len(files.paths) == len(files.sizes) == len(files.entries)
+            and {len(files.headers), len(files.partitions)} <= {0, len(files.paths)}
             and (source.blocks or source.counts == files.entries)
         ):
             raise DataError(f"{path} is not a sound manifest (its lists disagree); {remedy}")
