@@ -42,9 +42,9 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     header_bytes: int | None = None
     """As the user gave it. A manifest has the size of each file's header in `Files.headers`."""
     columns: tuple[str, ...] | None = None
-    partitions: tuple[str, ...] = ()
+    partitions: tuple[str, ...] | None = None
     """The columns that folders such as `lang=en/` give to the files in them."""
-    revision: int = 1
+    revision: int | None = None
     """Of the rules by which Parquet and Arrow blocks are checksummed and turned into records."""
 
 
