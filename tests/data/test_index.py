@@ -6,11 +6,14 @@ import signal
 import subprocess
 import sys
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from samestep.core.errors import DataError, UsageError
 from samestep.data import index, pool
 from samestep.data.formats.lines import Text
+from samestep.data.formats.parquet import Parquet
 from samestep.data.manifest import ROOT_VARIABLE, Manifest
 
 
@@ -196,6 +199,22 @@ def test_a_scanning_process_that_dies_is_reported():
 
     with pytest.raises(DataError, match="reading file 3 died"):
         list(pool.in_order(task, 9, int, 2, "file {}".format))
+
+
+@pytest.mark.parametrize("stage", ["survey", "scan"])
+def test_a_file_that_crashes_pyarrow_is_named(corpus, indexed, monkeypatch, stage):
+    for number in range(3):
+        pq.write_table(pa.table({"n": [number]}), corpus / f"{number}.parquet")
+    sound = getattr(Parquet, stage)
+
+    def crashing(self, path, *others):
+        if path.endswith("1.parquet"):
+            os.kill(os.getpid(), signal.SIGKILL)
+        return sound(self, path, *others)
+
+    monkeypatch.setattr(Parquet, stage, crashing)
+    with pytest.raises(DataError, match=r"reading \S*/1\.parquet died"):
+        indexed(jobs=1)
 
 
 def test_the_command_indexes_and_mixes(corpus, everything):

@@ -123,14 +123,26 @@ def _naming(path: str) -> Iterator[None]:
         raise DataError(f"cannot index {path}: {error.strerror or error}") from None
 
 
+def _may_crash(format: Format) -> bool:
+    """Whether pyarrow parses the files. A damaged one can make it crash its process."""
+    return format.layout.format in formats.COLUMNAR
+
+
+def _batch_files(format: Format) -> int:
+    """A file that may crash its process goes there alone, so that the crash names it."""
+    return 1 if _may_crash(format) else BATCH_FILES
+
+
 def _survey_all(paths: Sequence[str], format: Format, jobs: int) -> list[_Input]:
-    batches = [paths[at : at + BATCH_FILES] for at in range(0, len(paths), BATCH_FILES)]
+    most = _batch_files(format)
+    batches = [paths[at : at + most] for at in range(0, len(paths), most)]
     surveyed = pool.in_order(
         lambda number: [_survey(path, format) for path in batches[number]],
         len(batches),
         list[_Input],
         jobs,
-        lambda number: f"{batches[number][0]} or a file after it",
+        lambda number: batches[number][0] + (" or a file after it" if most > 1 else ""),
+        _may_crash(format),
     )
     first, *others = inputs = [file for batch in surveyed for file in batch]
     for other in others:
@@ -185,13 +197,14 @@ def _scan_all(
     draft.resume(t.key if not t.file.copy or (folder / t.file.copy).exists() else "" for t in tasks)
     kept = len(draft.pieces)
     watcher.started(sum(task.size for task in tasks), sum(task.size for task in tasks[:kept]))
-    batches = list(_batches(tasks[kept:]))
+    batches = list(_batches(tasks[kept:], _batch_files(format)))
     scanned = pool.in_order(
         lambda number: [_scan(task, format, folder) for task in batches[number]],
         len(batches),
         list[Scan],
         jobs,
         lambda number: batches[number][0].file.path,
+        _may_crash(format),
     )
     with closing(scanned):
         for batch, scans in zip(batches, scanned, strict=True):
@@ -201,11 +214,11 @@ def _scan_all(
             watcher.advanced(sum(task.size for task in batch))
 
 
-def _batches(tasks: Sequence[_Task]) -> Iterator[Sequence[_Task]]:
+def _batches(tasks: Sequence[_Task], most: int) -> Iterator[Sequence[_Task]]:
     first = size = 0
     for stop, task in enumerate(tasks, start=1):
         size += task.size
-        if size >= BATCH_BYTES or stop - first == BATCH_FILES or stop == len(tasks):
+        if size >= BATCH_BYTES or stop - first == most or stop == len(tasks):
             yield tasks[first:stop]
             first, size = stop, 0
 

@@ -24,10 +24,18 @@ _ERRORS = (DataError, UsageError)
 
 
 def in_order(
-    task: Callable[[int], T], count: int, result: type[T], jobs: int, name: Callable[[int], str]
+    task: Callable[[int], T],
+    count: int,
+    result: type[T],
+    jobs: int,
+    name: Callable[[int], str],
+    may_crash: bool = False,
 ) -> Generator[T, None, None]:
-    """`task(0)`, `task(1)`, ... A task's error is raised in its turn. Close this to stop them."""
-    if min(jobs, count) <= 1:
+    """`task(0)`, `task(1)`, ... A task's error is raised in its turn. Close this to stop them.
+
+    A task that `may_crash` never runs in the caller's process, which must live to report it.
+    """
+    if min(jobs, count) <= 1 and not may_crash:
         yield from map(task, range(count))
         return
     pipes: list[_Pipe] = []
@@ -96,7 +104,7 @@ def _replies(pipes: list[_Pipe], count: int, name: Callable[[int], str]) -> Iter
             except ConnectionError:
                 raise DataError(
                     f"the process that was reading {name(number)} died. If memory ran out, lower "
-                    "--jobs and run the command again"
+                    "--jobs and run the command again. Otherwise the file is probably damaged"
                 ) from None
             yield done.pop(turn)
 

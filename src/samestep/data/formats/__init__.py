@@ -15,6 +15,7 @@ FORMATS = {
     "arrow": ("arrow", "Arrow"),
     "tar": ("tar", "Tar"),
 }
+COLUMNAR = ("parquet", "arrow")
 
 
 def load(layout: Layout) -> Format:
