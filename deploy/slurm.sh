@@ -34,7 +34,10 @@ srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none \
 
 # After `samestep stop` the job stays stopped. Only the time limit's signal sends it back.
 if ((code == 75)); then
-    left=$(($(date -d "$(squeue -h -j "$SLURM_JOB_ID" -o %e)" +%s) - $(date +%s)))
-    ((left > 240)) || scontrol requeue "$SLURM_JOB_ID"
+    # With no time limit, the end is a word such as NONE.
+    end=$(SLURM_TIME_FORMAT=standard squeue -h -j "$SLURM_JOB_ID" -o %e)
+    if [[ $end == [0-9]* ]] && (($(date -d "$end" +%s) - $(date +%s) <= 240)); then
+        scontrol requeue "$SLURM_JOB_ID"
+    fi
 fi
 exit $code

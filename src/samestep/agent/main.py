@@ -48,7 +48,7 @@ def serve(
     quiet_end: bool,
 ) -> Exit:
     """Runs until the leader says farewell, and returns the code that it gave."""
-    lock_folder(folder, "agent")
+    lock_folder(folder, f"{folder} is in use by another agent; give each one a folder of its own")
     memory.raise_descriptor_limit()
     # Chunks come and go all the time. Keep their memory, rather than fault it in at every step.
     mallopt = ctypes.CDLL(None).mallopt

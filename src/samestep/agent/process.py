@@ -16,7 +16,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from importlib.resources import files
 
-from samestep.transport.linux import adopt_orphans, pidfd_open
+from samestep.transport.linux import adopt_orphans, pidfd_open, tie_group
 
 _BOOT = str(files("samestep") / "worker" / "boot.py")
 _THREAD_VARIABLES = "OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS"
@@ -63,10 +63,11 @@ class Process:
 
     def _watch(self, pid: int) -> None:
         self.pid, pidfd = pid, pidfd_open(pid)
+        tie = tie_group(pid)  # What it starts must not outlive even an agent that is killed.
 
         def reap() -> None:
             self._loop.remove_reader(pidfd)
-            os.close(pidfd)
+            _close([pidfd, *tie])
             with suppress(ProcessLookupError):
                 os.killpg(pid, signal.SIGKILL)  # Whatever it started and left behind.
             self._end(self._wait())

@@ -22,6 +22,8 @@ _HOST = re.compile(r"[\w.-]+", re.ASCII)
 
 def expand(text: str) -> list[str]:
     """`a,gpu[08-10,15]` is a, gpu08, gpu09, gpu10 and gpu15. White space separates too."""
+    if os.path.isfile(text) and not _resolves(text):
+        raise UsageError(f'--hosts takes names, and {text} is a file: give --hosts "$(cat {text})"')
     found = (host for item in _ITEM.findall(text) for host in _expand(item))
     hosts = list(islice(found, MAX_MACHINES + 1))
     if not 0 < len(hosts) <= MAX_MACHINES:
@@ -43,7 +45,16 @@ def _expand(item: str) -> Iterator[str]:
             for number in range(int(first), int(last or first) + 1):
                 yield from _expand(f"{before}{number:0{len(first)}}{after}")
     else:
-        raise UsageError(f"{item!r} is not a host: write names like a,b or train[01-64], no ports")
+        raise UsageError(
+            f"{item!r} is not a host: write names or IPv4 addresses, like a,b or train[01-64], "
+            "with no ports"
+        )
+
+
+def _resolves(host: str) -> bool:
+    with suppress(OSError, UnicodeError):
+        return bool(socket.gethostbyname(host))
+    return False
 
 
 def own_place(hosts: list[str], name: str | None) -> int:

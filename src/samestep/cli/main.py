@@ -5,13 +5,16 @@ import os
 import signal
 import sys
 import traceback
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from functools import wraps
 from importlib import import_module
+from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from samestep.core.errors import Exit, SamestepError, Unavailable, UsageError
+from samestep.storage.paths import refuse_url
 
 # Each command is the function of that name in its module. Only the one that was asked for is
 # imported, because hundreds of agents may start on one machine.
@@ -41,8 +44,20 @@ def build(names: Iterable[str]) -> typer.Typer:
     for name in names:
         command = getattr(import_module(f"samestep.cli.{COMMANDS[name]}"), name)
         settings = {"allow_interspersed_args": name not in _TAKE_A_SCRIPT}
-        app.command(context_settings=settings)(command)
+        app.command(context_settings=settings)(_refusing_urls(command))
     return app
+
+
+def _refusing_urls(command: Callable[..., None]) -> Callable[..., None]:
+    @wraps(command)
+    def checked(**values: object) -> None:
+        for value in values.values():
+            for each in value if isinstance(value, list) else [value]:
+                if isinstance(each, Path):
+                    refuse_url(each)
+        command(**values)
+
+    return checked
 
 
 def _print_version(wanted: bool) -> None:

@@ -3,20 +3,17 @@
 It holds what `storage.run_files` lists, and `secret`, which only its owner can read.
 """
 
-import fcntl
-import os
 import secrets
-import time
 from pathlib import Path
 
 import msgspec
 
 from samestep.core.errors import UsageError
 from samestep.data.atomic import replacing
-from samestep.storage.lock import try_lock
+from samestep.storage.lock import is_locked, lock_folder
 from samestep.storage.run_files import Note, RunFiles
 
-_LOCK_PATIENCE_S = 3.0
+_LOCK_PATIENCE_S = 3.0  # A killed run takes a moment to go.
 
 
 class RunFolder(RunFiles):
@@ -26,24 +23,12 @@ class RunFolder(RunFiles):
 
     def lock(self) -> int:
         """Returns a descriptor that holds the lock. The run's processes inherit it."""
-        self.path.mkdir(parents=True, exist_ok=True)
-        descriptor = os.open(self.path, os.O_RDONLY)
-        give_up = time.monotonic() + _LOCK_PATIENCE_S  # A killed run takes a moment to go.
-        while not try_lock(descriptor, fcntl.LOCK_EX):
-            if time.monotonic() > give_up:
-                raise UsageError(f"a job is already running in {self.path}: stop it first")
-            time.sleep(0.01)
-        return descriptor
+        refusal = f"a job is already running in {self.path}: stop it first"
+        return lock_folder(self.path, refusal, patience_s=_LOCK_PATIENCE_S)
 
     @property
     def live(self) -> bool:
-        if not self.path.is_dir():
-            return False
-        descriptor = os.open(self.path, os.O_RDONLY)
-        try:
-            return not try_lock(descriptor, fcntl.LOCK_SH) or self.note().launched
-        finally:
-            os.close(descriptor)
+        return is_locked(self.path) or self.note().launched
 
     def make_secret(self) -> None:
         if not self.secret_file.exists():

@@ -3,6 +3,7 @@
 Everything here raises OSError.
 """
 
+import errno
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -30,8 +31,18 @@ def write_durably(path: Path, content: bytes | memoryview) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
     with replacing(path) as draft:
         draft.write_bytes(content)
-    _sync(path.parent)
-    _sync(path.parent.parent)
+    sync_name(path)
+
+
+def sync_name(path: Path) -> None:
+    """Makes the name of a new file durable, and that of its folder, which may be new too."""
+    for folder in path.parent, path.parent.parent:
+        try:
+            _sync(folder)
+        except OSError as error:
+            # Nobody can sync a folder that they may not list, and some file systems sync none.
+            if error.errno not in (errno.EACCES, errno.EINVAL, errno.ENOTSUP):
+                raise
 
 
 def _sync(path: Path) -> None:

@@ -6,10 +6,11 @@ check is kept aside and treated as empty, which the consensus rules survive.
 
 import logging
 import os
+import shutil
 import sqlite3
 import tempfile
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
@@ -69,7 +70,9 @@ class Ledger:
 
     def __init__(self, folder: Path, *, coordinators: int) -> None:
         self._path = folder / DATABASE
-        self._lock = lock_folder(folder, "coordinator")
+        self._lock = lock_folder(
+            folder, f"{folder} is in use by another coordinator; give each one a folder of its own"
+        )
         try:
             try:
                 self._open(coordinators)
@@ -199,8 +202,7 @@ def read_log(folder: Path) -> StoredLog:
     path = folder / DATABASE
 
     def snapshot() -> Iterator[Outline | bytes]:
-        uri = f"{path.resolve().as_uri()}?mode=ro"
-        with _explained(path), closing(sqlite3.connect(uri, uri=True)) as database:
+        with _explained(path), _for_reading(path) as database:
             database.execute("BEGIN")
             found = _read_head(database, path)
             outline = found[1] if found else Outline()
@@ -234,6 +236,25 @@ def most_advanced_log(folders: Iterable[Path]) -> StoredLog:
                 logger.warning("%s; reading %s instead", skipped, log.folder)
             return read_log(log.folder)
     raise errors[0] if errors else DataError("there is no coordinator's folder to read")
+
+
+@contextmanager
+def _for_reading(path: Path) -> Iterator[sqlite3.Connection]:
+    """SQLite reads a closed database only where it can make and lock files beside it.
+
+    Anywhere else no coordinator is running, so a copy is as good.
+    """
+    with ExitStack() as stack:
+        database = sqlite3.connect(f"{path.resolve().as_uri()}?mode=ro", uri=True)
+        stack.callback(database.close)
+        try:
+            database.execute("PRAGMA user_version")
+        except sqlite3.OperationalError:
+            scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="samestep-")))
+            for file in path, *path.parent.glob(f"{DATABASE}-wal"):
+                shutil.copyfile(file, scratch / file.name)
+            database = stack.enter_context(closing(sqlite3.connect(scratch / DATABASE)))
+        yield database
 
 
 @contextmanager

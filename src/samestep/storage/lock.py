@@ -2,25 +2,52 @@
 
 import fcntl
 import os
+import time
 from pathlib import Path
 
 from samestep.core.errors import DataError, UsageError
 
 
-def lock_folder(folder: Path, role: str) -> int:
-    """Makes the folder if need be, and returns the descriptor that holds the lock."""
+def lock_folder(folder: Path, refusal: str, *, patience_s: float = 0.0) -> int:
+    """Makes the folder if need be, and returns the descriptor that holds the lock.
+
+    If another process holds it for longer than `patience_s`, this raises `UsageError(refusal)`.
+    """
     try:
         folder.mkdir(parents=True, exist_ok=True)
         descriptor = os.open(folder, os.O_RDONLY)
     except OSError as error:
         raise DataError(f"cannot use {folder}: {error.strerror}") from error
-    if not try_lock(descriptor, fcntl.LOCK_EX):
+    give_up = time.monotonic() + patience_s
+    try:
+        fcntl.lockf(descriptor, fcntl.LOCK_UN)  # Tries out the kind of lock that SQLite needs.
+        while not _try_lock(descriptor, fcntl.LOCK_EX):
+            if time.monotonic() >= give_up:
+                os.close(descriptor)
+                raise UsageError(refusal)
+            time.sleep(0.01)
+    except OSError as error:
         os.close(descriptor)
-        raise UsageError(f"{folder} is in use by another {role}; give each one a folder of its own")
+        raise UsageError(
+            f"{folder} is on a file system without file locks ({error.strerror}). Give --dir a "
+            "folder on a local disk. A --checkpoint-dir needs no locks"
+        ) from None
     return descriptor
 
 
-def try_lock(descriptor: int, kind: int) -> bool:
+def is_locked(path: Path) -> bool:
+    """Whether a live process has this file or folder locked for itself alone."""
+    try:
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            return not _try_lock(descriptor, fcntl.LOCK_SH)
+        finally:
+            os.close(descriptor)
+    except OSError:  # It is missing, or its file system has no locks.
+        return False
+
+
+def _try_lock(descriptor: int, kind: int) -> bool:
     try:
         fcntl.flock(descriptor, kind | fcntl.LOCK_NB)
     except BlockingIOError:

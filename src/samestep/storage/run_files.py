@@ -19,6 +19,7 @@ from samestep.protocol.history import History
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.ledger import DATABASE, most_advanced_log
+from samestep.storage.paths import refuse_url
 
 
 class Note(msgspec.Struct):
@@ -31,6 +32,7 @@ class Note(msgspec.Struct):
 
 class RunFiles:
     def __init__(self, path: Path) -> None:
+        refuse_url(path)
         self.path = path.absolute()
         self._note = self.path / "run.json"
 

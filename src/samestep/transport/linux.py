@@ -4,6 +4,7 @@ A worker loads this before its program may set variables, so it imports only the
 """
 
 import ctypes
+import fcntl
 import os
 import signal
 
@@ -11,6 +12,7 @@ _SET_PARENT_DEATH_SIGNAL = 1
 _SET_CHILD_SUBREAPER = 36
 _PIDFD_OPEN = 434  # On every architecture. glibc has no wrapper before 2.36.
 _MFD_CLOEXEC = 1
+_F_SETSIG = 10
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -20,6 +22,20 @@ def die_with(parent: int) -> None:
     _libc.prctl(_SET_PARENT_DEATH_SIGNAL, ctypes.c_ulong(signal.SIGKILL))
     if os.getppid() != parent:
         os._exit(1)
+
+
+def tie_group(group: int) -> tuple[int, int]:
+    """Has the kernel kill a process group when either of the returned descriptors is closed.
+
+    They are closed when this process dies, however it dies. They are the ends of a pipe, and
+    each is set to send SIGKILL, in place of SIGIO, on the news that the other end has gone.
+    """
+    ends = os.pipe()
+    for end in ends:
+        fcntl.fcntl(end, fcntl.F_SETOWN, -group)
+        fcntl.fcntl(end, _F_SETSIG, signal.SIGKILL)
+        fcntl.fcntl(end, fcntl.F_SETFL, os.O_ASYNC)
+    return ends
 
 
 def adopt_orphans() -> None:

@@ -48,8 +48,12 @@ def raise_descriptor_limit() -> None:
 
 
 @cache
-def _page_map() -> int:
-    return os.open("/proc/self/pagemap", os.O_RDONLY)
+def _page_map() -> int | None:
+    """None where the kernel does not tell which pages were written to, as under gVisor."""
+    try:
+        return os.open("/proc/self/pagemap", os.O_RDONLY)
+    except OSError:
+        return None
 
 
 def _mmap(address: int | None, size: int, flags: int, descriptor: int) -> int:
@@ -136,14 +140,17 @@ class Region:
 
     def forget_writes(self) -> None:
         """Makes a private mapping show the shared contents again, if it was written to."""
+        if (page_map := _page_map()) is None or self._was_written(page_map):
+            self._map(self.addresses, mmap.MAP_PRIVATE)
+
+    def _was_written(self, page_map: int) -> bool:
         usage = resource.getrusage(resource.RUSAGE_SELF)
         faults, self._faults = self._faults, usage.ru_minflt + usage.ru_majflt
         if faults == self._faults:  # The first write to a page would have been one.
-            return
+            return False
         first, pages = self.addresses.start // mmap.PAGESIZE, self.size // mmap.PAGESIZE
-        flags = os.pread(_page_map(), pages * 8, first * 8)[7::8]
-        if flags.translate(None, _UNWRITTEN_FLAGS):
-            self._map(self.addresses, mmap.MAP_PRIVATE)
+        flags = os.pread(page_map, pages * 8, first * 8)[7::8]
+        return bool(flags.translate(None, _UNWRITTEN_FLAGS))
 
     def _map(self, addresses: _Addresses, flags: int) -> None:
         _mmap(addresses.start, self.size, flags | _MAP_FIXED, self._descriptor)

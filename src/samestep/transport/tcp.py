@@ -24,6 +24,8 @@ _SLOWEST_REDIAL_S = 0.5
 
 def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
+    if ":" in host:
+        raise UsageError(f"{address!r} is not an IPv4 address or a name, and IPv6 is not supported")
     if not host or not port.isdecimal() or int(port) > 65535:
         raise UsageError(f"{address!r} is not an address: write HOST:PORT")
     return host, int(port)
