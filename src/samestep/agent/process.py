@@ -16,6 +16,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from importlib.resources import files
 
+from samestep.storage import sources
 from samestep.transport.linux import adopt_orphans, pidfd_open, tie_group
 
 _BOOT = str(files("samestep") / "worker" / "boot.py")
@@ -93,7 +94,9 @@ class Process:
 
 
 class Template(Process):
-    def __init__(self, loop: AbstractEventLoop, command: list[str], *, threads: int) -> None:
+    def __init__(
+        self, loop: AbstractEventLoop, command: list[str], *, threads: int, source_log: int
+    ) -> None:
         super().__init__(loop, socket.SOCK_SEQPACKET)
         adopt_orphans()
         environment = {
@@ -103,6 +106,7 @@ class Template(Process):
             "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
             **os.environ,
             **dict.fromkeys(_THREAD_VARIABLES, str(threads)),
+            sources.VARIABLE: str(source_log),
         }
         stdin, stdout, stderr = self._streams
         self._child = subprocess.Popen(
@@ -111,6 +115,7 @@ class Template(Process):
             stdout=stdout,
             stderr=stderr,
             env=environment,
+            pass_fds=[source_log],
             start_new_session=True,
         )
         _close(self._streams)

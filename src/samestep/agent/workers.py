@@ -15,6 +15,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages import Farewell
 from samestep.core.worker_messages import Crashing, FromWorker, ToWorker
 from samestep.protocol.member import NOTHING, Member
+from samestep.storage.sources import inherited_log
 from samestep.transport.link import Link
 from samestep.transport.memory import Bytes
 from samestep.transport.post import Envelope, Post
@@ -40,7 +41,9 @@ class WorkerProcesses:
         threads: int,
     ) -> None:
         self._loop, self._seats, self._threads = loop, seats, threads
-        self._new_template = partial(Template, loop, command, threads=threads)
+        self._new_template = partial(
+            Template, loop, command, threads=threads, source_log=inherited_log()
+        )
         self._template = self._new_template()
         self._children: list[Process] = [self._template]
         self._workers: dict[int, _Worker] = {}

@@ -22,7 +22,7 @@ _HOST = re.compile(r"[\w.-]+", re.ASCII)
 
 def expand(text: str) -> list[str]:
     """`a,gpu[08-10,15]` is a, gpu08, gpu09, gpu10 and gpu15. White space separates too."""
-    if os.path.isfile(text) and not _resolves(text):
+    if os.path.isfile(text) and text != socket.gethostname():
         raise UsageError(f'--hosts takes names, and {text} is a file: give --hosts "$(cat {text})"')
     found = (host for item in _ITEM.findall(text) for host in _expand(item))
     hosts = list(islice(found, MAX_MACHINES + 1))
@@ -49,12 +49,6 @@ def _expand(item: str) -> Iterator[str]:
             f"{item!r} is not a host: write names or IPv4 addresses, like a,b or train[01-64], "
             "with no ports"
         )
-
-
-def _resolves(host: str) -> bool:
-    with suppress(OSError, UnicodeError):
-        return bool(socket.gethostbyname(host))
-    return False
 
 
 def own_place(hosts: list[str], name: str | None) -> int:

@@ -14,6 +14,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+from samestep.storage import sources
 from samestep.transport.linux import adopt_orphans, die_with
 
 
@@ -23,6 +24,7 @@ class Processes:
     def __init__(self, stdout: int | None, stderr: int | None, inherit: Sequence[int]) -> None:
         self._stdout, self._stderr, self._inherit = stdout, stderr, inherit
         self._children: dict[int, tuple[subprocess.Popen[bytes], Callable[[int], None]]] = {}
+        self._source_log = sources.new_log()  # So that a restarted agent runs the same program.
         adopt_orphans()
         asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._reap)
 
@@ -33,7 +35,8 @@ class Processes:
             stdin=subprocess.DEVNULL,
             stdout=self._stdout,
             stderr=self._stderr,
-            pass_fds=self._inherit,
+            env=os.environ | {sources.VARIABLE: str(self._source_log)},
+            pass_fds=[*self._inherit, self._source_log],
             start_new_session=True,  # Ctrl-C reaches the parent alone.
             preexec_fn=partial(die_with, os.getpid()),
         )
@@ -45,6 +48,7 @@ class Processes:
         for child, _ in self._children.values():
             child.returncode = -signal.SIGKILL
         self._children.clear()
+        os.close(self._source_log)
         while pids := _own_children():
             for pid in pids:
                 os.kill(pid, signal.SIGKILL)

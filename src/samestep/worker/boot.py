@@ -9,15 +9,15 @@ import faulthandler
 import gc
 import json
 import os
-import runpy
 import signal
 import socket
 import sys
 import time
-from pathlib import Path
 
+from samestep.storage import sources
 from samestep.transport.linux import die_with
 from samestep.worker import imports
+from samestep.worker.program import Program
 
 
 def main() -> None:
@@ -27,14 +27,16 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: None)
     faulthandler.enable()
     faulthandler.register(signal.SIGUSR2)
-    script = Path(sys.argv[0]).resolve()
-    sys.path.insert(0, str(script.parent))
+    log = int(os.environ[sources.VARIABLE])
+    program = Program(sys.argv, sources.Sources(log))
     if not os.environ.pop("SAMESTEP_RESTARTED", None):
-        _serve(script, int(agent))
+        _serve(program, int(agent))
+    del os.environ[sources.VARIABLE]  # What the program starts is no part of this job.
+    os.set_inheritable(log, False)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     os.environ.update(json.loads(sys.stdin.read() or "{}"))  # Empty if the agent has gone.
     try:
-        runpy.run_path(sys.argv[0], run_name="__main__")
+        program.run()
     except BaseException as error:
         _end(error)
     else:
@@ -47,10 +49,10 @@ def _end(error: BaseException | None) -> None:
     end_program(error)
 
 
-def _serve(script: Path, agent: int) -> None:
+def _serve(program: Program, agent: int) -> None:
     """Forks on each request. Returns only in a fork."""
     requests, at_start = socket.socket(fileno=os.dup(0)), _holdings()
-    imports.load_shared(script)
+    imports.load_shared(program.statements)
     gc.freeze()  # Or each fork's first collection would write to, and so copy, every object.
     forkable = _holdings() == at_start
     while True:

@@ -1,10 +1,26 @@
-"""What decides the bits of a user's compute besides the program, kept to explain a mismatch."""
+"""What decides the bits of a user's compute. The ledger keeps it, to explain a mismatch."""
 
 import os
 import platform
 import sys
 
 import numpy as np
+
+from samestep.worker.program import Program
+
+
+def own_code() -> dict[str, int]:
+    """A digest of the script, and of each of the program's own modules that it has imported.
+
+    The names, such as `train.py` and `models/gpt.py`, are the same on every machine.
+    """
+    return dict(Program.running.digests) if Program.running else {}
+
+
+def started_as() -> tuple[tuple[str, ...], str]:
+    """The command and the working folder as they were before the program could change them."""
+    program = Program.running
+    return (program.command, program.directory) if program else (tuple(sys.argv), os.getcwd())
 
 
 def describe() -> dict[str, str]:

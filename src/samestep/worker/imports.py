@@ -10,18 +10,19 @@ import sys
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import takewhile
-from pathlib import Path
+
+from samestep.worker.own_code import is_own_file
 
 SHARED = "numpy", "torch"
 """With samestep itself. Any other library might keep a file, a random name or its rank from the
 time of its import, so each worker imports its own."""
 
 
-def load_shared(script: Path) -> None:
+def load_shared(script: list[ast.stmt]) -> None:
     """Imports those of `SHARED` that the script imports before any code could configure them."""
     known = {*sys.stdlib_module_names, *SHARED, "samestep"}
     early = takewhile(
-        lambda name: name.partition(".")[0] in known and _is_library(name, script), _leading(script)
+        lambda name: name.partition(".")[0] in known and _is_library(name), _leading(script)
     )
     packages = (name.removeprefix("samestep.").partition(".")[0] for name in early)
     if shared := [name for name in packages if name in SHARED]:
@@ -30,25 +31,20 @@ def load_shared(script: Path) -> None:
                 importlib.import_module(name)
 
 
-def _leading(script: Path) -> Iterator[str]:
+def _leading(script: list[ast.stmt]) -> Iterator[str]:
     """The modules that the script imports before any other statement."""
-    with suppress(OSError, SyntaxError, ValueError):  # The program's own run will report it.
-        module = ast.parse(script.read_bytes())
-        for node in module.body[ast.get_docstring(module) is not None :]:
-            if isinstance(node, ast.Import):
-                yield from (alias.name for alias in node.names)
-            elif isinstance(node, ast.ImportFrom) and node.module:
-                yield node.module
-            else:
-                return
+    has_docstring = ast.get_docstring(ast.Module(script, [])) is not None
+    for node in script[has_docstring:]:
+        if isinstance(node, ast.Import):
+            yield from (alias.name for alias in node.names)
+        elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
+            yield node.module
+        else:
+            return
 
 
-def _is_library(name: str, script: Path) -> bool:
-    if name.endswith("__main__"):
-        return False
-    spec = importlib.util.find_spec(name.partition(".")[0])
+def _is_library(name: str) -> bool:
+    spec = None if name.endswith("__main__") else importlib.util.find_spec(name.partition(".")[0])
     if spec is None or spec.origin is None:
         return False
-    origin = Path(spec.origin)
-    own = origin.is_relative_to(script.parent) and "site-packages" not in origin.parts
-    return spec.name == "samestep" or not own
+    return not (spec.has_location and is_own_file(spec.origin))

@@ -1,24 +1,38 @@
-"""Tells the program's own code from that of Python, of installed libraries and of samestep."""
+"""Tells the program's own code from that of Python, of installed libraries and of samestep.
 
-import sys
+An editable install counts as the program's own, since it is there to be edited.
+"""
+
 import sysconfig
 from functools import cache
 from pathlib import Path
 from types import CodeType
 
 _NOT_OWN = Path(sysconfig.get_path("stdlib")), Path(__file__).parents[1]
+_script, _script_path = "", Path()
+
+
+def name_script(path: str) -> None:
+    """The script is the program's own wherever it lies. Call this before the program begins."""
+    global _script, _script_path
+    _script, _script_path = path, Path(path).resolve()
 
 
 def is_own(code: CodeType) -> bool:
-    return _is_own_file(code.co_filename)
+    return is_own_file(code.co_filename)
 
 
 @cache
-def _is_own_file(name: str) -> bool:
-    if name == sys.argv[0]:
-        return True
-    path = Path(name)
+def is_own_file(name: str) -> bool:
     # Names such as <string> are those of generated or frozen code.
-    if name.startswith("<") or {"site-packages", "dist-packages"} & set(path.parts):
-        return False
-    return not any(path.is_relative_to(folder) for folder in _NOT_OWN)
+    return name == _script or not (name.startswith("<") or _holds_libraries(Path(name).parent))
+
+
+@cache
+def _holds_libraries(folder: Path) -> bool:
+    if folder in _NOT_OWN or folder.name in ("site-packages", "dist-packages"):
+        return True
+    if folder != folder.parent and _holds_libraries(folder.parent):
+        return True
+    # `pip install --target` leaves its records beside the packages.
+    return not _script_path.is_relative_to(folder) and any(folder.glob("*.dist-info"))
