@@ -19,6 +19,7 @@ parser.add_argument("--callers", choices=["all", "odd", "none"], default="all")
 parser.add_argument("--fault", choices=["die", "freeze", "hold"])
 parser.add_argument("--fault-at", default="2")
 parser.add_argument("--mistake")
+parser.add_argument("--unnamed", action="store_true")
 parser.add_argument("--part-s", type=float, default=0.002)
 parser.add_argument("--step-s", type=float, default=0.0)
 args = parser.parse_args()
@@ -60,7 +61,7 @@ def evaluate(when):
         return {"loss": loss, "ids": part.ids.sum(), "count": len(part.ids), "extra": extra}
 
     if args.callers == "all" or (args.callers == "odd" and job.rank % 2):
-        total = job.evaluate(held_out, measure, batch=5)
+        total = job.evaluate(held_out, measure, batch=5, name=None if args.unnamed else "held out")
         bits = {key: [str(value.dtype), value.tolist()] for key, value in total.items()}
         note("totals", [when, job.rank, bits])
 

@@ -8,6 +8,7 @@ import pytest
 SCRIPT = Path(__file__).with_name("evaluating_job.py")
 WHEN = "2", "5", "8", "end"
 slow = pytest.mark.slow
+named_or_not = pytest.mark.parametrize("naming", [(), ("--unnamed",)], ids=["named", "unnamed"])
 
 
 def start(shell, name, *options, args=()):
@@ -32,8 +33,9 @@ def alone(shell):
     return outcome(shell, "alone", start(shell, "alone", "--coordinators", 1))
 
 
-def test_each_record_counts_once_with_the_same_bits_at_any_world_size(shell):
-    run = start(shell, "run", "--coordinators", 1, "--workers", 3)
+@named_or_not
+def test_each_record_counts_once_with_the_same_bits_at_any_world_size(shell, naming):
+    run = start(shell, "run", "--coordinators", 1, "--workers", 3, args=naming)
     digest, totals = outcome(shell, "run", run)
     assert (digest, totals) == alone(shell)
     for when in WHEN:
@@ -54,8 +56,9 @@ def test_ranks_share_the_work_and_training_cannot_tell(shell):
 
 
 @slow
-def test_some_ranks_may_evaluate_for_longer_than_the_deadline(shell):
-    args = "--callers", "odd", "--part-s", 0.2, "--step-s", 1.2
+@named_or_not
+def test_some_ranks_may_evaluate_for_longer_than_the_deadline(shell, naming):
+    args = "--callers", "odd", "--part-s", 0.2, "--step-s", 1.2, *naming
     run = start(shell, "run", "--machines", 2, "--deadline", 2, args=args)
     assert outcome(shell, "run", run) == alone(shell)
     assert shell.run("status", "--dir", "run", "--json").json["faults"] == []
@@ -64,15 +67,18 @@ def test_some_ranks_may_evaluate_for_longer_than_the_deadline(shell):
 @slow
 @pytest.mark.parametrize("layout", [("--workers", 3), ("--machines", 3)])
 @pytest.mark.parametrize(("fault", "when"), [("die", "2"), ("die", "end"), ("freeze", "5")])
-def test_a_worker_is_lost_in_the_middle(shell, layout, fault, when):
-    run = start(shell, "run", *layout, "--deadline", 1, args=["--fault", fault, "--fault-at", when])
+@named_or_not
+def test_a_worker_is_lost_in_the_middle(shell, layout, fault, when, naming):
+    args = "--fault", fault, "--fault-at", when, *naming
+    run = start(shell, "run", *layout, "--deadline", 1, args=args)
     assert outcome(shell, "run", run) == alone(shell)
     assert (shell.folder / "run-log" / "struck").exists()
 
 
 @slow
-def test_a_new_leader_starts_over(shell):
-    run = start(shell, "run", "--machines", 2, args=["--fault", "hold", "--part-s", 0.05])
+@named_or_not
+def test_a_new_leader_starts_over(shell, naming):
+    run = start(shell, "run", "--machines", 2, args=["--fault", "hold", "--part-s", 0.05, *naming])
     shell.until((shell.folder / "run-log" / "struck").exists)
     status = shell.status_when(lambda status: True)
     os.kill(next(each.pid for each in status.coordinators if each.leader), signal.SIGKILL)
@@ -90,8 +96,9 @@ def test_a_new_leader_starts_over(shell):
         ("body", "not in a body"),
     ],
 )
-def test_a_mistake_stops_the_job(shell, mistake, words):
-    run = start(shell, "run", "--workers", 2, args=["--mistake", mistake]).ends_with(2)
+@named_or_not
+def test_a_mistake_stops_the_job(shell, mistake, words, naming):
+    run = start(shell, "run", "--workers", 2, args=["--mistake", mistake, *naming]).ends_with(2)
     assert words in run.err
 
 
@@ -121,55 +128,64 @@ def test_a_rank_that_evaluates_in_the_last_pass_of_a_replay_still_gives_its_stat
 
 
 UNLIKE_JOB = """
-import sys, time, functools, samestep
+import functools, json, os, pathlib, time, samestep
 
-def count(part, weight=1, label=""):
-    time.sleep(0.02)
+def count(part, weight=1):
+    time.sleep(0.002)
     return {"count": weight * len(part.ids)}
 
 def count_but_one(part):
     return count(part, weight=part.slot != 17)
 
-def timed(part):
-    return count(part, label=job.rank) | {"seconds": time.perf_counter()}
-
 data = samestep.Manifest.from_counts([40])
 with samestep.join(data, seed=1, global_batch=8, steps=1, state=None) as job:
     list(job.map_reduce(count))
-    function = {
-        "code": count_but_one if job.rank else count,
-        "by rank": lambda part: count(part) | {"parts": [job.rank == 0, job.rank == 1]},
-        "wrapped": (lambda part: count(part)) if job.rank else count,
-        "timed": timed,
-        "timed and wrapped": (lambda part: timed(part)) if job.rank else timed,
-        "timed and wrong": (lambda part: timed(part) | {"count": 0}) if job.rank else timed,
-        "labelled": functools.partial(count, label=f"rank {job.rank}"),
-    }[sys.argv[1]]
-    print("total", job.evaluate(data, function, batch=2)["count"])
+    weight = 1 + job.rank
+    file = pathlib.Path(f"weight{job.rank}")
+    file.write_text(str(weight))
+    functions = [
+        count_but_one if job.rank else count,
+        functools.partial(count, weight=weight),
+        (lambda held: lambda part: count(part, held))(weight),
+        lambda part: count(part, weight),
+        lambda part: count(part, int(file.read_text())),
+        lambda part: count(part, 1 + int(os.environ["RANK"])),
+        lambda part: count(part, weight) | {"seconds": time.perf_counter()},
+    ]
+    totals = [job.evaluate(data, function, batch=2)["count"] for function in functions]
+    totals.append(job.evaluate(data, functions[1], batch=2, name=f"weight {weight}")["count"])
+    pathlib.Path(f"totals{job.rank}").write_text(json.dumps([int(each) for each in totals]))
 """
 
 
-def run_unlike(shell, how, code):
+def test_ranks_that_evaluate_different_things_each_get_their_own_sums(shell):
     (shell.folder / "job.py").write_text(UNLIKE_JOB)
-    layout = "--workers", 2, "--coordinators", 1
-    return shell.run("run", "--dir", "run", *layout, "job.py", how, code=code)
+    shell.run("run", "--dir", "run", "--workers", 2, "--coordinators", 1, "job.py")
+    totals = [json.loads((shell.folder / f"totals{rank}").read_text()) for rank in (0, 1)]
+    assert totals == [[40] * 8, [38] + [80] * 7]
 
 
-@pytest.mark.parametrize(
-    ("how", "words"),
-    [
-        ("code", "passed different functions to one call of evaluate: count"),
-        pytest.param("timed and wrong", "Key 'count' differs", marks=slow),
-    ],
-)
-def test_ranks_that_evaluate_different_things_stop_the_job(shell, how, words):
-    assert words in run_unlike(shell, how, code=2).err
+UNEVEN_JOB = """
+import time, samestep
+
+def count(part):
+    time.sleep(0.25 * job.rank)
+    return {"count": len(part.ids)}
+
+data = samestep.Manifest.from_counts([48])
+with samestep.join(data, seed=1, global_batch=8, state=None) as job:
+    for step, _ in job.map_reduce(lambda part: {"count": 1}):
+        if step.number == 4:
+            print("total", job.evaluate(data, count, batch=2)["count"])
+"""
 
 
 @slow
-@pytest.mark.parametrize("how", ["wrapped", "labelled", "timed", "timed and wrapped", "by rank"])
-def test_functions_that_only_look_different_are_no_mistake(shell, how):
-    assert run_unlike(shell, how, code=0).out.count("total 40") == 2
+def test_a_rank_that_is_slow_to_make_its_own_pass_is_not_blamed(shell):
+    (shell.folder / "job.py").write_text(UNEVEN_JOB)
+    run = shell.run("run", "--dir", "run", "--workers", 2, "--deadline", 1, "job.py")
+    assert run.out.count("total 48") == 2
+    assert shell.run("status", "--dir", "run", "--json").json["faults"] == []
 
 
 TORCH_JOB = """
@@ -186,7 +202,8 @@ data = samestep.Manifest.from_counts([9001])
 with samestep.join(data, seed=1, global_batch=8, steps=1, state={"model": model}) as job:
     list(job.map_reduce(lambda part: {"count": 1}))
     before = torch.get_rng_state()
-    total = job.evaluate(data, measure, batch=2)
+    total = job.evaluate(data, measure, batch=2, name="dropout")
+    assert torch.equal(total["sums"], job.evaluate(data, measure, batch=2)["sums"])
     assert torch.equal(before, torch.get_rng_state())
     assert total["sums"].dtype == torch.bfloat16 and total["seen"].item() == 4501
     print("sums", total["sums"].tolist())

@@ -1,14 +1,24 @@
-"""The farm and the agents' errands, over a network that loses, repeats and reorders."""
+"""The evaluation protocol, simulated: messages are lost, repeated and reordered, workers die, and
+leaders change with entries on their way to the ledger. Every sum includes a clock's reading, so a
+sum that is computed twice cannot pass for a stored one.
+"""
 
+from itertools import count
 from random import Random
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from samestep.core.evaluation import Answer, Ask, Value, Wanted
+from samestep.core import entries
+from samestep.core.entries import Commit, Evaluation, Finish, Fork, Machine, Source, Timing, View
+from samestep.core.evaluation import Answer, Ask, Call, Value, Wanted
 from samestep.protocol.crew import Seat
 from samestep.protocol.farm import Errands, Farm
+from samestep.protocol.history import History
+from samestep.protocol.stored_sums import MAX_RESULTS
+
+DEADLINE_S = 60.0
 
 
 def by_the_book(values):
@@ -17,41 +27,230 @@ def by_the_book(values):
     return values[0]
 
 
-@pytest.mark.parametrize("seed", range(60))
-def test_every_survivor_gets_the_fixed_trees_sum(seed):
+def value(number):
+    return Value("float32", (), False, np.float32(number).tobytes())
+
+
+class Cluster:
+    """Real farms and errands. `faults` scales the chance of each fault, and 0 means none."""
+
+    def __init__(self, seed, machines, workers, faults=1.0):
+        self.random, self.faults, self.time = Random(seed), faults, 0.0
+        self.machines, self.workers, self.world_size = machines, workers, machines * workers
+        self.ledger, self.queued, self.wire, self.inbox = [], [], [], []
+        self.computed = self.leaders = 0
+        self._ids = count(1)
+        self.elect()
+        self.launch()
+        self.commit()
+
+    # The farm's port.
+
+    def date(self):
+        return self.time
+
+    def read(self, index):
+        return entries.decode(self.ledger[index])
+
+    def record(self, entry):
+        self.queued.append(entry)
+
+    def send(self, agent, message):
+        if isinstance(message, Answer) and self.all_are_stored:
+            assert any(
+                entries.encode(message.sums) in entry.sums for entry in self.evaluations()
+            ), "a rank was given sums that the ledger lacks"
+        self.wire.append((agent, message))
+
+    # What happens to the job.
+
+    def evaluations(self):
+        every = map(entries.decode, self.ledger)
+        return [entry for entry in every if isinstance(entry, Evaluation)]
+
+    def append(self, entry):
+        self.ledger.append(entries.encode(entry))
+        self.history.apply(len(self.ledger) - 1, entry)
+        self.farm.learned(len(self.ledger) - 1, entry)
+
+    def drain(self):
+        while self.queued:
+            self.append(self.queued.pop(0))
+
+    def commit(self):
+        self.drain()
+        self.append(Commit(self.history.cursor, 1, 1, 0, 0, 0, None, b"", {}, Timing(), 0.0))
+        self.drain()
+
+    def elect(self):
+        """A new leader knows only the ledger, which may lack the old one's last entry."""
+        self.ledger += map(entries.encode, self.queued[: self.random.randint(0, 1)])
+        payloads, self.ledger, self.queued = self.ledger, [], []
+        self.history = History()
+        self.farm = Farm(self, self.history)
+        for payload in payloads:
+            self.append(entries.decode(payload))
+        self.leaders += 1
+
+    def launch(self):
+        """Every agent and every worker is new."""
+        self.agents, self.inbox = {}, []
+        for place in range(self.machines):
+            agent = next(self._ids)
+            seats = [Seat(at, place * self.workers + at) for at in range(self.workers)]
+            port = SimpleNamespace(
+                now=self.date,
+                network=SimpleNamespace(to_leader=lambda ask: self.wire.append((None, ask))),
+                workers=SimpleNamespace(
+                    send=lambda at, reply, seats=seats: self.inbox.append((seats[at], reply))
+                ),
+            )
+            self.agents[agent] = Errands(port, SimpleNamespace(seats=seats), agent), seats
+        machines = tuple(Machine(agent, "", self.workers, "") for agent in self.agents)
+        self.append(View(1, machines, 0, Source.CHECKPOINT, None, (), (), (), "", 0.0))
+
+    def chance(self, probability):
+        return self.random.random() < probability * self.faults
+
+    def deliver(self):
+        agent, message = self.wire.pop(self.random.randrange(len(self.wire)) if self.faults else 0)
+        for _ in range(1 - self.chance(0.2) + self.chance(0.2)):
+            if isinstance(message, Ask):
+                self.farm.ask(message, self.time, DEADLINE_S)
+            elif agent in self.agents:
+                self.agents[agent][0].hear(message)
+
+    def evaluate(self, function, *, tasks=None, in_pass=True, ranks=None, key=lambda rank: 7):
+        """Each rank's answer. With `tasks` the call has a name. A rank that dies calls again."""
+        step, answers, calls = self.history.cursor, {}, {}
+        self.all_are_stored = bool(tasks) or self.world_size <= MAX_RESULTS
+        errands = {
+            seat.rank: (each, seat) for each, seats in self.agents.values() for seat in seats
+        }
+        for rank in errands if ranks is None else ranks:
+            alone = None if tasks else rank
+            calls[rank] = Call(step, key(rank), in_pass, 1, self.world_size, alone)
+        late = list(calls)
+        self.random.shuffle(late)
+        for tick in range(200_000):
+            self.time += 0.05
+            if self.chance(0.002):
+                self.elect()
+            if self.queued and self.random.random() < 0.1:
+                self.append(self.queued.pop(0))
+            if late and self.random.random() < 0.05:
+                agent, seat = errands[late.pop()]
+                agent.want(seat, Wanted(calls[seat.rank], tasks or 1))
+            if tick % 20 == 0:
+                for agent, _ in self.agents.values():
+                    agent.repeat()
+            for _ in range(min(len(self.wire), 4)):
+                self.deliver()
+            if self.inbox and self.random.random() < 0.5:
+                seat, reply = self.inbox.pop(0)
+                if isinstance(reply, Answer):
+                    assert answers.setdefault(seat.rank, reply.sums) == reply.sums
+                elif self.chance(0.05):
+                    seat.ask = None
+                    late.append(seat.rank)
+                else:
+                    self.computed += 1
+                    sums = function(seat.rank, reply.task)
+                    wanted = Wanted(calls[seat.rank], tasks or 1, reply.task, sums)
+                    errands[seat.rank][0].want(seat, wanted)
+            if len(answers) == len(calls):
+                return answers
+        pytest.fail("some ranks never got an answer")
+
+    def timed(self, function):
+        return lambda rank, task: {"x": value(function(rank, task)), "clock": value(self.time)}
+
+    def replay(self, **options):
+        """Evaluates in a new launch, under a new leader. Returns None if anything was computed."""
+        self.elect()
+        self.launch()
+        before = self.computed
+        answers = self.evaluate(self.timed(lambda rank, task: -1), **options)
+        return answers if self.computed == before else None
+
+
+def small_cluster(seed):
     random = Random(seed)
+    return Cluster(seed, machines=random.randint(1, 2), workers=random.randint(1, 4))
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_with_a_name_every_rank_and_every_replay_gets_the_fixed_trees_sum(seed):
+    cluster, random = small_cluster(seed), Random(seed)
     tasks = random.randint(1, 40)
     leaves = [np.float32(random.gauss() * 10 ** random.randint(0, 6)) for _ in range(tasks)]
-    wire, inbox, answers = [], [], {}
-    seats = [Seat(index, index) for index in range(random.randint(1, 6))]
-    port = SimpleNamespace(
-        network=SimpleNamespace(to_leader=wire.append),
-        workers=SimpleNamespace(send=lambda seat, reply: inbox.append((seat, reply))),
-    )
-    errands = Errands(port, SimpleNamespace(seats=seats), agent=1)
-    late, dead, farm = list(seats), set(), None
-    for tick in range(100_000):
-        if farm is None or random.random() < 0.001:
-            farm = Farm(lambda _, reply: wire.append(reply))
-        if late and random.random() < 0.05:
-            errands.want(late.pop(), Wanted(7, tasks))
-        if tick % 20 == 0:
-            errands.repeat()
-        if wire:
-            message = wire.pop(random.randrange(len(wire)))
-            for _ in range(random.choice([0, 1, 1, 1, 2])):
-                farm.ask(message, tick / 20) if isinstance(message, Ask) else errands.hear(message)
-        if inbox and random.random() < 0.5:
-            index, reply = inbox.pop(0)
-            if isinstance(reply, Answer):
-                answers[index] = reply.sums["x"].data
-            elif index and random.random() < 0.05:
-                dead.add(index)
-                seats[index] = Seat(index, index)
-            else:
-                sums = {"x": Value("float32", (), False, leaves[reply.task].tobytes())}
-                errands.want(seats[index], Wanted(7, tasks, reply.task, sums))
-        if len(answers.keys() | dead) == len(seats):
-            break
-    assert len(answers.keys() | dead) == len(seats)
-    assert set(answers.values()) == {by_the_book(leaves).tobytes()}
+    answers = cluster.evaluate(cluster.timed(lambda rank, task: leaves[task]), tasks=tasks)
+    assert answers[0]["x"] == value(by_the_book(leaves))
+    assert all(sums == answers[0] for sums in answers.values())
+    assert cluster.replay(tasks=tasks) == answers
+    assert len(cluster.evaluations()) == 1
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_without_a_name_every_rank_gets_its_own_sums_and_a_replay_gets_them_back(seed):
+    cluster = small_cluster(seed)
+    answers = cluster.evaluate(cluster.timed(lambda rank, task: rank))
+    assert all(sums["x"] == value(rank) for rank, sums in answers.items())
+    assert cluster.replay() == answers
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_a_rank_is_never_taken_for_one_that_agreed_with_the_others(seed):
+    cluster = Cluster(seed, machines=3, workers=4)
+
+    def function(rank, task):
+        return {"x": value(rank // 5)}
+
+    cluster.evaluate(function, ranks=Random(seed).sample(range(12), 6))
+    cluster.elect()
+    cluster.launch()
+    assert cluster.evaluate(function) == {rank: function(rank, 0) for rank in range(12)}
+
+
+def test_the_simulation_changes_leaders_in_the_middle_of_evaluations():
+    clusters = [small_cluster(seed) for seed in range(20)]
+    for cluster in clusters:
+        cluster.evaluate(cluster.timed(lambda rank, task: 1), tasks=40)
+    assert sum(cluster.leaders > 1 for cluster in clusters) >= 5
+
+
+@pytest.mark.parametrize("ranks", [range(512), range(1, 512, 2)])
+def test_ranks_that_agree_cost_two_entries_and_replay_without_computing(ranks):
+    cluster = Cluster(0, machines=64, workers=8, faults=0)
+    answers = cluster.evaluate(lambda rank, task: {"x": value(1)}, ranks=ranks)
+    cluster.commit()
+    assert len(cluster.evaluations()) == 2
+    cluster.history.cursor -= 1  # A replay is at the earlier step.
+    cluster.launch()
+    assert cluster.evaluate(None, ranks=ranks) == answers
+
+
+@pytest.mark.parametrize("key", [lambda rank: 7, lambda rank: rank])
+def test_ranks_that_all_differ_cost_a_bounded_number_of_entries(key):
+    cluster = Cluster(0, machines=64, workers=8, faults=0)
+    answers = cluster.evaluate(lambda rank, task: {"x": value(rank)}, key=key)
+    cluster.commit()
+    assert answers == {rank: {"x": value(rank)} for rank in range(512)}
+    assert 0 < len(cluster.evaluations()) <= MAX_RESULTS
+
+
+@pytest.mark.parametrize("tasks", [None, 3])
+@pytest.mark.parametrize(
+    ("in_pass", "then"), [(False, None), (True, Finish(1)), (True, Fork("parent", 1, (), 0.0))]
+)
+def test_sums_that_are_no_part_of_the_history_last_for_one_launch(tasks, in_pass, then):
+    cluster = Cluster(0, machines=1, workers=2)
+    options = {"tasks": tasks, "in_pass": in_pass}
+    first = cluster.evaluate(cluster.timed(lambda rank, task: 1), **options)
+    if then:
+        cluster.append(then)
+    cluster.elect()
+    assert cluster.evaluate(None, **options) == first
+    cluster.launch()
+    second = cluster.evaluate(cluster.timed(lambda rank, task: 2), **options)
+    assert [sums["x"] for sums in second.values()] == [value(2 * (tasks or 1))] * 2

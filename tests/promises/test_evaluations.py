@@ -1,4 +1,4 @@
-"""Comparing the ranks' functions never stops a correct program, and never changes its sums."""
+"""Whatever a correct function is made of, it gives the plain sums, with a name or without."""
 
 import json
 
@@ -113,15 +113,15 @@ with samestep.join(data, seed=1, global_batch=8, steps=1, state=None) as job:
         "logged": [logged],
     }[sys.argv[1]]
     for function in [count, *functions]:
-        sums = job.evaluate(data, function, batch=2)
+        sums = job.evaluate(data, function, batch=2, name=sys.argv[2] or None)
         print("sums", json.dumps([int(sums["ids"]), str(sums["nan"]), float(sums["draw"])]))
 """
 
 
-def evaluate(shell, functions):
+def evaluate(shell, functions, name):
     (shell.folder / "job.py").write_text(JOB)
     layout = "--workers", 3, "--coordinators", 1
-    lines = shell.run("run", "--dir", "run", *layout, "job.py", functions).out.splitlines()
+    lines = shell.run("run", "--dir", "run", *layout, "job.py", functions, name).out.splitlines()
     sums = [json.loads(line.partition("sums")[2]) for line in lines if "sums" in line]
     assert len(sums) >= 6
     assert sums == [[sum(range(40)), "nan", sums[0][2]]] * len(sums)
@@ -131,12 +131,13 @@ def evaluate(shell, functions):
 @pytest.mark.parametrize(
     "functions", ["values", "tensors", "callables", "timing", "rounded timing"]
 )
-def test_whatever_a_correct_function_holds_it_gives_the_plain_sums(shell, functions):
+@pytest.mark.parametrize("name", ["", "held out"])
+def test_whatever_a_correct_function_holds_it_gives_the_plain_sums(shell, functions, name):
     if functions == "tensors":
         pytest.importorskip("torch")
-    evaluate(shell, functions)
+    evaluate(shell, functions, name)
 
 
-def test_a_function_that_logs_its_rank_repeats_no_part(shell):
-    parts = [line.split()[-3] for line in evaluate(shell, "logged") if "part" in line]
+def test_a_named_function_that_logs_its_rank_repeats_no_part(shell):
+    parts = [line.split()[-3] for line in evaluate(shell, "logged", "held out") if "part" in line]
     assert sorted(map(int, parts)) == list(range(20))

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import signal
 import time
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -12,7 +12,7 @@ from samestep.coordinator import status
 from samestep.coordinator.archivist import Archivist
 from samestep.coordinator.replica import Replica
 from samestep.core import entries
-from samestep.core.entries import Checkpoint, Entry, Halt, Resize, View
+from samestep.core.entries import Checkpoint, Entry, Evaluation, Halt, Resize, View
 from samestep.core.evaluation import Ask
 from samestep.core.messages import (
     Accepted,
@@ -26,6 +26,7 @@ from samestep.core.messages import (
 )
 from samestep.core.status import Page, PageRequest, StatusRequest
 from samestep.protocol.consensus import Message
+from samestep.protocol.consensus.log import fill_block
 from samestep.protocol.farm import Farm
 from samestep.protocol.history import History
 from samestep.protocol.leader import Leader
@@ -40,6 +41,7 @@ _TICK_S = 0.05
 _LINGER_S = 30.0
 _FAREWELL_S = 5.0  # A live agent has left by then. A dead machine's link stays open for longer.
 _PAGE_ENTRIES = 512  # Few enough that commits and heartbeats pass between two pages.
+_READ_ENTRIES = 32
 _Inbound = Message | ToLeader | StatusRequest | PageRequest | StopRequest | ResizeRequest
 
 
@@ -94,7 +96,7 @@ class Coordinator:
         self._history = History()
         self._leader: Leader | None = None
         self._petitions = Petitions(self._history, sorted(coordinators).index(address))
-        self._farm = Farm(self.send)
+        self._farm = Farm(self, self._history)
         self._callers: dict[Link, int | str] = {}  # An agent's id, or a coordinator's address.
         self._resizers: list[Link] = []
         self.replica = Replica(
@@ -137,7 +139,7 @@ class Coordinator:
         self._learned = index + 1
         if isinstance(entry, Halt):
             self._halted_at = self.now()
-            self._farm = Farm(self.send)  # The program may be changed before it runs again.
+        self._farm.learned(index, entry)
         if self._archivist:
             self._archivist.add(payload)
         if self._leader is None:
@@ -165,6 +167,7 @@ class Coordinator:
     def follow(self) -> None:
         self._leader = None
         self._resizers.clear()
+        self._farm.start_over()
         for chore in self._chores:
             chore.cancel()
 
@@ -183,7 +186,8 @@ class Coordinator:
             self.replica.append(page)
             while self._learned < goal:
                 await asyncio.sleep(0.001)
-        if missing and not self._folder.is_relative_to(archivist.checkpoint_dir):  # As a fork's is.
+        # A fork always starts this way, and its own folder is the shared one. That is no news.
+        if missing and not self._folder.is_relative_to(archivist.checkpoint_dir):
             log.warning("taking up the shared folder's history, at step %d", self._history.cursor)
         if self._history.halt and not missing:
             await archivist.save()  # The last leader may have died before it could.
@@ -204,7 +208,7 @@ class Coordinator:
         self._chores.add(chore)
         chore.add_done_callback(ended)
 
-    # The leader's port.
+    # The leader's port, and the farm's.
 
     def send(self, agent: int, message: FromLeader) -> None:
         if link := self.agents.get(agent):
@@ -213,6 +217,13 @@ class Coordinator:
 
     def append(self, entry: Entry) -> None:
         self.replica.append([entries.encode(entry)])
+
+    def record(self, entry: Evaluation) -> None:
+        if self._leader is not None:
+            self._leader.record(entry)
+
+    def warn(self, text: str) -> None:
+        log.warning("%s", text)
 
     def read(self, index: int) -> Entry:
         return entries.decode(self.replica.read(index))
@@ -232,8 +243,8 @@ class Coordinator:
                 elif self._petitions.hear(message, self.now()):
                     self.replica.challenge()
             case Ask():
-                if leader is not None and message.agent not in self._history.farewells:
-                    self._farm.ask(message, self.now())
+                if leader is not None:
+                    self._farm.ask(message, self.now(), leader.roster.policy.deadline_s)
             case StatusRequest():
                 status.answer(
                     message,
@@ -245,8 +256,7 @@ class Coordinator:
                     reply=link.send,
                 )
             case PageRequest(start):
-                page = self.replica.read_range(start, start + _PAGE_ENTRIES)
-                link.send(Page(start, [payload for _, payload in page], self._learned))
+                link.send(Page(start, fill_block(self._payloads_from(start)), self._learned))
             case StopRequest():
                 if leader is not None:
                     leader.request_stop()
@@ -258,6 +268,11 @@ class Coordinator:
             case _:
                 self._callers[link] = message.sender
                 self.replica.receive(message)
+
+    def _payloads_from(self, start: int) -> Iterator[bytes]:
+        """Reads a few at a time, because evaluations can be large enough to fill a page early."""
+        for at in range(start, min(start + _PAGE_ENTRIES, self._learned), _READ_ENTRIES):
+            yield from (payload for _, payload in self.replica.read_range(at, at + _READ_ENTRIES))
 
     def _closed(self, link: Link, _reason: str) -> None:
         caller = self._callers.pop(link, None)

@@ -10,12 +10,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core import arithmetic, tree
-from samestep.core.entries import Record
+from samestep.core.entries import Record, digest_of
 from samestep.core.errors import UsageError
 from samestep.core.tree import Span
 
 
 class Value(Record, frozen=True):
+    """One key's sum. The ledger stores it, so never reorder or remove a field."""
+
     dtype: str  # As the function returned it. `data` has the partial dtype.
     shape: tuple[int, ...]
     tensor: bool
@@ -30,22 +32,35 @@ class Value(Record, frozen=True):
 Sums = dict[str, Value]
 
 
-class Author(Record, frozen=True):
-    """A rank's function."""
+class Call(Record, frozen=True):
+    """One worker's call of `job.evaluate`."""
 
-    code: int  # A digest of its instructions.
-    name: str
-    rank: int
+    step: int  # The step that the state is about to enter.
+    key: int  # A digest of all that the sums are known to depend on.
+    in_pass: bool  # Whether it is made in a pass of the loop, and not before or after the loop.
+    number: int  # Counts this worker's calls at this step, from 1.
+    world_size: int
+    rank: int | None  # The rank that computes the sums alone, or None if the ranks share the work.
+
+    @property
+    def place(self) -> tuple[int, int]:
+        """Where the history files the sums."""
+        return self.step, self.key
+
+    @property
+    def reply_key(self) -> int:
+        """Replies carry this, so that a rank which computes alone never takes another's."""
+        return digest_of((self.key, self.rank))
 
 
 class Wanted(Record, frozen=True, tag=True):
-    """From a worker: it needs this evaluation's answer, and will do a task towards it."""
+    """From a worker: it needs this call's answer, and will do a task towards it."""
 
-    key: int
-    tasks: int
+    call: Call
+    tasks: int  # For a rank that computes alone, the whole pass is one task.
     done: int | None = None  # The task that it has just finished,
     sums: Sums | None = None  # with these sums.
-    author: Author | None = None
+    working: bool = False  # It only says that it is getting on with the task that it has.
 
 
 class Evaluated(Record, frozen=True, tag=True):
@@ -59,6 +74,7 @@ class Ask(Record, frozen=True, tag=True):
     seat: int
     wanted: Wanted
     free: bool  # Whether the worker is waiting for a task.
+    quiet_s: float = 0.0  # How long ago the agent last heard from the worker.
 
 
 class Grant(Record, frozen=True, tag=True):
@@ -68,13 +84,13 @@ class Grant(Record, frozen=True, tag=True):
     seat: int
     done: int | None
     task: int | None
+    overdue: bool = False  # The worker may have hung, so the deadline applies to it again.
 
 
 class Answer(Record, frozen=True, tag=True):
     key: int
     sums: Sums
     error: str = ""
-    authors: tuple[Author, ...] = ()  # Of the sums. Two, if their code was not all the same.
 
 
 class TreeSum:

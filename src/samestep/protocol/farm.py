@@ -1,25 +1,35 @@
 """Evaluations: the leader hands tasks to whichever workers ask, and agents ask on their behalf.
 
 It cannot be a collective, because a replaced worker starts at the next step and never makes the
-call. So no worker is counted on. A task that is overdue is handed out again, only its first result
-counts, and nothing is stored: agents repeat themselves, and a new leader starts over.
+call. So no worker is counted on. A task that is overdue is handed out again, and only its first
+result counts. Only totals are stored, and no worker gets one before the ledger has it. Until then
+agents repeat themselves, and a new leader starts over.
+
+Only calls with a name are shared out. Any other is one task, which the rank that made it does.
 """
 
-from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Protocol
 
 from msgspec.structs import replace
 
+from samestep.core.entries import Commit, Entry, Evaluation, Halt, View
 from samestep.core.errors import UsageError
-from samestep.core.evaluation import Answer, Ask, Author, Grant, TreeSum, Wanted
+from samestep.core.evaluation import Answer, Ask, Grant, TreeSum, Wanted
 from samestep.protocol.crew import Crew, Seat
+from samestep.protocol.history import History
 from samestep.protocol.ports import MemberPort
+from samestep.protocol.stored_sums import LedgerPort, StoredSums
 
 _PATIENCE_S = 2.0  # For a task, or three times the longest so far if that is more.
 _ABANDONED_S = 60.0
-_KEPT_ANSWERS = 64  # A worker that comes later still works it out again.
 
 Worker = tuple[int, int]  # An agent's id and a seat.
+
+
+class FarmPort(LedgerPort, Protocol):
+    def send(self, agent: int, message: Grant | Answer) -> None:
+        """May lose the message."""
 
 
 @dataclass
@@ -28,12 +38,12 @@ class _Lease:
     since: float
 
 
-class _Evaluation:
-    def __init__(self, tasks: int) -> None:
+class _SharedPass:
+    def __init__(self, tasks: int, reply_key: int) -> None:
+        self.reply_key = reply_key
         self.sum = TreeSum(tasks)
         self.agents: set[int] = set()
         self.asked_at = 0.0
-        self.authors: dict[int, Author] = {}  # By code. Any rank is unlike one of two.
         self._fresh = iter(range(tasks))
         self._done: set[int] = set()
         self._leases: dict[int, _Lease] = {}  # Oldest first.
@@ -47,8 +57,6 @@ class _Evaluation:
             if (lease := self._leases.pop(task, None)) and lease.worker == worker:
                 self._longest_s = max(self._longest_s, now - lease.since)
             self.sum.add(task, wanted.sums)
-            if wanted.author and len(self.authors) < 2:
-                self.authors.setdefault(wanted.author.code, wanted.author)
 
     def give(self, worker: Worker, now: float) -> int | None:
         task = self._held.get(worker)
@@ -65,39 +73,113 @@ class _Evaluation:
 
 
 class Farm:
-    """The leader's side. `send(agent, message)` may lose the message."""
+    """The coordinator's side. Each coordinator gives it every entry, and only the leader asks."""
 
-    def __init__(self, send: Callable[[int, Grant | Answer], None]) -> None:
-        self._send = send
-        self._open: dict[int, _Evaluation] = {}
-        self._answers: dict[int, Answer] = {}
+    def __init__(self, port: FarmPort, history: History) -> None:
+        self._port = port
+        self._stored = StoredSums(port, history)
+        self._agents: set[int] = set()  # Those of the current view.
+        self._open: dict[tuple[int, int], _SharedPass] = {}
+        self._waiting: dict[tuple[int, int], dict[Worker, Ask]] = {}  # For the ledger.
 
-    def ask(self, ask: Ask, now: float) -> None:
-        wanted, key, worker = ask.wanted, ask.wanted.key, (ask.agent, ask.seat)
-        if key in self._answers:
-            return self._send(ask.agent, self._answers[key])
-        if key not in self._open:
-            self._open = {k: e for k, e in self._open.items() if now - e.asked_at < _ABANDONED_S}
-            self._open[key] = _Evaluation(wanted.tasks)
-        evaluation = self._open[key]
-        evaluation.agents.add(ask.agent)
-        evaluation.asked_at = now
+    def ask(self, ask: Ask, now: float, deadline_s: float) -> None:
+        if ask.agent not in self._agents:
+            return
+        if (rank := ask.wanted.call.rank) is None:
+            self._share(ask, now)
+        elif not self._answer_alone(ask, rank):
+            self._grant_alone(ask, deadline_s)
+
+    def learned(self, index: int, entry: Entry) -> None:
+        """A majority has the entry, and the history has applied it."""
+        match entry:
+            case Evaluation():
+                self._written((entry.step, entry.key))
+            case Commit():
+                self._stored.write_all()  # For calls that only some of the ranks made.
+            case View():
+                agents = {machine.id for machine in entry.machines}
+                if agents.isdisjoint(self._agents):
+                    self._stored.launched_at = index
+                    self.start_over()
+                self._agents = agents
+            case Halt():
+                self._agents = set()
+                self.start_over()
+
+    def start_over(self) -> None:
+        """Forgets all that is not in the ledger. Call it when the lead is lost."""
+        self._open.clear()
+        self._waiting.clear()
+        self._stored.forget_drafts()
+
+    def _written(self, place: tuple[int, int]) -> None:
+        self._stored.written(place)
+        shared = self._open.get(place)
+        if shared is not None and shared.sum.total is not None:
+            self._close(place, Answer(shared.reply_key, shared.sum.total))
+        for ask in self._waiting.pop(place, {}).values():
+            assert ask.wanted.call.rank is not None
+            self._answer_alone(ask, ask.wanted.call.rank)
+
+    # Calls with a name.
+
+    def _share(self, ask: Ask, now: float) -> None:
+        wanted, call, worker = ask.wanted, ask.wanted.call, (ask.agent, ask.seat)
+        if stored := self._stored.durable(call):
+            return self._port.send(ask.agent, Answer(call.reply_key, stored[0].sums))
+        if call.place not in self._open:
+            self._open = {
+                place: each
+                for place, each in self._open.items()
+                if now - each.asked_at < _ABANDONED_S or each.sum.total is not None
+            }
+            self._open[call.place] = _SharedPass(wanted.tasks, call.reply_key)
+        shared = self._open[call.place]
+        shared.agents.add(ask.agent)
+        shared.asked_at = now
+        if shared.sum.total is not None:
+            return  # The total is on its way to the ledger.
         try:
-            evaluation.take(worker, wanted, now)
+            shared.take(worker, wanted, now)
         except UsageError as error:
-            return self._close(Answer(key, {}, str(error)))
-        if evaluation.sum.total is not None:
-            authors = tuple(evaluation.authors.values())
-            self._close(Answer(key, evaluation.sum.total, authors=authors))
+            return self._close(call.place, Answer(call.reply_key, {}, str(error)))
+        if shared.sum.total is not None:
+            self._stored.add_shared(call, shared.sum.total)
         elif ask.free:
-            self._send(ask.agent, Grant(key, ask.seat, wanted.done, evaluation.give(worker, now)))
+            grant = Grant(call.reply_key, ask.seat, wanted.done, shared.give(worker, now))
+            self._port.send(ask.agent, grant)
 
-    def _close(self, answer: Answer) -> None:
-        self._answers[answer.key] = answer
-        if len(self._answers) > _KEPT_ANSWERS:
-            del self._answers[next(iter(self._answers))]
-        for agent in self._open.pop(answer.key).agents:
-            self._send(agent, answer)
+    def _close(self, place: tuple[int, int], answer: Answer) -> None:
+        for agent in self._open.pop(place).agents:
+            self._port.send(agent, answer)
+
+    # Calls without a name.
+
+    def _answer_alone(self, ask: Ask, rank: int) -> bool:
+        """Answers now, or once the ledger has the sums. Returns False if there are none yet."""
+        call, stored = ask.wanted.call, self._stored
+        sums, kept = stored.of_rank(call, rank), True
+        if sums is None:
+            if (sums := ask.wanted.sums) is None:
+                return False
+            kept = stored.add_own(call, rank, sums)
+        new = kept and all(each.sums != sums for each in stored.durable(call))
+        if new or stored.has_every_rank(call):
+            stored.write(call.place)
+        if new:
+            self._waiting.setdefault(call.place, {})[ask.agent, ask.seat] = ask
+        else:
+            self._port.send(ask.agent, Answer(call.reply_key, sums))
+        return True
+
+    def _grant_alone(self, ask: Ask, deadline_s: float) -> None:
+        """Once another rank has finished the call, one that ends no part in time may have hung."""
+        call = ask.wanted.call
+        if ask.free:
+            self._port.send(ask.agent, Grant(call.reply_key, ask.seat, None, 0))
+        elif ask.quiet_s > deadline_s and self._stored.durable(call):
+            self._port.send(ask.agent, Grant(call.reply_key, ask.seat, None, None, overdue=True))
 
 
 class Errands:
@@ -108,24 +190,31 @@ class Errands:
 
     def __init__(self, port: MemberPort, crew: Crew, agent: int) -> None:
         self._port, self._crew, self._agent = port, crew, agent
+        self._heard_at: dict[int, float] = {}  # By seat.
 
     def want(self, seat: Seat, wanted: Wanted) -> None:
-        seat.ask = Ask(self._agent, seat.index, wanted, free=True)
-        self._port.network.to_leader(seat.ask)
+        seat.ask = Ask(self._agent, seat.index, wanted, free=not wanted.working)
+        self._heard_at[seat.index] = self._port.now()
+        if seat.ask.free:
+            self._port.network.to_leader(seat.ask)
 
     def repeat(self) -> None:
         for seat in self._crew.seats:
             if seat.ask is not None and not seat.exited:
-                self._port.network.to_leader(seat.ask)
+                quiet_s = self._port.now() - self._heard_at[seat.index]
+                self._port.network.to_leader(replace(seat.ask, quiet_s=quiet_s))
 
     def hear(self, reply: Grant | Answer) -> None:
         for seat in self._crew.seats:
             ask = seat.ask
-            if ask is None or ask.wanted.key != reply.key:
+            if ask is None or ask.wanted.call.reply_key != reply.key:
                 continue
             if isinstance(reply, Answer):
                 seat.ask = None
                 self._port.workers.send(seat.index, reply)
+            elif reply.overdue:
+                if not ask.free:
+                    seat.ask = None  # Until the worker next speaks.
             elif ask.free and (reply.seat, reply.done) == (seat.index, ask.wanted.done):
                 wanted = replace(ask.wanted, sums=None)
                 seat.ask = replace(ask, wanted=wanted, free=reply.task is None)

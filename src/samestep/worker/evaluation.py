@@ -1,11 +1,15 @@
 """A worker's share of `job.evaluate`: it does the tasks that it is given until the answer comes.
 
 The total is a function of the state, the data, the batch and the job's seed. Training cannot tell
-that it ran: the state and the random generators are left as they were found. A rank whose
-code is unlike that of one with a share in the total checks the total before it returns it.
+that it ran: the state and the random generators are left as they were found.
+
+Nothing short of running a rank's function on every part shows that it computes what another's does.
+So ranks share the work only if the program says so, by a name. See journal/evaluation.md.
 """
 
 import os
+import sys
+import time
 import traceback
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
@@ -19,11 +23,11 @@ from numpy.typing import NDArray
 from samestep.core import arithmetic
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
-from samestep.core.evaluation import Answer, Author, Evaluated, Sums, TreeSum, Value, Wanted
+from samestep.core.evaluation import Answer, Call, Evaluated, Sums, TreeSum, Value, Wanted
 from samestep.data.manifest import Manifest
 from samestep.data.reader import Reader
 from samestep.worker import state_digest
-from samestep.worker.identity import identify
+from samestep.worker.own_code import is_own
 from samestep.worker.run import dtype_name
 from samestep.worker.seeding import generators_kept, part_seed, seed_generators
 from samestep.worker.session import Session
@@ -34,6 +38,8 @@ from samestep.worker.tensors import as_array, is_tensor, tensor_copy
 MAX_BYTES = 256 << 10
 """Of one part's results, since they pass through the leader."""
 _MAX_TASKS = 4096
+_PROGRESS_S = 0.1  # How often, at most, a rank that computes alone says that it has not hung.
+_SLOW_ALONE_S = 10.0  # From this long a pass on, the program is told what a name would gain.
 _NO_STEP = -1  # So that no part is seeded like a slot of training.
 
 
@@ -60,25 +66,42 @@ Function = Callable[[EvaluationPart], Mapping[str, Any]]
 
 
 class Evaluator:
-    def __init__(self, link: Session, state: State, seed: int) -> None:
-        self._session, self._state, self._seed = link, state, seed
-        self._step = 0
+    def __init__(self, link: Session, state: State, seed: int, program: int = 0) -> None:
+        """`program` is a digest of this worker's code and arguments."""
+        self._session, self._state, self._seed, self._program = link, state, seed, program
+        self._step, self._in_pass = 0, False
         self._calls: Counter[int] = Counter()
+        self._advised = False
 
-    def reached(self, step: int) -> None:
-        """The state is, or is about to become, that of entering `step`."""
+    def reached(self, step: int, *, in_pass: bool = False) -> None:
+        """The state is that of entering `step`, or becomes it in the loop's pass that begins."""
         if step != self._step:
-            self._step = step
             self._calls.clear()
+        self._step, self._in_pass = step, in_pass
 
     def evaluate(
-        self, manifest: Manifest, function: Function, batch: int, name: str | None
+        self,
+        manifest: Manifest,
+        function: Function,
+        batch: int,
+        name: str | None,
+        rank: int | None = None,
+        world_size: int | None = None,
     ) -> dict[str, Any]:
+        if rank is None or world_size is None:
+            rank, world_size = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
         if not manifest.records:
             raise UsageError("the manifest has no records, so there is nothing to evaluate")
+        if not isinstance(name, str | None):
+            raise UsageError(f"the name of an evaluation must be a string, not {name!r}")
         parts = range(-(-manifest.records // batch))
         before = state_digest.digests(self._state.values)
-        call = self._key(manifest, batch, before)
+        # Without a name, what a rank evaluates may depend on how many ranks there are.
+        owner = world_size if name is None else ascii(name)
+        key = self._key((sorted(before.items()), manifest.fingerprint, batch, owner))
+        alone = rank if name is None else None
+        call = Call(self._step, key, self._in_pass, self._calls.total(), world_size, alone)
+        began = time.monotonic()
         with generators_kept(), closing(Reader(manifest)) as reader:
 
             def leaf(slot: int) -> Sums:
@@ -87,82 +110,78 @@ class Evaluator:
                 seed_generators(seed)
                 return _leaf(function(EvaluationPart(manifest, reader, slot, ids, seed)))
 
-            author = Author(*identify(function), rank=int(os.environ["RANK"]))
-            answer = _Pass(self._session, parts, leaf, author).checked_answer(call)
+            answer = self._work(call, parts, leaf, lambda: self._refuse_change(before))
+        if answer.error:
+            raise UsageError(answer.error)
+        if alone == 0 and world_size > 1:
+            self._advise(time.monotonic() - began, world_size)
+        return {key: _final(value, len(parts)) for key, value in sorted(answer.sums.items())}
+
+    def _key(self, arguments: object) -> int:
+        """Two calls are one if the same program makes them, from the same line, on the same state.
+
+        A plain count of calls would not do: some ranks skip a call, and a new one missed them all.
+        """
+        frames = traceback.walk_stack(None)
+        lines = [(frame.f_code.co_name, line) for frame, line in frames if is_own(frame.f_code)]
+        call = digest_of((self._program, self._step, self._in_pass, lines, arguments))
+        self._calls[call] += 1
+        return digest_of((call, self._calls[call]))
+
+    def _work(
+        self, call: Call, parts: range, leaf: Callable[[int], Sums], check: Callable[[], None]
+    ) -> Answer:
+        """`check` is costly, so it runs before the first sums can be stored, and at the end."""
+        tasks = _MAX_TASKS if call.rank is None else 1
+        width = 1 << ((len(parts) - 1) // tasks).bit_length()
+        wanted, tasks_done = Wanted(call, -(-len(parts) // width)), 0
+        try:
+            while True:
+                self._session.queue(wanted)
+                reply = self._session.receive_reply(call.reply_key)
+                if isinstance(reply, Answer):
+                    break
+                assert reply.task is not None
+                sums = self._task(call, parts[reply.task * width : (reply.task + 1) * width], leaf)
+                wanted, tasks_done = Wanted(call, wanted.tasks, reply.task, sums), tasks_done + 1
+                if tasks_done == 1:
+                    check()
+        finally:
+            self._tell(Evaluated())
+        if tasks_done > 1:
+            check()
+        return reply
+
+    def _task(self, call: Call, parts: range, leaf: Callable[[int], Sums]) -> Sums | None:
+        subtree, told_at = TreeSum(len(parts)), time.monotonic()
+        for place, slot in enumerate(parts):
+            subtree.add(place, leaf(slot))
+            if call.rank is not None and time.monotonic() - told_at > _PROGRESS_S:
+                self._tell(Wanted(call, 1, working=True))
+                told_at = time.monotonic()
+        return subtree.total
+
+    def _tell(self, message: Wanted | Evaluated) -> None:
+        self._session.queue(message)
+        self._session.flush()
+
+    def _refuse_change(self, before: dict[str, int]) -> None:
         after = state_digest.digests(self._state.values)
         if changed := [key for key in before | after if before.get(key) != after.get(key)]:
             raise UsageError(
                 f"the function given to evaluate changed the state's key {changed[-1]!r}, and "
-                "each rank runs it on other parts. Is the model still in training mode?"
+                "a replay would not run it again. Is the model still in training mode?"
             )
-        if answer.error:
-            raise UsageError(answer.error)
-        return {key: _final(value, len(parts)) for key, value in sorted(answer.sums.items())}
 
-    def _key(self, manifest: Manifest, batch: int, state: dict[str, int]) -> int:
-        """Ranks share the work only if they make the same call, from the same line, on one state.
-
-        A plain count of calls would not do: some ranks skip a call, and a new one missed them all.
-        """
-        lines = [(frame.f_code.co_name, line) for frame, line in traceback.walk_stack(None)]
-        call = digest_of((self._step, sorted(state.items()), manifest.fingerprint, batch, lines))
-        self._calls[call] += 1
-        return digest_of((call, self._calls[call]))
-
-
-class _Pass:
-    """One rank's side of one call."""
-
-    def __init__(
-        self, link: Session, parts: range, leaf: Callable[[int], Sums], author: Author
-    ) -> None:
-        self._session, self._parts, self._leaf, self._author = link, parts, leaf, author
-
-    def checked_answer(self, key: int) -> Answer:
-        """Only results that differ are an error, since two functions may compute the same."""
-        shared, mine = self._work(key), self._author
-        other = next((each for each in shared.authors if each.code != mine.code), None)
-        if other is None:
-            return shared
-        own = self._work(digest_of((key, mine.code)))
-        if own.error:
-            return own
-        if keys := _differing(own.sums, shared.sums):
-            # A key that does not repeat, such as a timing, tells nothing.
-            keys -= _differing(own.sums, self._work(digest_of((key, mine.code, "again"))).sums)
-        return self._mismatch(other, min(keys)) if keys else shared
-
-    def _work(self, key: int) -> Answer:
-        width = 1 << ((len(self._parts) - 1) // _MAX_TASKS).bit_length()
-        wanted = Wanted(key, -(-len(self._parts) // width))
-        try:
-            while True:
-                self._session.queue(wanted)
-                reply = self._session.receive_reply(key)
-                if isinstance(reply, Answer):
-                    return reply
-                assert reply.task is not None
-                parts = self._parts[reply.task * width : (reply.task + 1) * width]
-                subtree = TreeSum(len(parts))
-                for place, slot in enumerate(parts):
-                    subtree.add(place, self._leaf(slot))
-                wanted = Wanted(key, wanted.tasks, reply.task, subtree.total, self._author)
-        finally:
-            self._session.queue(Evaluated())
-            self._session.flush()
-
-    def _mismatch(self, other: Author, key: str) -> Answer:
-        error = (
-            f"the ranks passed different functions to one call of evaluate: {self._author.name} "
-            f"here, and {other.name} on rank {other.rank}. Key {key!r} differs in the sums. They "
-            "share the work, so each must compute the same thing. To evaluate different things, "
-            "make each call from a line of its own"
-        )
-        return Answer(0, {}, error)
-
-
-def _differing(one: Sums, other: Sums) -> set[str]:
-    return {key for key, _ in one.items() ^ other.items()}
+    def _advise(self, took_s: float, world_size: int) -> None:
+        if took_s > _SLOW_ALONE_S and not self._advised:
+            self._advised = True
+            print(
+                f"samestep: an evaluation took {took_s:.0f} s, since without a name a rank makes "
+                f"the whole pass itself. If all {world_size} ranks evaluate the same thing, give "
+                "`job.evaluate` a `name=`, and they will share the work.",
+                file=sys.stderr,
+            )
 
 
 def _leaf(values: Mapping[str, Any]) -> Sums:
