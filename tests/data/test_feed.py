@@ -13,7 +13,7 @@ import pytest
 from samestep.core.errors import DataError
 from samestep.core.order import Order
 from samestep.core.tree import cut
-from samestep.data import blocks, reader
+from samestep.data import blocks, reader, retry
 from samestep.data.feed import Feed
 from samestep.data.index import build
 from samestep.data.manifest import Manifest
@@ -25,6 +25,11 @@ def write_lines(folder, counts):
     ids = iter(range(sum(counts)))
     for file, count in enumerate(counts):
         (folder / f"{file:05}.txt").write_text("".join(f"{next(ids):06}\n" for _ in range(count)))
+
+
+@pytest.fixture(autouse=True)
+def no_patience(monkeypatch):
+    monkeypatch.setattr(retry, "PATIENCE_S", 0)
 
 
 @pytest.fixture(params=["table in memory", "table on disk"])
@@ -93,7 +98,7 @@ def test_what_a_program_does_to_its_records_never_reaches_a_retry(corpus, indexe
 def test_the_next_step_is_read_before_it_is_asked_for(corpus, indexed, feed_of, monkeypatch):
     write_lines(corpus, [100])
     feed, order = feed_of(indexed())
-    wanted, done, fetch = set(order.ids(1, 0, 1)), threading.Event(), feed.reader.fetch
+    wanted, done, fetch = set(order.ids(1, 0, 1)), threading.Event(), feed.reader.fetch_once
 
     def spy(ids, lanes):
         stored = fetch(ids, lanes)
@@ -101,7 +106,7 @@ def test_the_next_step_is_read_before_it_is_asked_for(corpus, indexed, feed_of, 
             done.set()
         return stored
 
-    monkeypatch.setattr(feed.reader, "fetch", spy)
+    monkeypatch.setattr(feed.reader, "fetch_once", spy)
     read_alone(feed, 0)
     assert done.wait(60)
     (corpus / "00000.txt").write_text("")

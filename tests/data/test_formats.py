@@ -11,12 +11,18 @@ import pyarrow.parquet as pq
 import pytest
 
 from samestep.core.errors import DataError, UsageError
+from samestep.data import retry
 from samestep.data.formats import base, columnar
 from samestep.data.reader import Reader
 
 WRITTEN = Path(__file__).parent / "written"
 ROWS = [{"text": f"row {n} é", "tokens": [n] * (n % 4)} for n in range(25)]
 TOKENS = np.arange(60_000, 60_103)
+
+
+@pytest.fixture(autouse=True)
+def no_patience(monkeypatch):
+    monkeypatch.setattr(retry, "PATIENCE_S", 0)
 
 
 def llmc(path, tokens):
@@ -60,7 +66,8 @@ def test_token_windows(corpus, indexed, everything, monkeypatch, name, write, dt
     write(corpus / f"short-{name}", TOKENS[:9].astype(dtype))
     windows = everything(indexed(dtype=given, window=10, stride=stride))
     assert windows.dtype == np.dtype(dtype).newbyteorder("=")
-    expected = np.lib.stride_tricks.sliding_window_view(TOKENS, 10)[:: stride or 10]
+    joined = np.concatenate([TOKENS, TOKENS[:9]])
+    expected = np.lib.stride_tricks.sliding_window_view(joined, 10)[:: stride or 10]
     assert windows.tolist() == expected.tolist()
 
 
@@ -85,7 +92,7 @@ def test_offsets_past_four_gibibytes(corpus, indexed, everything):
         ({"dtype": "uint16"}, "--window"),
         ({"dtype": "words", "window": 4}, "number type"),
         ({"dtype": "uint32", "window": 4}, "not a whole number of uint32"),
-        ({"dtype": "uint16", "window": 400}, "no file has 400 tokens"),
+        ({"dtype": "uint16", "window": 400}, "fewer than 400 tokens"),
         ({"dtype": "uint16", "window": 4, "columns": ["a"]}, "--columns does not apply"),
     ],
 )

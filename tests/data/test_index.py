@@ -141,7 +141,7 @@ def test_version_1_manifests_keep_their_fingerprints(corpus, indexed):
     [
         (lambda text: text[:40], "not a sound manifest"),
         (lambda text: '{"text": "a record"}', "not a sound manifest"),
-        (lambda text: text.replace('manifest":1', 'manifest":2'), "version 2"),
+        (lambda text: text.replace('manifest":2', 'manifest":99'), "version 99"),
         (lambda text: text.replace('"counts":[1]', '"counts":[1,1]'), "not a sound manifest"),
         (lambda text: text.replace('"counts":[1]', '"counts":[2]'), "not a sound manifest"),
         (lambda text: text.replace('"counts":[1]', '"counts":[-1]'), "not a sound manifest"),

@@ -15,7 +15,7 @@ import xxhash
 
 from samestep.core.errors import UsageError
 from samestep.data.formats.base import Scan
-from samestep.data.table import ENTRY, HEADER
+from samestep.data.table import ENTRY, HEADER, seal_table
 
 
 class Piece(msgspec.Struct, array_like=True):
@@ -77,9 +77,9 @@ class Draft:
         self._log.flush()
 
     def finish(self) -> tuple[str, str]:
-        """Make the table durable. Returns its path and the digest of the records' content."""
+        """Seal the table, durably. Returns its path and the digest of the records' content."""
         self.flush()
-        os.fsync(self._table.fileno())
+        seal_table(self._table.name, self._content.hexdigest())
         # Named by content, so that a manifest can never be paired with another's table.
         path = self._folder / f"{self._all.hexdigest()}.table"
         os.replace(self._table.name, path)

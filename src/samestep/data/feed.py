@@ -79,7 +79,7 @@ class Feed:
         ids = self._now.ids[span]
         try:
             stored = self._read_ahead(self._now).result()[span]
-        except DataError:  # It may belong to another step or slot of the stretch.
+        except DataError:  # It may have passed, or belong to another step or slot of the stretch.
             stored = self.reader.fetch(ids, self._lanes(self._now))
         return self.reader.decode(ids, stored)
 
@@ -134,7 +134,7 @@ class Feed:
         if stretch.stored is None:
             self._thread = self._thread or ThreadPoolExecutor(1, "samestep-prefetch")
             lanes = self._lanes(stretch)
-            stretch.stored = self._thread.submit(self.reader.fetch, stretch.ids, lanes)
+            stretch.stored = self._thread.submit(self.reader.fetch_once, stretch.ids, lanes)
         return stretch.stored
 
     def _lanes(self, stretch: _Stretch) -> int:

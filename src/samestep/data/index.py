@@ -87,13 +87,15 @@ def build(
     watcher.found(found)
     chosen = tuple(dict.fromkeys(columns)) or None
     asked = Layout(format=found.format, dtype=dtype, window=window, stride=stride, columns=chosen)
-    inputs = _survey_all(found.paths, _checked(asked, lanes), jobs)
+    surveyor = _checked(asked, lanes)
+    inputs = _survey_all(found.paths, surveyor, jobs)
+    scanner = surveyor.for_corpus(inputs)
     target = Path(os.path.realpath(output))
     folder = target.with_name(target.name + INDEX_SUFFIX)
     try:
         with closing(Draft(folder)) as draft:
             _announce_copies(inputs, folder, watcher)
-            _scan_all(inputs, folder, draft, jobs, watcher)
+            _scan_all(inputs, scanner, folder, draft, jobs, watcher)
             manifest = Manifest([_source(target.stem, found.root, inputs, draft, lanes)])
             manifest.save(target)
             _tidy(folder, manifest)
@@ -189,9 +191,18 @@ def _announce_copies(inputs: Sequence[_Input], folder: Path, watcher: Watcher) -
 
 
 def _scan_all(
-    inputs: Sequence[_Input], folder: Path, draft: Draft, jobs: int, watcher: Watcher
+    inputs: Sequence[_Input],
+    format: Format,
+    folder: Path,
+    draft: Draft,
+    jobs: int,
+    watcher: Watcher,
 ) -> None:
-    format = formats.load(inputs[0].survey.layout)
+    if inputs[0].survey.header_bytes is not None:  # Then a file's records depend on the others.
+        facts = [(file.key, file.survey.header_bytes) for file in inputs]
+        together = xxhash.xxh3_128_hexdigest(msgspec.json.encode(facts))
+        for file in inputs:
+            file.key += together
     tasks = [_Task(file, piece) for file in inputs for piece in range(file.survey.pieces)]
     # A piece is kept only if its copy is still there, which a key that matches nothing ensures.
     draft.resume(t.key if not t.file.copy or (folder / t.file.copy).exists() else "" for t in tasks)
@@ -249,7 +260,11 @@ def _source(
     entries = [sum(next(pieces).entries for _ in range(file.survey.pieces)) for file in inputs]
     layout = inputs[0].survey.layout
     if not any(entries):
-        why = f"no file has {layout.window:,} tokens" if layout.window else "it is empty or blank"
+        why = (
+            f"it has fewer than {layout.window:,} tokens"
+            if layout.window
+            else "it is empty or blank"
+        )
         raise DataError(f"found no records in {inputs[0].path if not inputs[1:] else root}: {why}")
     table, digest = draft.finish()
     files = Files(
@@ -261,6 +276,7 @@ def _source(
         sizes=[Path(table).with_name(f.copy).stat().st_size if f.copy else f.size for f in inputs],
         entries=entries,
         copies={number: file.copy for number, file in enumerate(inputs) if file.copy},
+        headers=[f.survey.header_bytes for f in inputs if f.survey.header_bytes is not None],
     )
     if layout.columns is None:
         return Source(name=name, counts=entries, files=files)

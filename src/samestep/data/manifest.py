@@ -23,8 +23,10 @@ from samestep.core.errors import DataError, UsageError
 from samestep.core.order_shuffle import Blocks, Ids
 from samestep.core.order_steps import whole_number
 from samestep.data.atomic import replacing
+from samestep.data.retry import ReadFailed, retrying
 
-MANIFEST_VERSION = 1
+MANIFEST_VERSION = 2
+"""Version 1 is read too. Its tables are not sealed, and its windows stay within their files."""
 MAX_RECORDS = 2**48
 ROOT_VARIABLE = "SAMESTEP_DATA_ROOT"
 
@@ -144,7 +146,7 @@ class Manifest:
     @classmethod
     def load(cls, path: StrPath, *, root: StrPath | None = None) -> "Manifest":
         """Read a manifest. `root`, or $SAMESTEP_DATA_ROOT, says where its corpus is now."""
-        stored = _read(Path(path))
+        stored = retrying(lambda: _read(Path(path)))
         here = os.path.dirname(os.path.realpath(path))
         root = root or os.environ.get(ROOT_VARIABLE)
         roots = [_join(stored.folder, s.files.root) for s in stored.sources if s.files]
@@ -205,7 +207,7 @@ class Manifest:
         return np.array([source.name for source in self.sources])[holding(self.first_ids, ids)]
 
     def place(self, record_id: int) -> Place:
-        """The file that holds a record. `table.record_offset` adds the byte offset."""
+        """The file in which a record starts. `table.record_offset` adds the byte offset."""
         if not 0 <= record_id < self.records:
             raise UsageError(f"record ids run from 0 to {self.records - 1}, not to {record_id}")
         number = int(holding(self.first_ids, np.array(record_id)))
@@ -245,14 +247,15 @@ def _read(path: Path) -> _Stored:
     try:
         text = path.read_bytes()
         version = msgspec.json.decode(text, type=_Version).samestep_manifest
-        if version != MANIFEST_VERSION:
+        if not 1 <= version <= MANIFEST_VERSION:
             raise DataError(
-                f"the manifest {path} has version {version} and this samestep reads version "
+                f"the manifest {path} has version {version} and this samestep reads versions 1 to "
                 f"{MANIFEST_VERSION}; use the samestep that wrote it, or index the corpus again"
             )
         stored = msgspec.json.decode(text, type=_Stored)
     except OSError as error:
-        raise DataError(f"cannot read the manifest {path}: {error.strerror}; {remedy}") from error
+        message = f"cannot read the manifest {path}: {error.strerror}; {remedy}"
+        raise ReadFailed(message, error.errno) from error
     except (msgspec.DecodeError, UnicodeError) as error:
         raise DataError(f"{path} is not a sound manifest ({error}); {remedy}") from error
     for source in stored.sources:

@@ -6,13 +6,15 @@ about its next. So the files with the most records stay open, and the rest are o
 
 import os
 from collections.abc import Sequence
+from functools import cached_property
 
 import numpy as np
 
 from samestep.core.order_shuffle import Ids
 from samestep.data import table
-from samestep.data._records import read_ranges
+from samestep.data._records import checksum, read_ranges
 from samestep.data.manifest import Files, holding, starts
+from samestep.data.windows import Joined
 
 FILE = np.dtype([("descriptor", "i8"), ("size", "i8"), ("name", "i8")])
 KEEP, BORROW = -1, -2
@@ -28,7 +30,7 @@ class RangeStore:
         records = int(self._firsts[-1])
         # A table that fits is held whole, which saves one of each record's two reads.
         fits = table.table_bytes(records) <= table_bytes
-        self._table = table.read_entries(files, 0, records if fits else 0)
+        self._table = table.read_entries(files, 0, records) if fits else None
         names = [os.fsencode(files.stored(file)) + b"\0" for file in range(len(files.paths))]
         names.append(os.fsencode(files.table) + b"\0")
         self._names = b"".join(names)
@@ -41,9 +43,26 @@ class RangeStore:
 
     def fetch(self, ids: Ids, lanes: int) -> Sequence[bytes]:
         entries, which = self._entries(ids), holding(self._firsts, ids)
-        if (entries["offset"] + entries["length"] > self._known["size"][which]).any():
+        beyond = entries["offset"] + entries["length"] > self._known["size"][which]
+        if not beyond.any():
+            return self._read(which, entries, verify=True)
+        if not self._files.headers:
             raise table.bad_table(self._files, "it is damaged")
-        records, failed, fault = read_ranges(self._known, self._names, which, entries, True)
+        joined = self._read_across_files(which[beyond], entries[beyond])
+        entries[beyond] = 0  # This asks for no bytes, and the joined records fill the gaps.
+        records = self._read(which, entries, verify=True)
+        for place, record in zip(np.flatnonzero(beyond).tolist(), joined, strict=True):
+            records[place] = record
+        return records
+
+    def close(self) -> None:
+        descriptors = self._known["descriptor"]
+        for descriptor in descriptors[descriptors >= 0].tolist():
+            os.close(descriptor)
+        descriptors[:] = BORROW
+
+    def _read(self, which: Ids, entries: table.Entries, *, verify: bool) -> list[bytes]:
+        records, failed, fault = read_ranges(self._known, self._names, which, entries, verify)
         if not fault:
             return records
         file = int(which[failed])
@@ -54,20 +73,39 @@ class RangeStore:
             raise table.resized(self._files, file)
         raise table.unreadable(self._files, file, fault)
 
-    def close(self) -> None:
-        descriptors = self._known["descriptor"]
-        for descriptor in descriptors[descriptors >= 0].tolist():
-            os.close(descriptor)
-        descriptors[:] = BORROW
+    @cached_property
+    def _joined(self) -> Joined:
+        return Joined(self._files.sizes, self._files.headers)
+
+    def _read_across_files(self, which: Ids, entries: table.Entries) -> list[bytes]:
+        windows = [
+            list(self._joined.spans(file, offset, length))
+            for file, (offset, length, _) in zip(which.tolist(), entries.tolist(), strict=True)
+        ]
+        every = [span for window in windows for span in window]
+        wanted = np.array([(span.offset, span.length, 0) for span in every], table.ENTRY)
+        parts = iter(self._read(np.array([span.file for span in every]), wanted, verify=False))
+        records = [b"".join([next(parts) for _ in window]) for window in windows]
+        for record, window, right in zip(records, windows, entries["checksum"], strict=True):
+            if checksum(record) != right:
+                raise table.changed_across(self._files, window)
+        return records
 
     def _entries(self, ids: Ids) -> table.Entries:
-        if len(self._table):
+        if self._table is not None:
             return self._table.take(ids)
         wanted = np.empty(len(ids), table.ENTRY)
         wanted["offset"] = len(table.HEADER) + ids * table.ENTRY.itemsize
         wanted["length"] = table.ENTRY.itemsize
+        if not len(ids):
+            return wanted
         last = np.full(len(ids), len(self._known) - 1)
         found, _, fault = read_ranges(self._known, self._names, last, wanted, False)
-        if fault:
-            raise table.bad_table(self._files, os.strerror(fault) if fault > 0 else "it is damaged")
-        return np.frombuffer(b"".join(found), table.ENTRY)
+        with table.naming_the_table(self._files):
+            if fault == OTHER_SIZE:
+                raise table.bad_table(self._files, "it is damaged")
+            if fault:
+                raise OSError(fault, os.strerror(fault))
+            entries = np.frombuffer(bytearray().join(found), table.ENTRY)
+            table.check(self._files, int(self._known["descriptor"][-1]), entries, ids)
+        return entries

@@ -16,6 +16,7 @@ from samestep.core.order_shuffle import Ids
 from samestep.data import formats
 from samestep.data.manifest import Files, Manifest, Source, holding
 from samestep.data.ranges import RangeStore
+from samestep.data.retry import ReadFailed, retrying
 
 MAX_DESCRIPTORS, MAX_TABLE_BYTES = 4096, 32 << 20
 """For all sources together."""
@@ -37,12 +38,19 @@ class Reader:
             for source in manifest.sources
         ]
         self._stores: dict[int, Store] = {}
+        self._has_read = False
 
     def read(self, ids: Ids) -> Sequence[Any]:
         return self.decode(ids, self.fetch(ids))
 
     def fetch(self, ids: Ids, lanes: int = 1) -> Sequence[Any]:
-        """`lanes` says how many the caller reads from, and so how many blocks are worth keeping."""
+        """`lanes` says how many the caller reads from, and so how many blocks are worth keeping.
+
+        It waits for a while if a file cannot be read.
+        """
+        return retrying(lambda: self.fetch_once(ids, lanes), worked_before=self._has_read)
+
+    def fetch_once(self, ids: Ids, lanes: int) -> Sequence[Any]:
         with self._lock:
             if len(self._decoders) == 1:
                 return self._fetch(0, ids, lanes)
@@ -86,7 +94,13 @@ class Reader:
             return cast(list[int], ids.tolist())
         if number not in self._stores:
             self._stores[number] = self._open(source, source.files)
-        return self._stores[number].fetch(ids - self._manifest.first_ids[number], lanes)
+        try:
+            stored = self._stores[number].fetch(ids - self._manifest.first_ids[number], lanes)
+        except ReadFailed:
+            self._stores.pop(number).close()  # Its open files may be stale after an outage.
+            raise
+        self._has_read = True
+        return stored
 
     def _open(self, source: Source, files: Files) -> Store:
         if source.blocks:

@@ -2,39 +2,98 @@
 
 An entry holds a checksum as well as a place. Every read is checked against it, so an edit is
 noticed whatever the file's size and time stamp say, and a faithful copy always passes.
+
+That checksum cannot tell whether the entry itself is the right one. So a finished table is sealed
+(see seal.py). One that is not, as manifests of version 1 have it, is hashed whole before its use.
 """
 
 import os
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from samestep.core.errors import DataError
+from samestep.core.order_shuffle import Ids
 from samestep.data.manifest import ROOT_VARIABLE, Files, Manifest, holding
+from samestep.data.retry import ReadFailed
+from samestep.data.seal import seal, unseal
+from samestep.data.windows import Span
 
-HEADER = b"samestep table 1"
+HEADER, SEALED_HEADER = b"samestep table 1", b"samestep table 2"
 ENTRY = np.dtype([("offset", "<u8"), ("length", "<u4"), ("checksum", "<u4")])
 """A record's length is in bytes and a block's in rows."""
-MAX_RECORD_BYTES = 2**30
+MAX_RECORD_BYTES, MAX_OFFSET = 2**30, 2**48
+CHUNK_ENTRIES = 1 << 14
+"""A long run of entries is handled this many at a time, which fit the core's cache."""
 
 Entries = NDArray[np.void]
+
+_hashed: set[tuple[str, int, int]] = set()
+"""The path, inode and time of last change of each unsealed table that was found to be sound."""
 
 
 def table_bytes(entries: int) -> int:
     return len(HEADER) + entries * ENTRY.itemsize
 
 
-def read_entries(files: Files, first: int, count: int) -> Entries:
-    try:
-        with open(files.table, "rb") as table:
-            header = table.read(len(HEADER))
+def seal_table(path: str, digest: str) -> None:
+    """Seal a whole table in place, and make it durable."""
+    with open(path, "r+b") as table:
+        table.write(SEALED_HEADER)
+        first = 0
+        while data := table.read(CHUNK_ENTRIES * ENTRY.itemsize):
+            entries = np.frombuffer(data, ENTRY).copy()
+            seal(entries, np.arange(first, first + len(entries)), digest)
             table.seek(table_bytes(first))
-            data = table.read(count * ENTRY.itemsize)
-    except OSError as error:
-        raise bad_table(files, str(error.strerror)) from None
-    if header != HEADER or len(data) != count * ENTRY.itemsize:
+            table.write(entries.tobytes())
+            first += len(entries)
+        table.flush()
+        os.fsync(table.fileno())
+
+
+def read_entries(files: Files, first: int, count: int) -> Entries:
+    entries = np.empty(count, ENTRY)
+    with naming_the_table(files), open(files.table, "rb") as table:
+        table.seek(table_bytes(first))
+        if table.readinto(entries.view(np.uint8).data) != entries.nbytes:
+            raise bad_table(files, "it is damaged")
+        for at in range(0, count, CHUNK_ENTRIES):
+            chunk = entries[at : at + CHUNK_ENTRIES]
+            check(files, table.fileno(), chunk, first + at + np.arange(len(chunk)))
+    return entries
+
+
+def check(files: Files, descriptor: int, entries: Entries, positions: Ids) -> None:
+    """Check entries that were just read through `descriptor`, and unseal them in place."""
+    header = os.pread(descriptor, len(HEADER), 0)
+    if header == SEALED_HEADER:
+        unseal(entries, positions, files.digest)
+        sound = entries["offset"].max(initial=0) < MAX_OFFSET
+    else:
+        sound = header == HEADER and _matches_its_name(files.table, descriptor, entries)
+    if not sound:
         raise bad_table(files, "it is damaged")
-    return np.frombuffer(data, ENTRY)
+
+
+def _matches_its_name(path: str, descriptor: int, entries: Entries) -> bool:
+    """Whether an unsealed table still has the hash that it is named for."""
+    status = os.fstat(descriptor)
+    stamp = path, status.st_ino, status.st_ctime_ns
+    # A failing disk can return zeros and leave the time stamp, and zeros read as an empty record.
+    zeros = not entries["offset"][entries["length"] == 0].all()
+    if stamp in _hashed and not zeros:
+        return True
+    whole, at = xxhash.xxh3_64(), len(HEADER)
+    while data := os.pread(descriptor, CHUNK_ENTRIES * ENTRY.itemsize, at):
+        whole.update(data)
+        at += len(data)
+    if sound := whole.hexdigest() == Path(path).stem:
+        _hashed.add(stamp)
+    return sound
 
 
 def record_offset(manifest: Manifest, record_id: int) -> int | None:
@@ -45,6 +104,14 @@ def record_offset(manifest: Manifest, record_id: int) -> int | None:
         return None
     entry = record_id - int(manifest.first_ids[number])
     return int(read_entries(source.files, entry, 1)["offset"][0])
+
+
+@contextmanager
+def naming_the_table(files: Files) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise ReadFailed(str(bad_table(files, str(error.strerror))), error.errno) from None
 
 
 def bad_table(files: Files, why: str) -> DataError:
@@ -61,12 +128,21 @@ def changed(files: Files, file: int, how: str) -> DataError:
     )
 
 
+def changed_across(files: Files, window: Sequence[Span]) -> DataError:
+    how = (
+        f"the record at byte {window[0].offset:,} differs from its checksum. It runs on as far as "
+        f"{files.stored(window[-1].file)}, so the change may be in a later file"
+    )
+    return changed(files, window[0].file, how)
+
+
 def resized(files: Files, file: int) -> DataError:
     return changed(files, file, f"it no longer has {files.sizes[file]:,} bytes")
 
 
 def unreadable(files: Files, file: int, errno: int) -> DataError:
-    return DataError(
+    return ReadFailed(
         f"cannot read {files.stored(file)}: {os.strerror(errno)}. Restore the file; if the "
-        f"corpus has moved, set {ROOT_VARIABLE} to its folder"
+        f"corpus has moved, set {ROOT_VARIABLE} to its folder",
+        errno,
     )

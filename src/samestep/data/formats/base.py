@@ -2,7 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Sequence
-from typing import Any, ClassVar
+from typing import Any, ClassVar, Protocol
 
 import msgspec
 import numpy as np
@@ -38,6 +38,14 @@ class Survey(msgspec.Struct, kw_only=True):
     pieces: int = 1
     copy_bytes: int | None = None
     """About how big a copy is, if the file cannot be read at random where it is."""
+    header_bytes: int | None = None
+    """Set if records run on from one file into the next: the bytes before this file's share."""
+
+
+class Surveyed(Protocol):
+    path: str
+    size: int
+    survey: Survey
 
 
 class Scan(msgspec.Struct, kw_only=True):
@@ -57,6 +65,10 @@ class Format(ABC):
 
     def survey(self, path: str, size: int) -> Survey:
         return Survey(layout=self.layout)
+
+    def for_corpus(self, files: Sequence[Surveyed]) -> "Format":
+        """The format that scans these files, now that all their headers are known."""
+        return type(self)(files[0].survey.layout)
 
     @abstractmethod
     def scan(self, path: str, piece: int, pieces: int) -> Scan:

@@ -1,37 +1,31 @@
-"""Flat files of tokens (bare, `.npy` or llm.c), cut into windows of equal length.
+"""Flat files of tokens, laid end to end without their headers and cut into equal windows.
 
-Window `i` of a file starts at token `i * stride`. No window crosses the end of a file. A header
-is recognised by its content, since bare files are named `.npy` too.
+Window `i` starts at token `i * stride` of the whole corpus, and runs on into the next files if it
+must. So only the tokens after the corpus's last whole window are in no record.
 """
 
-import math
-import os
-import struct
 from collections.abc import Sequence
-from typing import Any, NamedTuple, cast
+from typing import Any, ClassVar, cast
 
 import numpy as np
-from msgspec.structs import replace
 
-from samestep.core.errors import UsageError
+from samestep.core.errors import DataError, UsageError
 from samestep.core.tree import cut
+from samestep.data._records import checksum
 from samestep.data.formats import base
-from samestep.data.formats.base import Format, Scan, Survey, Unsound
+from samestep.data.formats.bare_tokens import sign_of_a_header
+from samestep.data.formats.base import Format, Scan, Survey, Surveyed, Unsound
+from samestep.data.formats.token_headers import Header, known_header, refuse_other_files
 from samestep.data.manifest import Layout
+from samestep.data.table import ENTRY
+from samestep.data.windows import Joined
 
-LLMC_HEADER_BYTES = 1024
-LLMC_VERSIONS = {20240520: (1, "uint16"), 20240801: (7, "uint32")}
-
-
-class Header(NamedTuple):
-    start: int
-    dtype: np.dtype[Any]
-    row: int | None = None
-    """The tokens in a row, if the file says that it has rows."""
+BARE_FILES_SAMPLED = 100
+READ_BYTES = 1 << 18
 
 
 class Tokens(Format):
-    options = ("dtype", "window", "stride")
+    options: ClassVar[tuple[str, ...]] = ("dtype", "window", "stride", "header_bytes")
 
     def __init__(self, layout: Layout) -> None:
         super().__init__(layout)
@@ -54,16 +48,57 @@ class Tokens(Format):
             )
         self.check_dtype(header.dtype)
         stride = self.layout.stride or window
-        layout = replace(self.layout, dtype=str(header.dtype), window=window, stride=stride)
-        return Survey(layout=layout, pieces=size * -(-window // stride) // base.PIECE_BYTES + 1)
+        layout = Layout(
+            format=self.layout.format, dtype=str(header.dtype), window=window, stride=stride
+        )
+        pieces = size * -(-window // stride) // base.PIECE_BYTES + 1
+        return Survey(layout=layout, pieces=pieces, header_bytes=header.start)
+
+    def for_corpus(self, files: Sequence[Surveyed]) -> Format:
+        self.check_corpus(files)
+        scanner = type(self)(files[0].survey.layout)
+        scanner._join(files)
+        return scanner
+
+    def check_corpus(self, files: Sequence[Surveyed]) -> None:
+        if self.layout.header_bytes is None:
+            _refuse_unknown_headers([file for file in files if not file.survey.header_bytes])
+
+    def _join(self, files: Sequence[Surveyed]) -> None:
+        self._paths = [file.path for file in files]
+        self._numbers = {path: number for number, path in enumerate(self._paths)}
+        self._joined = Joined(
+            [file.size for file in files], [file.survey.header_bytes or 0 for file in files]
+        )
 
     def scan(self, path: str, piece: int, pieces: int) -> Scan:
-        size = os.path.getsize(path)
-        start, dtype, _ = self.header(path, size)
-        length = (self.layout.window or 0) * dtype.itemsize
-        offsets = range(start, size - length + 1, (self.layout.stride or 0) * dtype.itemsize)
+        file, token_bytes = self._numbers[path], np.dtype(self.dtype).itemsize
+        length = (self.layout.window or 0) * token_bytes
+        offsets = self._joined.offsets(file, length, (self.layout.stride or 0) * token_bytes)
         mine = cut(len(offsets), pieces, piece)
-        return base.scan_ranges(path, ((at, length) for at in offsets[mine.start : mine.stop]))
+        offsets = offsets[mine.start : mine.stop]
+        # Windows are read in bunches, so that those at a file's end share one read of the next.
+        bunch = READ_BYTES // max(offsets.step, length) + 1
+        entries = np.empty(len(offsets), ENTRY)
+        for at in range(0, len(offsets), bunch):
+            some = offsets[at : at + bunch]
+            base.check_length(length, some[0])
+            data = self._read(file, some[0], some[-1] - some[0] + length)
+            windows = (data[offset - some[0] :][:length] for offset in some)
+            entries["offset"][at : at + bunch] = some
+            entries["checksum"][at : at + bunch] = list(map(checksum, windows))
+        entries["length"] = length
+        return Scan(entries=entries.tobytes())
+
+    def _read(self, file: int, offset: int, length: int) -> memoryview:
+        parts = []
+        for span in self._joined.spans(file, offset, length):
+            with open(self._paths[span.file], "rb") as stream:
+                stream.seek(span.offset)
+                parts.append(stream.read(span.length))
+        if len(data := b"".join(parts)) != length:
+            raise Unsound("it, or a file after it, was cut short while it was being read")
+        return memoryview(data)
 
     def decode(self, stored: Sequence[bytes]) -> Sequence[Any]:
         """One array, with a row for each window."""
@@ -76,50 +111,39 @@ class Tokens(Format):
             raise Unsound(f"its header says {found}, not {self.dtype}. Leave out --dtype")
 
     def header(self, path: str, size: int) -> Header:
+        given = self.layout.header_bytes
         with open(path, "rb") as stream:
-            head = stream.read(32).ljust(32, b"\0")
-            base.refuse_other_types(head, but="a NumPy array")
-            stream.seek(0)
-            if head.startswith(np.lib.format.MAGIC_PREFIX):
-                return _npy_header(stream, size)
-        magic, version, tokens = struct.unpack_from("<III", head)
-        if magic in LLMC_VERSIONS:
-            known, dtype = LLMC_VERSIONS[magic]
-            if version != known:
-                raise Unsound(f"its llm.c header has version {version}, and only {known} is known")
-            return _whole(Header(LLMC_HEADER_BYTES, np.dtype(dtype)), tokens, size)
+            if header := known_header(stream, size):
+                if given not in (None, header.start):
+                    raise Unsound(f"its header has {header.start} bytes. Leave out --header-bytes")
+                return header
+            if given is None:
+                refuse_other_files(stream, size)
         if self.dtype is None:
             raise UsageError(
-                f"{path} has no header and no .idx file. Give the type, as in --dtype uint16"
+                f"{path} has no header of a known kind. Give the type, as in --dtype uint16"
             )
-        if size % self.dtype.itemsize:
+        if (body := size - (given or 0)) < 0:
+            raise Unsound(f"it has only {size:,} bytes, so --header-bytes is wrong")
+        if body % self.dtype.itemsize:
             raise Unsound(
-                f"its {size:,} bytes are not a whole number of {self.dtype} tokens, so it is "
-                "truncated or --dtype is wrong"
+                f"its {body:,} bytes are not a whole number of {self.dtype} tokens, so it is "
+                "truncated, or --dtype or --header-bytes is wrong"
             )
-        return Header(0, self.dtype)
+        return Header(given or 0, self.dtype)
 
 
-def _npy_header(stream: Any, size: int) -> Header:
-    npy = np.lib.format
-    try:
-        old = npy.read_magic(stream) == (1, 0)
-        shape, by_column, dtype = (npy.read_array_header_1_0 if old else npy.read_array_header_2_0)(
-            stream
+def _refuse_unknown_headers(bare: Sequence[Surveyed]) -> None:
+    """A writer gives all its files a header, while tokens resemble one in a rare file by chance."""
+    sampled = bare[:: len(bare) // BARE_FILES_SAMPLED + 1]
+    signs = [
+        (file.path, sign)
+        for file in sampled
+        if (sign := sign_of_a_header(file.path, np.dtype(file.survey.layout.dtype)))
+    ]
+    if signs and 10 * len(signs) >= len(sampled):
+        path, sign = signs[0]
+        raise DataError(
+            f"cannot index {path}: it seems to have a header of an unknown kind, since {sign}. "
+            "Give the header's size with --header-bytes, which is 0 if the files hold only tokens"
         )
-    except Exception as error:  # It lets the errors of Python's tokenizer and parser through.
-        raise Unsound(f"its .npy header is damaged ({error})") from None
-    if dtype.kind not in "iuf" or len(shape) not in (1, 2):
-        raise Unsound(f"it holds {dtype} of shape {shape}, not a list or a table of numbers")
-    if by_column and len(shape) == 2:
-        raise Unsound("it is stored column by column. Save np.ascontiguousarray(tokens)")
-    row = shape[1] if len(shape) == 2 else None
-    return _whole(Header(stream.tell(), dtype, row), math.prod(shape), size)
-
-
-def _whole(header: Header, tokens: int, size: int) -> Header:
-    if size != (expected := header.start + tokens * header.dtype.itemsize):
-        raise Unsound(
-            f"it is truncated or damaged: its header promises {expected:,} bytes, not {size:,}"
-        )
-    return header

@@ -1,0 +1,41 @@
+"""Ties each entry of a table to its position, its own fields and its table, in no extra space.
+
+A sealed entry stores its offset mixed with a hash of all those. If it is zeroed, changed, moved or
+taken from another table, unsealing gives a random 64-bit offset, which lies far outside any file.
+The arithmetic is part of the table's format.
+"""
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from samestep.core.order_shuffle import Ids
+
+ODD = np.uint64(0x9E3779B97F4A7C15)
+INVERSE = np.uint64(pow(int(ODD), -1, 2**64))
+HALF = np.uint64(32)
+
+Words = NDArray[np.uint64]
+
+
+def seal(entries: NDArray[np.void], positions: Ids, digest: str) -> None:
+    """Seal the entries in place. `digest` is that of the table's records."""
+    offsets, rest = entries.view(np.uint64).reshape(-1, 2).T
+    offsets ^= _hash(rest, positions, digest)
+    offsets *= ODD  # So that a change of any stored bit reaches the offset's highest bits.
+
+
+def unseal(entries: NDArray[np.void], positions: Ids, digest: str) -> None:
+    offsets, rest = entries.view(np.uint64).reshape(-1, 2).T
+    offsets *= INVERSE
+    offsets ^= _hash(rest, positions, digest)
+
+
+def _hash(rest: Words, positions: Ids, digest: str) -> Words:
+    mixed = positions.astype(np.uint64)
+    mixed += np.uint64(xxhash.xxh3_64_intdigest(digest.encode()))
+    mixed *= ODD
+    mixed ^= mixed >> HALF
+    mixed ^= rest
+    mixed *= ODD
+    return mixed
