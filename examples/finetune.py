@@ -54,8 +54,10 @@ def main():
             if job.rank == 0:
                 print(f"step {step.number:5}  loss {loss:.4f}")
         if job.rank == 0:
-            data = b"".join(tensor.numpy().tobytes() for tensor in model.state_dict().values())
-            print(f"weights {hashlib.sha256(data).hexdigest()[:16]}")
+            digest = hashlib.sha256()
+            for tensor in model.state_dict().values():
+                digest.update(tensor.flatten().view(torch.uint8).numpy())  # NumPy has no bfloat16.
+            print(f"weights {digest.hexdigest()[:16]}")
             if args.output:
                 model.save_pretrained(args.output)
                 tokenizer.save_pretrained(args.output)

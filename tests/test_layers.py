@@ -72,7 +72,7 @@ def test_every_module_keeps_the_rules():
 
 
 def test_every_package_is_a_layer():
-    assert {path.parent.name for path in SOURCE.glob("*/__init__.py")} == LAYERS.keys()
+    assert {path.parent.name for path in SOURCE.glob("*/__init__.py")} == {*LAYERS, "torch"}
 
 
 @pytest.mark.parametrize(

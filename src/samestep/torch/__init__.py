@@ -1,0 +1,11 @@
+"""What DistributedDataParallel does, as one loop over committed steps.
+
+After each step every rank holds the gradient of the mean loss over the whole global batch, and
+the buffers that slot 0 left. Each slot starts from the same model and sends its own gradient,
+so neither depends on which rank ran which slot.
+"""
+
+from samestep.torch.body import LossFunction
+from samestep.torch.loop import backward
+
+__all__ = ["LossFunction", "backward"]

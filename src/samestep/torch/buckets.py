@@ -1,0 +1,164 @@
+"""Gradients on their way into a step's sums and out of them, in a few large vectors.
+
+Each slot sends its gradient times its weight, and each rank divides the sum by the total weight.
+"""
+
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack
+from functools import partial
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from samestep import Part, Step
+from samestep.core.errors import UsageError
+from samestep.torch.inventory import Names
+from samestep.worker.tensors import as_array, as_dtype, empty_tensor, tensor_view
+
+_BUCKET_BYTES = 8 << 20
+_THREADED_BYTES = 1 << 20  # A smaller copy takes less time than starting a thread does.
+# A gradient times its slot's weight could overflow float16.
+_WIDER = {torch.float16: torch.float32, torch.complex32: torch.complex64}
+
+
+class Bucket:
+    """Parameters of one dtype whose gradients lie end to end in one vector of real numbers."""
+
+    def __init__(self, key: str, dtype: torch.dtype) -> None:
+        self.key = key
+        self.dtype = dtype
+        self.size = 0
+        self.offsets: dict[Tensor, int] = {}
+
+    def add(self, parameter: Tensor) -> None:
+        self.offsets[parameter] = self.size
+        self.size += parameter.numel()
+
+    def new_vector(self, part: Part) -> NDArray[Any]:
+        length = self.size * (2 if self.dtype.is_complex else 1)
+        vector: NDArray[Any] = part.buffer(self.key, (length,), as_dtype(self.dtype.to_real()))
+        return vector
+
+    def view(self, vector: Tensor, parameter: Tensor) -> Tensor:
+        if self.dtype.is_complex:
+            vector = vector.view(self.dtype)
+        # Optimizers expect a gradient to be laid out like its parameter, channels-last included.
+        strides = parameter.stride()
+        if not parameter.is_contiguous():
+            strides = torch.empty_like(parameter, device="meta").stride()
+        return vector[self.offsets[parameter] :].as_strided(parameter.shape, strides)
+
+
+def plan_buckets(parameters: Names, key_prefix: str) -> list[Bucket]:
+    """A function of the parameters alone, so a restarted rank agrees with the others."""
+    buckets: list[Bucket] = []
+    filling: dict[torch.dtype, Bucket] = {}
+    for parameter, name in reversed(parameters.items()):  # Backward's usual order.
+        dtype = _WIDER.get(parameter.dtype, parameter.dtype)
+        bucket = filling.get(dtype)
+        if bucket is None or (bucket.size + parameter.numel()) * dtype.itemsize > _BUCKET_BYTES:
+            bucket = filling[dtype] = Bucket(key_prefix + name, dtype)
+            buckets.append(bucket)
+        bucket.add(parameter)
+    return buckets
+
+
+class Sender:
+    """Moves one slot's gradients into shared memory, and sends each bucket once it is full."""
+
+    def __init__(self, part: Part, buckets: list[Bucket], weight: float) -> None:
+        self._part = part
+        self._weight = weight
+        self._missing = {bucket: set(bucket.offsets) for bucket in buckets}
+        self._vectors: dict[Bucket, NDArray[Any]] = {}
+        self.used: set[Tensor] = set()
+        self.sparse_indices: dict[Tensor, Tensor] = {}
+
+    def run_backward(self, loss: Tensor | None) -> None:
+        """Sends each gradient as soon as autograd has made it, and zeros for the others."""
+        if loss is not None and loss.requires_grad:
+            with ExitStack() as hooks:
+                for bucket in self._missing:
+                    for parameter in bucket.offsets:
+                        register: Any = parameter.register_post_accumulate_grad_hook
+                        hooks.enter_context(register(partial(self._take, bucket)))
+                torch.autograd.backward(loss)
+        for bucket, missing in self._missing.items():
+            for parameter in list(missing):
+                self._take(bucket, parameter)
+
+    def send(self, gradients: dict[Tensor, Tensor]) -> None:
+        """Sends gradients that were made earlier, and zeros for the others."""
+        for bucket in self._missing:
+            for parameter in bucket.offsets:
+                self._put(bucket, parameter, gradients.get(parameter))
+
+    def _take(self, bucket: Bucket, parameter: Tensor) -> None:
+        if parameter not in self._missing[bucket]:
+            raise UsageError(
+                "a parameter got two gradients in one backward pass; "
+                "pass use_reentrant=False to torch.utils.checkpoint"
+            )
+        # The next layer's gradient can then reuse this warm memory.
+        gradient, parameter.grad = parameter.grad, None
+        self._put(bucket, parameter, gradient)
+
+    @torch.no_grad()
+    def _put(self, bucket: Bucket, parameter: Tensor, gradient: Tensor | None) -> None:
+        if bucket not in self._vectors:
+            self._vectors[bucket] = bucket.new_vector(self._part)
+        target = bucket.view(tensor_view(self._vectors[bucket]), parameter)
+        if gradient is None:
+            target.zero_()
+        else:
+            torch.mul(gradient.to_dense().to(bucket.dtype), self._weight, out=target)
+            self.used.add(parameter)
+            if gradient.is_sparse:
+                self.sparse_indices[parameter] = gradient._indices()
+        self._missing[bucket].remove(parameter)
+        if not self._missing[bucket]:
+            self._part.contribute(bucket.key, self._vectors.pop(bucket))
+
+
+class Means:
+    """Private copies of the buckets' sums, divided on the way.
+
+    The vote does not depend on them, so a thread makes the large ones while the step commits.
+    """
+
+    def __init__(self, weight: float) -> None:
+        self._weight = weight
+        self._gradients: dict[Tensor, Tensor] = {}
+        self._copies: list[Future[None]] = []
+
+    def receive(self, step: Step, buckets: list[Bucket]) -> None:
+        thread = ThreadPoolExecutor(1)
+        try:
+            for bucket in buckets:
+                total = step.result(bucket.key)
+                vector = empty_tensor(total.shape, total.dtype)
+                if total.nbytes < _THREADED_BYTES:
+                    _divide(total, self._weight, vector)
+                else:
+                    self._copies.append(thread.submit(_divide, total, self._weight, vector))
+                self._gradients |= {each: bucket.view(vector, each) for each in bucket.offsets}
+        finally:
+            thread.shutdown(wait=False)
+
+    def take(self) -> dict[Tensor, Tensor]:
+        """Lets go of them, so that the next step can reuse their memory."""
+        for copy in self._copies:
+            copy.result()
+        gradients, self._gradients = self._gradients, {}
+        return gradients
+
+
+def _divide(total: NDArray[Any], weight: float, vector: Tensor) -> None:
+    if vector.dtype is torch.bfloat16:  # NumPy's arithmetic on these is not vectorized.
+        np.copyto(as_array(vector), total)
+        vector.div_(weight)
+    else:
+        np.divide(total, weight, out=as_array(vector))

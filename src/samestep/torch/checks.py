@@ -1,0 +1,119 @@
+"""Checks of the program's update, for mistakes that would otherwise end in a useless model."""
+
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import torch
+from torch import Tensor
+from torch.optim.optimizer import register_optimizer_step_pre_hook
+
+from samestep import Step
+from samestep.core.errors import UsageError
+from samestep.core.tree import cut
+from samestep.torch.inventory import Names, parameters_of
+
+_CHECKED_STEPS = 2
+
+
+class LostGradientCheck:
+    """Two habits from DDP would silently lose data: clearing first, and updating every n steps.
+
+    They show at once, while a later step may be skipped for its loss. So only a job's first steps
+    are checked. One that overflowed does not count, since a GradScaler skips it.
+    """
+
+    def __init__(self) -> None:
+        self._steps_left = 0
+
+    @contextmanager
+    def around_update(self, number: int, loss: Tensor, trained: Names) -> Iterator[None]:
+        if number == 0:
+            self._steps_left = _CHECKED_STEPS
+        finite = (bool(_gradient(each).isfinite().all()) for each in trained)
+        if not self._steps_left or not loss.isfinite() or not all(finite):
+            yield
+            return
+        self._steps_left -= 1
+        versions = [each._version for each in trained]  # These reveal a hand-written update.
+        nonzero = {each for each in trained if _gradient(each).any()}
+        stepped: list[object] = []
+
+        def before_update(optimizer: Any, *_: object) -> None:
+            stepped.append(optimizer)
+            own = [each for each in parameters_of(optimizer) if each in nonzero]
+            if own and not any(_gradient(each).any() for each in own):
+                raise UsageError(
+                    f"the gradients were cleared before {type(optimizer).__name__} applied them, "
+                    "so it would learn nothing. Remove zero_grad(): the loop's body begins after "
+                    "backward"
+                )
+
+        with register_optimizer_step_pre_hook(before_update):
+            yield
+        if stepped or versions != [each._version for each in trained]:
+            return
+        if any(_gradient(each).any() for each in trained):
+            raise UsageError(
+                "a step's gradients were neither applied nor cleared, and they do not add up "
+                "across steps. To accumulate, raise global_batch and slots in join and update at "
+                "every step. If they were applied or skipped on purpose, call model.zero_grad() "
+                "afterwards"
+            )
+
+
+def _gradient(parameter: Tensor) -> Tensor:
+    """The gradient's values in a dense tensor, which is empty if there is no gradient."""
+    if parameter.grad is None:
+        return torch.empty(0)
+    return parameter.grad._values() if parameter.grad.is_sparse else parameter.grad
+
+
+class NanCheck:
+    """Stops the job before it commits a step that was computed from a NaN parameter.
+
+    The ranks hold the same parameters, so each reads only its own share of them.
+    """
+
+    def __init__(self) -> None:
+        self._last_step = 0
+        self._last_trained: Names = {}
+
+    def after_update(self, step: Step, trained: Names) -> None:
+        self._last_step, self._last_trained = step.number, trained
+        self._refuse_nan(_share(trained, step.rank, step.world_size))
+
+    def after_loop(self) -> None:
+        """No commit follows the last step, so each rank must check all before it exports."""
+        self._refuse_nan(self._last_trained)
+
+    def _refuse_nan(self, pieces: Iterable[Tensor]) -> None:
+        if any(map(_has_nan, pieces)):
+            names = [name for each, name in self._last_trained.items() if _has_nan(each)]
+            others = f" and {len(names) - 1} more" if len(names) > 1 else ""
+            raise UsageError(
+                f"parameter {names[0]!r}{others} turned NaN in the update of step "
+                f"{self._last_step}. Lower the learning rate, clip the gradients, or skip the "
+                "update when the loss or a gradient is not finite"
+            )
+
+
+def _share(parameters: Names, rank: int, world_size: int) -> Iterator[Tensor]:
+    """About an equal part of the elements for each rank, in whole rows."""
+    own = cut(sum(each.numel() for each in parameters), world_size, rank)
+    end = 0
+    for parameter in parameters:
+        size = parameter.numel()
+        start, end = end, end + size
+        low, high = max(own.start - start, 0), min(own.stop - start, size)
+        if high - low == size:
+            yield parameter
+        elif low < high:
+            row = size // len(parameter)
+            yield parameter.detach()[low // row : high // row]
+
+
+def _has_nan(tensor: Tensor) -> bool:
+    # A sum is much faster than `isnan`, but infinities of both signs also make it NaN.
+    values = tensor.detach()
+    return bool(values.sum().isnan() and values.isnan().any())

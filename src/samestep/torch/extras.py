@@ -1,0 +1,92 @@
+"""What only some steps have to exchange, in further rounds after the model's gradients.
+
+A slot finds out only as it runs that it used a parameter outside the model, made a sparse
+gradient, or resized a buffer. But all slots must contribute the same keys. So a slot that has such
+extras says so in the first round, and then every slot takes part in the rounds of this module.
+"""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from samestep import Step
+from samestep.torch.buckets import Means, Sender, plan_buckets
+from samestep.torch.inventory import Inventory
+
+_KINDS = "torch.extra.kinds"
+_BUFFERS = "torch.extra.buffers"
+_GRADIENT = "torch.extra.grad."
+_TOUCHED = "torch.extra.touched."
+# A gradient's kind is one of these, or the number of its sparse dimensions. The largest wins.
+_UNUSED, _DENSE = 0, 255
+
+
+@dataclass(frozen=True, kw_only=True)
+class SlotExtras:
+    weight: float
+    used: set[Tensor]
+    """The parameters to which the slot gave a gradient."""
+    gradients: dict[Tensor, Tensor]
+    """Those of the parameters outside the model."""
+    sparse_indices: dict[Tensor, Tensor]
+    """The indices of each gradient that must stay sparse."""
+    buffer_file: NDArray[np.uint8] | None
+    """Slot 0's buffers, if they do not fit the vector of the first round."""
+
+    def __bool__(self) -> bool:
+        return bool(self.gradients or self.sparse_indices or self.buffer_file is not None)
+
+    def kind(self, parameter: Tensor) -> int:
+        if parameter in self.sparse_indices:
+            return len(self.sparse_indices[parameter])
+        return _DENSE if parameter in self.used else _UNUSED
+
+
+@dataclass(frozen=True)
+class StepExtras:
+    used: set[Tensor] = field(default_factory=set)
+    touched: dict[Tensor, Tensor] = field(default_factory=dict)
+    """For each sparse gradient, a mask of the indices that any slot's gradient had."""
+    buffer_file: NDArray[np.uint8] | None = None
+
+
+def exchange_extras(
+    step: Step, inventory: Inventory, slots: dict[int, SlotExtras], means: Means
+) -> StepExtras:
+    """Adds the gradients of the parameters outside the model to `means`, and returns the rest."""
+    for part in step.parts:
+        own = slots[part.slot]
+        row = [own.buffer_file is not None, *map(own.kind, inventory.trainable)]
+        part.contribute(_KINDS, np.array(row, np.uint8), op="max")
+    has_buffers, *listed = step.result(_KINDS).tolist()
+    kinds = {each: kind for each, kind in zip(inventory.trainable, listed, strict=True) if kind}
+    buckets = plan_buckets({p: n for p, n in inventory.outside.items() if p in kinds}, _GRADIENT)
+    sparse = {p: f"{_TOUCHED}{index}" for index, p in enumerate(kinds) if kinds[p] != _DENSE}
+
+    for part in step.parts:
+        own = slots[part.slot]
+        Sender(part, buckets, own.weight).send(own.gradients)
+        # SparseAdam updates a row that was looked up even if its gradient is zero.
+        for parameter, key in sparse.items():
+            mask = torch.zeros(parameter.shape[: kinds[parameter]], dtype=torch.bool)
+            if parameter in own.sparse_indices:
+                mask[tuple(own.sparse_indices[parameter])] = True
+            part.contribute(key, mask, op="max")
+        if has_buffers:
+            part.broadcast(_BUFFERS, own.buffer_file, root=0)
+    means.receive(step, buckets)
+    return StepExtras(
+        used=set(kinds),
+        touched={parameter: step.result(key) for parameter, key in sparse.items()},
+        buffer_file=step.result(_BUFFERS) if has_buffers else None,
+    )
+
+
+def as_sparse(gradient: Tensor, touched: Tensor) -> Tensor:
+    indices, values = touched.nonzero().T.contiguous(), gradient[touched]
+    return torch.sparse_coo_tensor(
+        indices, values, gradient.shape, is_coalesced=True, check_invariants=False
+    )

@@ -1,0 +1,112 @@
+"""Lists what a step may train or change: the model, and the torch objects in the job's state.
+
+The lists depend on the model and the state alone. So every rank makes the same ones, even if it is
+new or holds no slot.
+"""
+
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.optim import Optimizer, SparseAdam
+
+from samestep.core.errors import UsageError
+
+Names = dict[Tensor, str]
+
+_MAX_ITEMS = 1000  # A longer container holds data, and searching it would slow every step.
+
+
+class Inventory:
+    def __init__(self, model: nn.Module, state: dict[Any, Any]) -> None:
+        found = dict(_torch_objects(state.items(), "", set()))
+        self.optimizers = [each for each in found if isinstance(each, Optimizer)]
+        self.scalers = [each for each in found if isinstance(each, torch.amp.GradScaler)]
+
+        self.model_modules = {module: name for name, module in model.named_modules()}
+        self.modules = dict(self.model_modules)
+        """Those of the model, and then the others in the state."""
+        outer = {each: name for each, name in found.items() if isinstance(each, nn.Module)}
+        outer.pop(model, None)
+        for root, prefix in outer.items():
+            for name, module in root.named_modules(prefix=prefix):
+                self.modules.setdefault(module, name)
+
+        self.inside: Names = {p: name for name, p in model.named_parameters() if p.requires_grad}
+        """The model's parameters that require a gradient."""
+        self.outside = self._outside(found, outer)
+        """Any other tensor to train, such as a parameter of the loss."""
+        self.trainable = self.inside | self.outside
+        if not self.trainable:
+            raise UsageError("the model has no parameter that requires a gradient")
+
+    def _outside(self, found: dict[Any, str], outer: dict[nn.Module, str]) -> Names:
+        in_modules: Names = {
+            parameter: name
+            for module, prefix in outer.items()
+            for name, parameter in module.named_parameters(prefix=prefix)
+        }
+        outside = {each: name for each, name in found.items() if isinstance(each, Tensor)}
+        # A module that the optimizers leave out is not being trained. It may be a teacher.
+        if not self.optimizers:
+            outside = in_modules | outside
+        for optimizer in self.optimizers:
+            for index, parameter in enumerate(parameters_of(optimizer)):
+                if parameter not in self.inside:
+                    name = in_modules.get(parameter, f"{found[optimizer]}.params.{index}")
+                    outside.setdefault(parameter, name)
+        return {
+            each: name
+            for each, name in outside.items()
+            if each.requires_grad and each.is_leaf and each not in self.inside
+        }
+
+    def wanted_sparse(self) -> set[Tensor]:
+        """The parameters whose gradients must stay sparse, if autograd makes them so.
+
+        A dense gradient is simpler to use, since it can be clipped. All of torch's optimizers but
+        SparseAdam give the same update for it, and nothing is known of any other optimizer.
+        """
+        sparse: set[Tensor] = set()
+        dense: set[Tensor] = set()
+        for optimizer in self.optimizers:
+            bases = set(type(optimizer).__mro__) - {Optimizer, SparseAdam}
+            takes_dense = any(base.__module__.startswith("torch.optim.") for base in bases)
+            (dense if takes_dense else sparse).update(parameters_of(optimizer))
+        return sparse - dense
+
+    def clear_gradients(self) -> None:
+        for module in self.model_modules:
+            for parameter in module._parameters.values():
+                if parameter is not None:  # A frozen one may have a gradient from an earlier step.
+                    parameter.grad = None
+        for tensor in self.outside:
+            tensor.grad = None
+
+
+def parameters_of(optimizer: Optimizer) -> list[Tensor]:
+    return [parameter for group in optimizer.param_groups for parameter in group["params"]]
+
+
+def _torch_objects(
+    items: Iterable[tuple[Any, Any]], prefix: str, seen: set[int]
+) -> Iterator[tuple[Any, str]]:
+    """Searches containers, and the attributes of the objects that save themselves."""
+    for key, value in items:
+        if isinstance(value, int | float | str) or id(value) in seen:
+            continue
+        seen.add(id(value))
+        name = f"{prefix}{key}"
+        if isinstance(value, Tensor | nn.Module | Optimizer | torch.amp.GradScaler):
+            yield value, name
+        if isinstance(value, dict) and len(value) <= _MAX_ITEMS:
+            yield from _torch_objects(value.items(), f"{name}.", seen)
+        elif isinstance(value, list | tuple) and len(value) <= _MAX_ITEMS:
+            yield from _torch_objects(enumerate(value), f"{name}.", seen)
+        elif hasattr(type(value), "state_dict") and not isinstance(value, nn.Module):
+            attributes = getattr(value, "__dict__", {})
+            # An optimizer's own tensors are many, but a wrapper holds another optimizer.
+            skipped = {"state", "param_groups"} if isinstance(value, Optimizer) else set()
+            rest = [(each, attributes[each]) for each in sorted(attributes.keys() - skipped)]
+            yield from _torch_objects(rest, f"{name}.", seen)

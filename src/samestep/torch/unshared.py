@@ -1,0 +1,86 @@
+"""Tensors that the loss depends on and that require a gradient, but that the job does not train.
+
+Most are harmless, such as an input or the weights of a teacher. But the ranks cannot add up their
+gradients, since a rank cannot know what tensors the others met. So each gets a placeholder as its
+`.grad`, which stops the job if the program tries to use it.
+"""
+
+import sys
+import traceback
+import weakref
+from collections.abc import Callable, Container
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from samestep.core.errors import UsageError
+
+# What `zero_grad` calls, and the getter of each property, such as `shape`.
+_HARMLESS = {"zero_", "_foreach_zero_", "detach_", "requires_grad_", "__get__"}
+
+
+class UnsharedLeaves:
+    def __init__(self) -> None:
+        # Weak, since an input dies with its slot.
+        self._leaves: weakref.WeakValueDictionary[int, Tensor] = weakref.WeakValueDictionary()
+
+    def find(self, loss: Tensor, trainable: Container[Tensor]) -> None:
+        nodes: list[Any] = [loss.grad_fn] if loss.grad_fn else []
+        seen = set(nodes)
+        for node in nodes:
+            leaf = getattr(node, "variable", None)
+            if isinstance(leaf, Tensor) and leaf not in trainable:
+                self._leaves[id(leaf)] = leaf
+            for earlier, _ in node.next_functions:
+                if earlier is not None and earlier not in seen:
+                    seen.add(earlier)
+                    nodes.append(earlier)
+
+    def clear_gradients(self) -> None:
+        for leaf in self._leaves.values():
+            leaf.grad = None
+
+    def set_placeholders(self) -> None:
+        for leaf in self._leaves.values():
+            if leaf.grad is None:  # Otherwise the job has since begun to train it.
+                zeros = torch.zeros((), dtype=leaf.dtype).expand(leaf.shape)
+                leaf.grad = placeholder = zeros.as_subclass(_Placeholder)
+                placeholder.leaf = weakref.ref(leaf)
+
+
+class _Placeholder(Tensor):
+    leaf: weakref.ref[Tensor]
+
+    @classmethod
+    def __torch_function__(
+        cls, func: Callable[..., Any], types: Any, args: Any = (), kwargs: Any = None
+    ) -> Any:
+        kwargs = kwargs or {}
+        if getattr(func, "__name__", "") in _HARMLESS:
+            with torch._C.DisableTorchFunctionSubclass():
+                result = func(*args, **kwargs)
+            # A property such as `data` must not give the zeros away.
+            return args[0] if isinstance(result, Tensor) else result
+        values = [*args, *kwargs.values()]
+        for value in values:
+            if isinstance(value, list | tuple):
+                values += value
+        placeholder = next(each for each in values if isinstance(each, _Placeholder))
+        raise UsageError(
+            f"the loop uses the gradient of {_name(placeholder.leaf())}, which is not in the model "
+            "that `backward` was given, nor trained by an optimizer in the job's state. So the "
+            "ranks have not added up its gradients. Put both it and its optimizer in the state, "
+            "or pass `backward` a torch.nn.ModuleDict that holds it and the model"
+        )
+
+
+def _name(leaf: Tensor | None) -> str:
+    """What the program calls the tensor, going by the variables of its running functions."""
+    for frame, _ in reversed(list(traceback.walk_stack(sys._getframe()))):
+        for variable, value in frame.f_locals.items():
+            named = value.named_parameters(variable) if isinstance(value, nn.Module) else []
+            for name, tensor in [(variable, value), *named]:
+                if tensor is leaf is not None:
+                    return repr(name)
+    return "a tensor" if leaf is None else f"a tensor of shape {list(leaf.shape)}"
