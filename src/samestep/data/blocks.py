@@ -9,13 +9,12 @@ from dataclasses import dataclass
 from functools import lru_cache
 from typing import Any, cast
 
-import numpy as np
-
 from samestep.core.order_shuffle import Blocks, Ids
 from samestep.data import formats, table
 from samestep.data.formats.base import Unsound
-from samestep.data.formats.columnar import Columnar, Row
+from samestep.data.formats.columnar import Columnar, Columns, Row
 from samestep.data.manifest import Files, holding, starts
+from samestep.data.partitions import Values
 
 FOOTERS, BOUNDS = 16, 8192
 """Files whose parsed footer, and whose far smaller list of block bounds, are remembered."""
@@ -25,7 +24,8 @@ SPARE_BYTES = 32 << 20
 
 @dataclass(slots=True)
 class _Kept:
-    columns: list[tuple[str, Any]]
+    columns: Columns
+    partitions: Values
     size: int
     unread: int
 
@@ -67,38 +67,42 @@ class BlockStore:
         first, bounds = self._bounds(file)
         index = bisect_right(bounds, row) - 1
         number = first + index
-        kept = self._kept.get(number) or self._keep(number)
+        kept = self._kept.get(number) or self._keep(file, number)
         self._kept.move_to_end(number)
         kept.unread -= 1
         if not kept.unread and self._kept_bytes > SPARE_BYTES:
             self._kept_bytes -= self._kept.pop(number).size
-        return kept.columns, row - bounds[index]
+        return kept.columns, kept.partitions, row - bounds[index]
 
-    def _keep(self, number: int) -> _Kept:
+    def _keep(self, file: int, number: int) -> _Kept:
         # Blocks that were shared with another rank, or left by a jump, never get read to the end.
         while len(self._kept) >= self._capacity and self._kept_bytes > SPARE_BYTES:
             self._kept_bytes -= self._kept.popitem(last=False)[1].size
-        block = self._decode(number)
-        columns = list(zip(block.column_names, block.columns, strict=True))
-        size = block.nbytes + 1024 * len(columns)  # With Python's objects around the data.
-        self._kept[number] = _Kept(columns, size, block.num_rows)
+        block = self._decode(file, number)
+        columns, decoded = self._columnar.columns(block), block.get_total_buffer_size()
+        given = self._files.partitions[file] if self._files.partitions else {}
+        partitions = {name: given[name] for name in given if name not in block.column_names}
+        size = decoded + 1024 * len(columns)  # With Python's objects around the data.
+        self._kept[number] = _Kept(columns, partitions, size, block.num_rows)
         self._kept_bytes += size
-        self.decoded_bytes += block.nbytes
+        self.decoded_bytes += decoded
         return self._kept[number]
 
-    def _decode(self, number: int) -> Any:
-        files, file = self._files, int(holding(self._first_blocks, np.array(number)))
+    def _decode(self, file: int, number: int) -> Any:
+        files, columnar = self._files, self._columnar
         offset, rows, checksum = table.read_entries(files, number, 1).item()
         try:
             if os.path.getsize(path := files.stored(file)) != files.sizes[file]:
                 raise table.resized(files, file)
-            with self._columnar.blaming_the_file():
-                block, found = self._open(path).read(offset, files.layout.columns or ())
+            with columnar.blaming_the_file():
+                opened = self._open(path)
+                block = opened.read(offset, columnar.held_by(opened))
+                intact = block.num_rows == rows and columnar.intact(opened, offset, block, checksum)
         except OSError as error:
             raise table.unreadable(files, file, error.errno or 0) from None
         except (Unsound, LookupError, ValueError) as error:
             raise table.changed(files, file, str(error)) from None
-        if (block.num_rows, found) != (rows, checksum):
+        if not intact:
             place = number - self._first_blocks[file]
             raise table.changed(files, file, f"block {place} differs from its checksum")
         return block

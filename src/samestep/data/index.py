@@ -9,7 +9,7 @@ import re
 import shutil
 import stat
 from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple, cast
 
@@ -22,8 +22,9 @@ from samestep.data.atomic import replacing
 from samestep.data.block_plan import choose_blocks
 from samestep.data.discovery import INDEX_SUFFIX, Found, discover
 from samestep.data.draft import Draft
-from samestep.data.formats.base import Format, Scan, Survey, Unsound
+from samestep.data.formats.base import Format, NeedsCopy, Scan, Survey, Unsound
 from samestep.data.manifest import Files, Layout, Manifest, Source, StrPath, check_replaceable
+from samestep.data.partitions import partitions_of
 from samestep.data.table import read_entries
 
 if TYPE_CHECKING:
@@ -48,18 +49,19 @@ class _Input(msgspec.Struct):
     key: str
     survey: Survey
 
-    @property
-    def copy(self) -> str | None:
-        return None if self.survey.copy_bytes is None else f"{self.key}.copy"
+    def copy_in(self, folder: Path) -> Path:
+        """If a file has a copy, which its survey or its scan may call for, that is what is read."""
+        return folder / f"{self.key}.copy"
 
 
 class _Task(NamedTuple):
     file: _Input
     piece: int
 
-    @property
-    def key(self) -> str:
-        return f"{self.file.key} {self.piece}/{self.file.survey.pieces}"
+    def key(self, folder: Path) -> str:
+        """It changes when a copy is lost, so that a piece of that copy is not resumed."""
+        copied = self.file.copy_in(folder).exists()
+        return f"{self.file.key} {self.piece}/{self.file.survey.pieces} {copied}"
 
     @property
     def size(self) -> int:
@@ -88,6 +90,8 @@ def build(
     chosen = tuple(dict.fromkeys(columns)) or None
     asked = Layout(format=found.format, dtype=dtype, window=window, stride=stride, columns=chosen)
     surveyor = _checked(asked, lanes)
+    if found.format in formats.COLUMNAR and (keys := partitions_of(found.root, found.paths)[0]):
+        surveyor = formats.load(msgspec.structs.replace(asked, partitions=tuple(keys)))
     inputs = _survey_all(found.paths, surveyor, jobs)
     scanner = surveyor.for_corpus(inputs)
     target = Path(os.path.realpath(output))
@@ -178,7 +182,9 @@ def _survey(path: str, format: Format) -> _Input:
 def _announce_copies(inputs: Sequence[_Input], folder: Path, watcher: Watcher) -> None:
     for abandoned in folder.glob("*.copy.*"):
         abandoned.unlink()
-    missing = [file for file in inputs if file.copy and not (folder / file.copy).exists()]
+    missing = [
+        f for f in inputs if f.survey.copy_bytes is not None and not f.copy_in(folder).exists()
+    ]
     if not missing:
         return
     size, free = sum(f.survey.copy_bytes or 0 for f in missing), shutil.disk_usage(folder).free
@@ -204,8 +210,7 @@ def _scan_all(
         for file in inputs:
             file.key += together
     tasks = [_Task(file, piece) for file in inputs for piece in range(file.survey.pieces)]
-    # A piece is kept only if its copy is still there, which a key that matches nothing ensures.
-    draft.resume(t.key if not t.file.copy or (folder / t.file.copy).exists() else "" for t in tasks)
+    draft.resume(task.key(folder) for task in tasks)
     kept = len(draft.pieces)
     watcher.started(sum(task.size for task in tasks), sum(task.size for task in tasks[:kept]))
     batches = list(_batches(tasks[kept:], _batch_files(format)))
@@ -220,7 +225,7 @@ def _scan_all(
     with closing(scanned):
         for batch, scans in zip(batches, scanned, strict=True):
             for task, scan in zip(batch, scans, strict=True):
-                draft.add(task.key, scan)
+                draft.add(task.key(folder), scan)
             draft.flush()
             watcher.advanced(sum(task.size for task in batch))
 
@@ -235,11 +240,12 @@ def _batches(tasks: Sequence[_Task], most: int) -> Iterator[Sequence[_Task]]:
 
 
 def _scan(task: _Task, format: Format, folder: Path) -> Scan:
-    path = task.file.path
+    path, copy, scan = task.file.path, task.file.copy_in(folder), None
     with _naming(path):
-        if task.file.copy:
-            path = _copied(path, folder / task.file.copy, format)
-        scan = format.scan(path, task.piece, task.file.survey.pieces)
+        if task.file.survey.copy_bytes is None and not copy.exists():
+            with suppress(NeedsCopy):
+                scan = format.scan(path, task.piece, task.file.survey.pieces)
+        scan = scan or format.scan(_copied(path, copy, format), 0, 1)
         if os.path.getsize(task.file.path) != task.file.size:
             raise Unsound("it is still being written. Wait for that to end")
     return scan
@@ -267,16 +273,21 @@ def _source(
         )
         raise DataError(f"found no records in {inputs[0].path if not inputs[1:] else root}: {why}")
     table, digest = draft.finish()
+    copies = {
+        n: copy for n, f in enumerate(inputs) if (copy := f.copy_in(Path(table).parent)).exists()
+    }
+    partitions = partitions_of(root, [file.path for file in inputs]) if layout.partitions else []
     files = Files(
         root=root,
         table=table,
         layout=layout,
         digest=digest,
         paths=[file.path.removeprefix(os.path.join(root, "")) for file in inputs],
-        sizes=[Path(table).with_name(f.copy).stat().st_size if f.copy else f.size for f in inputs],
+        sizes=[copies[n].stat().st_size if n in copies else f.size for n, f in enumerate(inputs)],
         entries=entries,
-        copies={number: file.copy for number, file in enumerate(inputs) if file.copy},
+        copies={number: copy.name for number, copy in copies.items()},
         headers=[f.survey.header_bytes for f in inputs if f.survey.header_bytes is not None],
+        partitions=[{key: each[key] for key in layout.partitions or ()} for each in partitions],
     )
     if layout.columns is None:
         return Source(name=name, counts=entries, files=files)

@@ -30,6 +30,10 @@ class Unsound(Exception):
     """A file is truncated, corrupt or of another type."""
 
 
+class NeedsCopy(Exception):
+    """A scan found that the file cannot be read at random where it is."""
+
+
 class Survey(msgspec.Struct, kw_only=True):
     """What a file's header says."""
 

@@ -1,10 +1,11 @@
 """What Parquet and Arrow share: rows come a block at a time, and a record is a row's `dict`.
 
-A file whose blocks are too big to keep hundreds of them in memory is copied with smaller ones.
+A file whose blocks decode to too much to keep hundreds of them in memory is copied with smaller
+ones. The scan decodes and checks every row, so a worker that finds the same bytes cannot fail.
 """
 
-from abc import ABC, abstractmethod
-from collections.abc import Iterator, Sequence
+from abc import abstractmethod
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
@@ -12,96 +13,108 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from samestep.core.errors import UsageError
-from samestep.data.formats.base import Format, Scan, Survey, Unsound
-from samestep.data.table import ENTRY
+from samestep.core.errors import DataError, UsageError
+from samestep.data.formats import block_copy, values
+from samestep.data.formats.arrays import row_bytes
+from samestep.data.formats.base import Format, NeedsCopy, Scan, Survey, Unsound
+from samestep.data.formats.block_file import BlockFile
+from samestep.data.partitions import Values
+from samestep.data.table import ENTRY, MAX_RECORD_BYTES
 
+REVISION = 2
+"""Under a manifest with none, a copy has the original's format and a value is `as_py`'s."""
 MAX_BLOCK_BYTES = 16 << 20
 COPY_BLOCK_BYTES = 1 << 20
+MEASURED_ROWS = 1 << 16
+"""The most rows whose sizes are worked out at once."""
 
-Row = tuple[Sequence[tuple[str, Any]], int]
-"""A block's named columns, and an index into them."""
-
-
-class BlockFile(ABC):
-    """Holds no descriptor between calls. A block is found by the `offset` of its entry."""
-
-    schema: pa.Schema
-
-    @abstractmethod
-    def sizes(self, columns: Sequence[str]) -> Iterator[tuple[int, int]]:
-        """Each block's offset, and about how many bytes it decodes to."""
-
-    @abstractmethod
-    def read(self, offset: int, columns: Sequence[str]) -> tuple[pa.Table, int]:
-        """The block and its checksum."""
-
-    def batches(self, columns: Sequence[str]) -> Iterator[pa.RecordBatch]:
-        for offset, _ in self.sizes(columns):
-            yield from self.read(offset, columns)[0].to_batches()
+Columns = Sequence[tuple[str, pa.ChunkedArray, values.Converter]]
+Row = tuple[Columns, Values, int]
+"""A block's columns, the values that its file's folders add, and an index into the columns."""
 
 
 class Columnar(Format):
     options = ("columns", "lanes")
 
     @abstractmethod
-    def open(self, path: str) -> BlockFile: ...
+    def open_original(self, path: str) -> BlockFile: ...
 
-    @abstractmethod
-    def writer(self, path: str, schema: pa.Schema) -> Any:
-        """A context manager whose `write_table` adds one block."""
+    def open(self, path: str) -> BlockFile:
+        return block_copy.Copy(path) if block_copy.is_copy(path) else self.open_original(path)
+
+    def held_by(self, file: BlockFile) -> list[str]:
+        """The chosen columns, but for those that only the file's folders give."""
+        held = set(file.schema.names)
+        return [name for name in self.layout.columns or () if name in held]
 
     def survey(self, path: str, size: int) -> Survey:
         with self.blaming_the_file():
-            file = self.open(path)
+            file = self.open_original(path)
             names = file.schema.names
+            names += [name for name in self.layout.partitions or () if name not in names]
             columns = self.layout.columns or tuple(sorted(names))
             if missing := [name for name in columns if names.count(name) != 1]:
                 raise UsageError(
                     f"{path} has no single column {missing[0]!r}. Its columns: {', '.join(names)}"
                 )
-            largest = max((size for _, size in file.sizes(columns)), default=0)
-        copy_bytes = size if largest > MAX_BLOCK_BYTES else None
-        return Survey(layout=replace(self.layout, columns=columns), copy_bytes=copy_bytes)
+            partitions = tuple(name for name in self.layout.partitions or () if name in columns)
+            layout = replace(
+                self.layout, columns=columns, partitions=partitions or None, revision=REVISION
+            )
+            if not (held := type(self)(layout).held_by(file)):
+                raise UsageError(f"{path} itself holds none of the columns {list(columns)}")
+            for name in held:
+                _converter(file.schema.field(name))
+            copied = file.needs_copy(held, MAX_BLOCK_BYTES)
+        return Survey(layout=layout, copy_bytes=size if copied else None)
 
     def scan(self, path: str, piece: int, pieces: int) -> Scan:
-        entries, decoded, columns = [], 0, self.layout.columns or ()
+        entries, decoded = [], 0
         with self.blaming_the_file():
             file = self.open(path)
-            for offset, _ in file.sizes(columns):
-                block, checksum = file.read(offset, columns)
-                block.validate(full=True)
-                if block.num_rows:
-                    entries.append((offset, block.num_rows, checksum))
-                    decoded += block.nbytes
+            columns = self.held_by(file)
+            for offset in file.offsets():
+                rows, size = _measure_block(file, offset, columns)
+                if rows:
+                    entries.append((offset, rows, file.checksum(offset, columns)))
+                    decoded += size
         return Scan(entries=np.array(entries, ENTRY).tobytes(), decoded_bytes=decoded)
 
     def copy(self, path: str, target: str) -> None:
-        columns = self.layout.columns or ()
         with self.blaming_the_file():
-            file = self.open(path)
-            schema = pa.schema([(name, _plain(file.schema.field(name).type)) for name in columns])
-            with self.writer(target, schema) as out:
-                rows, rest = 0, schema.empty_table()
-                for batch in file.batches(columns):
-                    batch.validate(full=True)
-                    rest = pa.concat_tables([rest, pa.Table.from_batches([batch]).cast(schema)])
-                    if batch.num_rows and not rows:  # A power of two, so that most files agree.
-                        fit = COPY_BLOCK_BYTES * batch.num_rows // max(batch.nbytes, 1)
-                        rows = 1 << max(fit.bit_length() - 1, 0)
-                    while 0 < rows <= rest.num_rows:
-                        out.write_table(rest.slice(0, rows).combine_chunks())
-                        rest = rest.slice(rows)
-                if rest.num_rows:
-                    out.write_table(rest.combine_chunks())
+            file = self.open_original(path)
+            columns = self.held_by(file)
+            checksums = (file.checksum(offset, columns) for offset in file.offsets())
+            rows = (part for batch in file.all_batches(columns) for part in _measured(batch))
+            block_copy.write(target, rows, checksums, COPY_BLOCK_BYTES)
+
+    def intact(self, file: BlockFile, offset: int, block: pa.Table, checksum: int) -> bool:
+        """Whether a block that has just been read is the one that was indexed."""
+        return file.checksum(offset, block.column_names) == checksum
+
+    def columns(self, block: pa.Table) -> Columns:
+        try:
+            return [
+                (field.name, column, _converter(field) if self.layout.revision else values.AS_PY)
+                for field, column in zip(block.schema, block.columns, strict=True)
+            ]
+        except Unsound as error:  # This machine lacks something that the indexing one had.
+            raise DataError(f"cannot read the corpus: {error}") from None
 
     def decode(self, stored: Sequence[Row]) -> Sequence[Any]:
-        return [{name: column[row].as_py() for name, column in block} for block, row in stored]
+        records = []
+        for columns, partitions, row in stored:
+            record = {name: convert(column[row]) for name, column, convert in columns}
+            record.update(partitions)
+            records.append(record)
+        return records
 
     @contextmanager
     def blaming_the_file(self) -> Iterator[None]:
         try:
             yield
+        except pa.ArrowNotImplementedError as error:
+            raise Unsound(f"it uses what pyarrow {pa.__version__} cannot read ({error})") from None
         except (pa.ArrowException, OSError, EOFError, UnicodeError) as error:
             if getattr(error, "errno", None):  # The system's complaint, not the parser's.
                 raise
@@ -111,6 +124,37 @@ class Columnar(Format):
             ) from None
 
 
-def _plain(kind: pa.DataType) -> pa.DataType:
-    """The type without a dictionary, which would tie each block of a copy to the others."""
-    return kind.value_type if pa.types.is_dictionary(kind) else kind
+def _converter(field: pa.Field) -> values.Converter:
+    try:
+        return values.converter(field.type)
+    except values.NoPythonValue as error:
+        raise Unsound(
+            f"in the column {field.name!r}, {error}. --columns can leave the column out"
+        ) from None
+
+
+def _measure_block(file: BlockFile, offset: int, columns: Sequence[str]) -> tuple[int, int]:
+    """A block's rows and memory. Raises `NeedsCopy` as soon as it is seen to be unfit."""
+    rows = size = buffers = 0
+    original = not isinstance(file, block_copy.Copy)
+    for batch in file.batches(offset, columns):
+        buffers += file.buffer_bytes(batch)
+        for part, sizes in _measured(batch):
+            rows, size = rows + part.num_rows, size + int(sizes.sum())
+            if original and size > MAX_BLOCK_BYTES:
+                raise NeedsCopy
+    # A batch can carry a dictionary, or the strings behind its views, for a whole file.
+    if rows and buffers > min(2 * size + COPY_BLOCK_BYTES, MAX_BLOCK_BYTES):
+        raise NeedsCopy
+    return rows, max(size, buffers)
+
+
+def _measured(batch: pa.RecordBatch) -> Iterable[block_copy.Measured]:
+    """Check a batch, and give its rows with the size of each."""
+    batch.validate(full=True)
+    for start in range(0, batch.num_rows, MEASURED_ROWS):
+        part = batch.slice(start, MEASURED_ROWS)
+        sizes = np.sum([row_bytes(column) for column in part.columns], axis=0)
+        if sizes.max() > MAX_RECORD_BYTES:
+            raise Unsound("one of its rows decodes to more than the limit of 1 GiB")
+        yield part, sizes

@@ -1,21 +1,21 @@
 """Parquet. A block is a row group, and its checksum covers the columns' bytes and the footer."""
 
 from collections.abc import Iterator, Sequence
-from typing import Any
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import xxhash
 
-from samestep.data.formats.columnar import BlockFile, Columnar
+from samestep.data.formats.block_file import BlockFile, hash_range, low_bits
+from samestep.data.formats.columnar import Columnar
+
+FIRST_ROWS, MOST_ROWS, BATCH_BYTES = 16, 4096, 4 << 20
+"""A row group of unknown size is decoded a few rows first, and then by the size of those."""
 
 
 class Parquet(Columnar):
-    def open(self, path: str) -> BlockFile:
+    def open_original(self, path: str) -> BlockFile:
         return _File(path)
-
-    def writer(self, path: str, schema: pa.Schema) -> Any:
-        return pq.ParquetWriter(pa.OSFile(path, "w"), schema, compression="zstd")
 
 
 class _File(BlockFile):
@@ -30,31 +30,45 @@ class _File(BlockFile):
                 stream.read_at(length, stream.size() - 8 - length)
             )
 
-    def sizes(self, columns: Sequence[str]) -> Iterator[tuple[int, int]]:
-        for group in range(self._footer.num_row_groups):
-            # Dictionary and run-length coding make a value far smaller than it is in memory.
-            sizes = (
-                max(chunk.total_uncompressed_size, 4 * chunk.num_values)
-                for chunk in self._chunks(group, columns)
-            )
-            yield group, sum(sizes)
+    def offsets(self) -> list[int]:
+        return [group for group in range(self._footer.num_row_groups) if self._rows(group)]
 
-    def read(self, offset: int, columns: Sequence[str]) -> tuple[pa.Table, int]:
+    def read(self, offset: int, columns: Sequence[str]) -> pa.Table:
+        with pa.OSFile(self._path) as stream:
+            reader = self._reader(stream, buffer_size=0)
+            batches = reader.iter_batches(self._rows(offset), [offset], columns, use_threads=False)
+            return pa.Table.from_batches(batches).select(columns)
+
+    def checksum(self, offset: int, columns: Sequence[str]) -> int:
         digest = xxhash.xxh3_64(seed=self._seed)
         with pa.OSFile(self._path) as stream:
-            block = self._reader(stream).read_row_group(offset, columns, use_threads=False)
             for chunk in self._chunks(offset, columns):
                 start = chunk.dictionary_page_offset or chunk.data_page_offset
-                digest.update(stream.read_at(chunk.total_compressed_size, start))
-        return block.select(columns), digest.intdigest() & 0xFFFFFFFF
+                hash_range(digest, stream, start, chunk.total_compressed_size)
+        return low_bits(digest)
 
-    def batches(self, columns: Sequence[str]) -> Iterator[pa.RecordBatch]:
-        with pa.OSFile(self._path) as stream:  # A row group can be gigabytes, so stream it.
-            reader = self._reader(stream, buffer_size=1 << 20)
-            for batch in reader.iter_batches(4096, columns=columns, use_threads=False):
+    def needs_copy(self, columns: Sequence[str], limit: int) -> bool:
+        def size(chunk: pq.ColumnChunkMetaData) -> int:
+            # Dictionary and run-length coding make a value far smaller than it is in memory.
+            return int(max(chunk.total_uncompressed_size, 4 * chunk.num_values))
+
+        return any(sum(map(size, self._chunks(group, columns))) > limit for group in self.offsets())
+
+    def batches(self, offset: int, columns: Sequence[str]) -> Iterator[pa.RecordBatch]:
+        with pa.OSFile(self._path) as stream:
+            reader, rows = self._reader(stream, buffer_size=1 << 20), 0
+            for batch in reader.iter_batches(FIRST_ROWS, [offset], columns, use_threads=False):
+                fit = BATCH_BYTES * batch.num_rows // max(batch.get_total_buffer_size(), 1)
+                reader.reader.set_batch_size(min(max(fit, FIRST_ROWS), MOST_ROWS))
+                rows += batch.num_rows
                 yield batch.select(columns)
+        if rows != self._rows(offset):
+            raise pa.ArrowInvalid(f"row group {offset} has {rows} of its {self._rows(offset)} rows")
 
-    def _reader(self, stream: pa.NativeFile, buffer_size: int = 0) -> pq.ParquetFile:
+    def _rows(self, group: int) -> int:
+        return int(self._footer.row_group(group).num_rows)
+
+    def _reader(self, stream: pa.NativeFile, buffer_size: int) -> pq.ParquetFile:
         return pq.ParquetFile(
             stream,
             metadata=self._footer,

@@ -1,0 +1,120 @@
+"""The copy of a Parquet or Arrow file whose own blocks are too big, or cannot be read alone.
+
+A copy is `MAGIC` and then its blocks. Each is a header and a whole Arrow stream of one batch.
+
+The stream's bytes depend on the pyarrow that wrote them, and a fingerprint must not. So the
+checksum that a block gives the index is made from the original's checksums and the block's number,
+and its header holds a second hash that ties the stream's bytes to that checksum.
+"""
+
+import struct
+from collections.abc import Iterable, Iterator, Sequence
+
+import numpy as np
+import pyarrow as pa
+import xxhash
+
+from samestep.data.formats.arrays import Numbers, expanded
+from samestep.data.formats.base import Unsound
+from samestep.data.formats.block_file import BlockFile, low_bits
+
+MAGIC = b"samestep blocks 1"
+_HEADER = struct.Struct("<QQQ")
+"""The stream's length, the block's checksum, and the stream's hash with that as its seed."""
+SPREAD, SAMPLE = 4, 8
+"""Blocks may be this many times the size aimed at, which is fitted to this many blocks' rows."""
+
+Measured = tuple[pa.RecordBatch, Numbers]
+"""Rows, and the size of each."""
+
+
+class Copy(BlockFile):
+    def __init__(self, path: str) -> None:
+        self._path, self.schema = path, pa.schema([])  # Each block has its own schema.
+
+    def offsets(self) -> Iterator[int]:
+        with pa.OSFile(self._path) as stream:
+            offset = len(MAGIC)
+            while offset < stream.size():
+                yield offset
+                offset += _HEADER.size + _header(stream, offset)[0]
+
+    def read(self, offset: int, columns: Sequence[str]) -> pa.Table:
+        with pa.OSFile(self._path) as stream:
+            length, checksum, expected = _header(stream, offset)
+            stored = stream.read_at(min(length, stream.size()), offset + _HEADER.size)
+        if xxhash.xxh3_64_intdigest(stored, checksum) != expected:
+            raise Unsound(f"the copied block at byte {offset:,} differs from its checksum")
+        options = pa.ipc.IpcReadOptions(use_threads=False)
+        return pa.ipc.open_stream(stored, options=options).read_all()
+
+    def checksum(self, offset: int, columns: Sequence[str]) -> int:
+        with pa.OSFile(self._path) as stream:
+            return _header(stream, offset)[1]
+
+
+def is_copy(path: str) -> bool:
+    with open(path, "rb") as stream:
+        return stream.read(len(MAGIC)) == MAGIC
+
+
+def write(path: str, rows: Iterable[Measured], checksums: Iterable[int], block_bytes: int) -> None:
+    """Write blocks of about `block_bytes`. The checksums are those of the original's blocks."""
+    original = xxhash.xxh3_64_intdigest(np.fromiter(checksums, "<u4").tobytes())
+    options = pa.ipc.IpcWriteOptions(compression="zstd", use_threads=False)
+    with open(path, "wb") as out:
+        out.write(MAGIC)
+        for number, block in enumerate(_blocks(rows, block_bytes)):
+            sink = pa.BufferOutputStream()
+            with pa.ipc.new_stream(sink, block.schema, options=options) as writer:
+                writer.write_table(block)
+            stored, checksum = sink.getvalue(), low_bits(xxhash.xxh3_64(b"%d" % number, original))
+            out.write(
+                _HEADER.pack(len(stored), checksum, xxhash.xxh3_64_intdigest(stored, checksum))
+            )
+            out.write(stored)
+
+
+def _header(stream: pa.NativeFile, offset: int) -> tuple[int, ...]:
+    if len(header := stream.read_at(_HEADER.size, offset)) < _HEADER.size:
+        raise Unsound(f"the copied block at byte {offset:,} is cut short")
+    return _HEADER.unpack(header)
+
+
+def _blocks(measured: Iterable[Measured], block_bytes: int) -> Iterator[pa.Table]:
+    """Where the cuts fall depends on the rows' sizes, and not on the batches that they came in."""
+    source, rows = iter(measured), 0
+    waiting: list[pa.RecordBatch] = []
+    sizes = np.empty(0, np.int64)
+    while True:
+        more, total = [sizes], int(sizes.sum())
+        while total <= SAMPLE * block_bytes and (arrival := next(source, None)):
+            waiting.append(arrival[0])
+            more.append(arrival[1])
+            total += int(arrival[1].sum())
+        if not waiting:
+            return
+        sizes = np.concatenate(more)
+        rows = _rows_in_block(sizes.cumsum(), rows, block_bytes)
+        table = pa.Table.from_batches(waiting)
+        parts = [
+            pa.record_batch([expanded(column) for column in part.columns], part.column_names)
+            for part in table.slice(0, rows).to_batches()
+        ]
+        yield pa.Table.from_batches(parts).combine_chunks()
+        waiting, sizes = [part for part in table.slice(rows).to_batches() if part], sizes[rows:]
+
+
+def _rows_in_block(ends: Numbers, before: int, block_bytes: int) -> int:
+    """A power of two, and if it can be the same as `before`, since the order wants like blocks."""
+
+    def size(rows: int) -> int:
+        return int(ends[min(rows, len(ends)) - 1])
+
+    if before and block_bytes // SPREAD <= size(before) <= block_bytes * SPREAD:
+        return before
+    sample = max(int(ends.searchsorted(SAMPLE * block_bytes, side="right")), 1)
+    rows = 1 << max((block_bytes * sample // size(sample)).bit_length() - 1, 0)
+    while rows > 1 and size(rows) > block_bytes * SPREAD:
+        rows //= 2
+    return rows
