@@ -19,6 +19,7 @@ from samestep.data.formats.base import Unsound
 from samestep.data.formats.block_file import BlockFile, low_bits
 
 MAGIC = b"samestep blocks 1"
+COMPRESSION = "zstd"
 _HEADER = struct.Struct("<QQQ")
 """The stream's length, the block's checksum, and the stream's hash with that as its seed."""
 SPREAD, SAMPLE = 4, 8
@@ -61,7 +62,7 @@ def is_copy(path: str) -> bool:
 def write(path: str, rows: Iterable[Measured], checksums: Iterable[int], block_bytes: int) -> None:
     """Write blocks of about `block_bytes`. The checksums are those of the original's blocks."""
     original = xxhash.xxh3_64_intdigest(np.fromiter(checksums, "<u4").tobytes())
-    options = pa.ipc.IpcWriteOptions(compression="zstd", use_threads=False)
+    options = pa.ipc.IpcWriteOptions(compression=COMPRESSION, use_threads=False)
     with open(path, "wb") as out:
         out.write(MAGIC)
         for number, block in enumerate(_blocks(rows, block_bytes)):
