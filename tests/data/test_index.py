@@ -221,10 +221,11 @@ def test_the_command_indexes_and_mixes(corpus, everything):
     write(corpus, {"web/[bold]a.jsonl": "1\n2\n3", "web/[red]x.md": "", "code/a.txt": "pass"})
     web = samestep(corpus, "index", "web", "-o", "web.json")
     assert "web.json: 3 records in 1 file" in web.stdout
-    assert "Left out, as not data: [red]x.md" in web.stderr
+    assert "left out as not data: [red]x.md" in web.stdout
     index.build([corpus / "code"], corpus / "code.json")
     mix = samestep(corpus, "index", "--mix", "web.json=3", "--mix", "code.json=1", "-o", "mix.json")
-    assert "web: 75.0% of each step" in mix.stdout
+    assert "web: 75.0% of each step's records and 42.9% of its bytes" in mix.stdout
+    assert "code: 25.0% of each step's records and 57.1% of its bytes" in mix.stdout
     assert everything(Manifest.load(corpus / "mix.json")) == [b"1", b"2", b"3", b"pass"]
     assert json.loads((corpus / "mix.json").read_text())["sources"][0]["weight"] == 3
     wrong = samestep(corpus, "index", "--mix", "web.json=nan")

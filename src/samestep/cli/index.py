@@ -1,6 +1,5 @@
 """`samestep index`: make the manifest of a corpus, or of a mixture of corpora."""
 
-import os
 from pathlib import Path
 from typing import Annotated
 
@@ -9,13 +8,13 @@ from rich.console import Console
 from rich.filesize import decimal
 from rich.progress import BarColumn, DownloadColumn, Progress, TimeRemainingColumn
 
+from samestep.cli import index_summary
+from samestep.cli.index_summary import count
 from samestep.core.errors import UsageError
 from samestep.data.discovery import Found
 from samestep.data.formats import FORMATS
 from samestep.data.index import Watcher, build
 from samestep.data.manifest import Manifest, check_replaceable
-
-SHOWN = 5
 
 
 def index(
@@ -32,12 +31,20 @@ def index(
         list[str] | None,
         typer.Option(metavar="GLOB", help="Take the files of a folder that match, as in '*.py'."),
     ] = None,
+    exclude: Annotated[
+        list[str] | None,
+        typer.Option(metavar="GLOB", help="Leave out the files that match, as in 'test/*'."),
+    ] = None,
     dtype: Annotated[
         str | None, typer.Option(help="The type of the tokens in files with no header.")
     ] = None,
     window: Annotated[int | None, typer.Option(min=1, help="Tokens in a record.")] = None,
     stride: Annotated[
         int | None, typer.Option(min=1, help="Tokens between records' starts. Default: the window.")
+    ] = None,
+    header_bytes: Annotated[
+        int | None,
+        typer.Option(min=0, help="Bytes to skip in token files whose header is of no known kind."),
     ] = None,
     columns: Annotated[
         list[str] | None,
@@ -57,9 +64,10 @@ def index(
 ) -> None:
     """Index a corpus where it lies, and write its manifest. If interrupted, run it again."""
     if mix:
-        if any((paths, format, include, dtype, window, stride, columns, lanes)):
+        options = (format, include, exclude, dtype, window, stride, header_bytes, columns, lanes)
+        if paths or any(options):
             raise UsageError("--mix joins manifests and takes only -o. Index each source first")
-        manifest = _mix(mix, output)
+        manifest, left_out = _mix(mix, output), []
     else:
         with _Display() as display:
             manifest = build(
@@ -67,15 +75,18 @@ def index(
                 output,
                 format=format,
                 include=include or (),
+                exclude=exclude or (),
                 dtype=dtype,
                 window=window,
                 stride=stride,
+                header_bytes=header_bytes,
                 columns=[name.strip() for names in columns or () for name in names.split(",")],
                 lanes=lanes,
                 jobs=jobs,
                 watcher=display,
             )
-    _summarise(manifest, output)
+        left_out = display.left_out
+    print(*index_summary.describe(manifest, output), *left_out, sep="\n")
 
 
 def _mix(pairs: list[str], output: Path) -> Manifest:
@@ -99,29 +110,6 @@ def _mix(pairs: list[str], output: Path) -> Manifest:
     return manifest
 
 
-def _summarise(manifest: Manifest, output: Path) -> None:
-    files = sum(len(source.counts) for source in manifest.sources)
-    print(
-        f"{output}: {_count(manifest.records, 'record')} in {_count(files, 'file')}, "
-        f"fingerprint {manifest.fingerprint}"
-    )
-    weights = sum(source.weight for source in manifest.sources)
-    for source in manifest.sources:
-        if len(manifest.sources) > 1:
-            share = source.weight / weights
-            passes = share * manifest.records / sum(source.counts)
-            print(f"  {source.name}: {share:.1%} of each step, {passes:.3g} passes an epoch")
-        elif source.files and 0 in source.counts:
-            example = source.files.paths[source.counts.index(0)]
-            print(f"  no records in {_count(source.counts.count(0), 'file')}, such as {example}")
-    if lanes := max(source.blocks.lanes if source.blocks else 0 for source in manifest.sources):
-        print(f"  block order, which suits up to {lanes:,} workers (--lanes)")
-
-
-def _count(number: int, noun: str) -> str:
-    return f"{number:,} {noun}{'' if number == 1 else 's'}"
-
-
 class _Display(Watcher):
     def __init__(self) -> None:
         self._console = Console(stderr=True, markup=False, emoji=False, highlight=False)
@@ -135,6 +123,7 @@ class _Display(Watcher):
             disable=not self._console.is_terminal,
         )
         self._task = self._bar.add_task("")
+        self.left_out: list[str] = []
 
     def __enter__(self) -> "_Display":
         return self
@@ -144,15 +133,12 @@ class _Display(Watcher):
             self._bar.stop()
 
     def found(self, found: Found) -> None:
-        self._say(f"Indexing {_count(len(found.paths), f'{found.format} file')} in {found.root}")
-        if left_out := found.left_out:
-            names = [os.path.relpath(path, found.root) for path in left_out[:SHOWN]]
-            more = f" and {len(left_out) - SHOWN:,} more" if len(left_out) > SHOWN else ""
-            self._say(f"Left out, as not data: {', '.join(names)}{more} (see --include)")
+        self._say(f"Indexing {count(len(found.paths), f'{found.format} file')} in {found.root}")
+        self.left_out = list(index_summary.left_out(found))
 
     def will_copy(self, files: int, size: int, folder: Path) -> None:
         self._say(
-            f"Seekable copies of {_count(files, 'file')} will take about {decimal(size)} of disk "
+            f"Seekable copies of {count(files, 'file')} will take about {decimal(size)} of disk "
             f"in {folder}"
         )
 

@@ -28,18 +28,45 @@ def _open_zstd(stream: BinaryIO) -> Any:
 
 OPENERS: dict[str, Callable[[BinaryIO], Any]] = {
     ".gz": gzip.open,
+    ".gzip": gzip.open,
     ".tgz": gzip.open,
     ".zst": _open_zstd,
     ".zstd": _open_zstd,
     ".bz2": bz2.open,
     ".xz": lzma.open,
 }
+UNREAD = (".zip", ".7z", ".lz4", ".lzo", ".br", ".brotli", ".snappy", ".deflate")
+"""Ways to compress a file that are known by name, but that the user has to undo."""
 
 
 def suffix(path: str) -> str:
     """The ending that marks the file as compressed, or an empty string."""
     ending = path[path.rfind(".") :].lower()
-    return ending if ending in OPENERS else ""
+    return ending if ending in OPENERS or ending in UNREAD else ""
+
+
+def without_suffix(path: str) -> str:
+    """The name that the file has once it is decompressed."""
+    if not (packed := suffix(path)):
+        return path
+    return path[: -len(packed)] + (".tar" if packed == ".tgz" else "")
+
+
+def inner_ending(path: str) -> str:
+    """The ending that says what the file holds, in lower case: `.txt` for `a.TXT.gz`."""
+    plain = without_suffix(path)
+    return plain[dot:].lower() if (dot := plain.rfind(".")) > plain.rfind(os.sep) else ""
+
+
+@contextmanager
+def opened(path: str) -> Iterator[BinaryIO]:
+    """The content of a file, whether it is compressed or not."""
+    if suffix(path):
+        with _unpacking(path) as (_, plain):
+            yield plain
+    else:
+        with open(path, "rb") as plain:
+            yield plain
 
 
 def estimate(path: str, size: int) -> int:
@@ -60,6 +87,8 @@ def unpack(path: str, target: str) -> None:
 
 @contextmanager
 def _unpacking(path: str) -> Iterator[tuple[BinaryIO, BinaryIO]]:
+    if suffix(path) in UNREAD:
+        raise Unsound(f"samestep does not read {suffix(path)} files. Decompress it first")
     try:
         with open(path, "rb") as packed, OPENERS[suffix(path)](packed) as plain:
             if not os.path.getsize(path):

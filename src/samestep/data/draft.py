@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 import xxhash
 
-from samestep.core.errors import UsageError
+from samestep.core.errors import DataError, UsageError
 from samestep.data.formats.base import Scan
 from samestep.data.table import ENTRY, HEADER, seal_table
 
@@ -37,6 +37,12 @@ class Draft:
         except (BlockingIOError, PermissionError):
             self._log.close()
             raise UsageError(f"another `samestep index` is writing {folder}; wait for it") from None
+        except OSError as error:
+            self._log.close()
+            raise DataError(
+                f"cannot write the index {folder}, as its file system has no file locks "
+                f"({error.strerror}). Choose another place with -o"
+            ) from None
         self._table = (folder / "draft.table").open("a+b")
         self._content, self._all = xxhash.xxh3_128(), xxhash.xxh3_64()
         self.pieces: list[Piece] = []
@@ -66,8 +72,9 @@ class Draft:
             self._table.write(HEADER)
 
     def add(self, key: str, scan: Scan) -> None:
-        entries = len(scan.entries) // ENTRY.itemsize
-        piece = Piece(key, xxhash.xxh3_64_intdigest(scan.entries), entries, scan.decoded_bytes)
+        lengths = np.frombuffer(scan.entries, ENTRY)["length"]
+        size = int(lengths.sum()) if scan.decoded_bytes is None else scan.decoded_bytes
+        piece = Piece(key, xxhash.xxh3_64_intdigest(scan.entries), len(lengths), size)
         self._table.write(scan.entries)
         self._log.write(msgspec.json.encode(piece) + b"\n")
         self._count(piece, scan.entries)

@@ -20,7 +20,8 @@ from samestep.core.errors import DataError, UsageError
 from samestep.data import compression, formats, pool
 from samestep.data.atomic import replacing
 from samestep.data.block_plan import choose_blocks
-from samestep.data.discovery import INDEX_SUFFIX, Found, discover
+from samestep.data.discovery import Found, discover
+from samestep.data.discovery.selection import INDEX_SUFFIX
 from samestep.data.draft import Draft
 from samestep.data.formats.base import Format, NeedsCopy, Scan, Survey, Unsound
 from samestep.data.manifest import Files, Layout, Manifest, Source, StrPath, check_replaceable
@@ -74,9 +75,11 @@ def build(
     *,
     format: str | None = None,
     include: Sequence[str] = (),
+    exclude: Sequence[str] = (),
     dtype: str | None = None,
     window: int | None = None,
     stride: int | None = None,
+    header_bytes: int | None = None,
     columns: Sequence[str] = (),
     lanes: int | None = None,
     jobs: int | None = None,
@@ -85,10 +88,17 @@ def build(
     """Index files and folders and save their manifest. The options are `samestep index`'s."""
     check_replaceable(output)
     watcher, jobs = watcher or Watcher(), jobs or len(os.sched_getaffinity(0))
-    found = discover(paths, format, include)
+    found = discover(paths, format=format, include=include, exclude=exclude, jobs=jobs)
     watcher.found(found)
     chosen = tuple(dict.fromkeys(columns)) or None
-    asked = Layout(format=found.format, dtype=dtype, window=window, stride=stride, columns=chosen)
+    asked = Layout(
+        format=found.format,
+        dtype=dtype,
+        window=window,
+        stride=stride,
+        header_bytes=header_bytes,
+        columns=chosen,
+    )
     surveyor = _checked(asked, lanes)
     if found.format in formats.COLUMNAR and (keys := partitions_of(found.root, found.paths)[0]):
         surveyor = formats.load(msgspec.structs.replace(asked, partitions=tuple(keys)))
@@ -115,7 +125,7 @@ def _checked(asked: Layout, lanes: int | None) -> Format:
     given = {**msgspec.structs.asdict(asked), "lanes": lanes, "format": None}
     for option, value in given.items():
         if value is not None and option not in format.options:
-            raise UsageError(f"--{option} does not apply to {asked.format} files")
+            raise UsageError(f"--{option.replace('_', '-')} does not apply to {asked.format} files")
     return format
 
 
@@ -167,7 +177,7 @@ def _survey(path: str, format: Format) -> _Input:
         status = os.stat(path)
         if not stat.S_ISREG(status.st_mode):
             raise Unsound("it is not a regular file, so it cannot be read at random")
-        if not compression.suffix(path):
+        if not compression.suffix(path) or _is_parquet(path, format):
             survey = format.survey(path, status.st_size)
         elif format.compressible:
             size = compression.estimate(path, status.st_size)
@@ -177,6 +187,12 @@ def _survey(path: str, format: Format) -> _Input:
     facts = (path, status.st_size, status.st_mtime_ns, status.st_ctime_ns, survey.layout)
     key = xxhash.xxh3_128_hexdigest(msgspec.json.encode(facts))
     return _Input(path, status.st_size, key, survey)
+
+
+def _is_parquet(path: str, format: Format) -> bool:
+    """Names such as `a.parquet.gz` often tell of the codec inside an ordinary Parquet file."""
+    with open(path, "rb") as stream:
+        return format.layout.format == "parquet" and stream.read(4) == b"PAR1"
 
 
 def _announce_copies(inputs: Sequence[_Input], folder: Path, watcher: Watcher) -> None:
@@ -282,6 +298,7 @@ def _source(
         table=table,
         layout=layout,
         digest=digest,
+        record_bytes=sum(piece.decoded_bytes for piece in draft.pieces),
         paths=[file.path.removeprefix(os.path.join(root, "")) for file in inputs],
         sizes=[copies[n].stat().st_size if n in copies else f.size for n, f in enumerate(inputs)],
         entries=entries,
@@ -291,9 +308,8 @@ def _source(
     )
     if layout.columns is None:
         return Source(name=name, counts=entries, files=files)
-    decoded_bytes = sum(piece.decoded_bytes for piece in draft.pieces)
     rows = read_entries(files, 0, sum(entries))["length"]
-    counts, blocks = choose_blocks(rows, entries, decoded_bytes, lanes)
+    counts, blocks = choose_blocks(rows, entries, files.record_bytes or 0, lanes)
     return Source(name=name, counts=counts, files=files, blocks=blocks)
 
 

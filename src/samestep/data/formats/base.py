@@ -54,7 +54,7 @@ class Surveyed(Protocol):
 
 class Scan(msgspec.Struct, kw_only=True):
     entries: bytes
-    decoded_bytes: int = 0
+    decoded_bytes: int | None = None
     """How much memory the blocks take, for a format that has blocks."""
 
 

@@ -68,17 +68,13 @@ class Text(Format):
 class JsonLines(Text):
     is_json = True
 
-    def scan(self, path: str, piece: int, pieces: int) -> Scan:
-        scan = super().scan(path, piece, pieces)
-        if piece == 0 and len(scan.entries) == ENTRY.itemsize:
-            offset, length, _ = np.frombuffer(scan.entries, ENTRY).item()
-            with open(path, "rb") as stream:
-                stream.seek(offset)
-                start = b"".join(stream.read(min(length, 64)).split())
-                stream.seek(offset + length)
-                if start.startswith(b"[{") and not stream.read(CHUNK_BYTES).strip():
-                    raise Unsound("it is one JSON array, not JSON Lines. `jq -c '.[]'` converts it")
-        return scan
+    def _check_start(self, head: bytes, after: bytes) -> None:
+        super()._check_start(head, after)
+        if after and head.endswith(b"\n") and head.rstrip().endswith((b"[", b"{", b",")):
+            raise Unsound(
+                "line 1 starts a JSON array or object that runs over several lines, so the file "
+                "is not JSON Lines. `jq -c '.[]'` converts an array, and `jq -c .` objects"
+            )
 
     def _fault(self, line: bytes) -> str | None:
         if fault := super()._fault(line):

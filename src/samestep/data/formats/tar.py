@@ -10,6 +10,9 @@ import tarfile
 from collections.abc import Iterator, Sequence
 from typing import Any
 
+from msgspec import Struct
+from msgspec.structs import replace
+
 from samestep.data.formats import base
 from samestep.data.formats.base import Format, Scan, Unsound
 
@@ -17,19 +20,30 @@ NAME = re.compile(r"((?:.*/)?[^./]+)\.([^/]*)", re.DOTALL)
 METADATA = re.compile(r"__[^/]*__($|/)")
 
 
+class _Sample(Struct):
+    key: str
+    start: int
+    stop: int = 0
+    sizes: dict[str, int] = {}
+    """Of its members, by extension."""
+
+
 class Tar(Format):
     compressible = True
 
     def scan(self, path: str, piece: int, pieces: int) -> Scan:
         try:
-            return base.scan_ranges(path, _samples(path) if os.path.getsize(path) else ())
-        except tarfile.TarError as error:
+            samples = _samples(path) if os.path.getsize(path) else []
+        except (tarfile.TarError, ValueError, OverflowError, RecursionError) as error:
             with open(path, "rb") as stream:
                 base.refuse_other_types(stream.read(32))
             raise Unsound(f"it is truncated, damaged or not a tar archive ({error})") from None
+        _refuse_halves(samples)
+        scan = base.scan_ranges(path, ((one.start, one.stop - one.start) for one in samples))
+        return replace(scan, decoded_bytes=sum(sum(one.sizes.values()) for one in samples))
 
     def decode(self, stored: Sequence[bytes]) -> Sequence[Any]:
-        return [_sample(record) for record in stored]
+        return [_unpack(record) for record in stored]
 
 
 def _fields(archive: tarfile.TarFile) -> Iterator[tuple[str, str, tarfile.TarInfo]]:
@@ -40,31 +54,42 @@ def _fields(archive: tarfile.TarFile) -> Iterator[tuple[str, str, tarfile.TarInf
             yield name[1], name[2].lower(), member
 
 
-def _samples(path: str) -> Iterator[tuple[int, int]]:
-    spans: list[tuple[int, int]] = []
-    current, seen = None, set[str]()
+def _samples(path: str) -> list[_Sample]:
+    samples: list[_Sample] = []
     with tarfile.open(path, "r:", encoding="utf-8") as archive:
         for key, extension, member in _fields(archive):
             if not member.isfile() or member.issparse():
                 raise Unsound(
                     f"its member {member.name} is a link or sparse; store the file itself"
                 )
-            if key != current:
-                current, seen = key, set()
-                spans.append((member.offset, 0))
-            if extension in seen:
+            if not samples or key != samples[-1].key:
+                samples.append(_Sample(key, member.offset))
+            if extension in samples[-1].sizes:
                 raise Unsound(f"its sample {key} has two .{extension} members")
-            seen.add(extension)
-            spans[-1] = (spans[-1][0], archive.offset - spans[-1][0])
+            samples[-1].sizes[extension] = member.size
+            samples[-1].stop = archive.offset
         # tarfile takes a cut between members, or a damaged header, for the archive's end.
         archive.fileobj.seek(archive.offset)
         rest = archive.fileobj.read(1 << 20)
         if len(rest) < tarfile.BLOCKSIZE or rest.strip(b"\0"):
             raise Unsound(f"it is truncated or damaged at byte {archive.offset:,}")
-    yield from spans
+    return samples
 
 
-def _sample(record: bytes) -> dict[str, Any]:
+def _refuse_halves(samples: list[_Sample]) -> None:
+    """A name may come again for another sample. With other extensions, it is the same one."""
+    earlier: dict[str, _Sample] = {}
+    for sample in samples:
+        key = sample.key
+        if key in earlier and sample.sizes.keys().isdisjoint(earlier[key].sizes):
+            raise Unsound(
+                f"the members of its sample {key} lie apart, so each would be a record. Pack it "
+                "again with them together, as `tar --sort=name` does"
+            )
+        earlier[key] = sample
+
+
+def _unpack(record: bytes) -> dict[str, Any]:
     sample: dict[str, Any] = {}
     with tarfile.TarFile(fileobj=io.BytesIO(record), encoding="utf-8") as archive:
         for key, extension, member in _fields(archive):

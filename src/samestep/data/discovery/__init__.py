@@ -1,0 +1,63 @@
+"""Which files are the corpus. What is not recognised as one corpus stops the index.
+
+A file that is named is data. In a folder, the patterns come first, then the folder's own metadata,
+and then the files' endings. What is left must be like files, each of them there once. The order
+is that of the paths, folder by folder.
+"""
+
+import os
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from samestep.core.errors import DataError, UsageError
+from samestep.data.discovery import endings, json_shapes, metadata, repeats, splits
+from samestep.data.discovery.selection import Selection, in_order
+from samestep.data.manifest import StrPath
+
+
+@dataclass(frozen=True)
+class Found:
+    root: str
+    format: str
+    paths: list[str]
+    left_out: dict[str, str]
+    """Each file that is not data, with a reason that follows the words "left out"."""
+
+
+def discover(
+    paths: Sequence[StrPath],
+    *,
+    format: str | None,
+    include: Sequence[str],
+    exclude: Sequence[str],
+    jobs: int,
+) -> Found:
+    selection = Selection(paths, include, exclude)
+    described = metadata.follow(selection)
+    endings.choose(selection, format)
+    metadata.choose_part(described, selection)
+    files = in_order(selection.files)
+    left_out = {path: selection.left_out[path] for path in in_order(selection.left_out)}
+    if not files:
+        raise _no_data(selection, left_out)
+    for path in files:
+        if re.search("[\ud800-\udfff]", path):
+            raise DataError(f"the name of {os.fsencode(path)!r} is not UTF-8; rename it")
+    format = format or endings.one_format(files)
+    splits.check(selection)
+    repeats.check(selection)
+    if format == "jsonl":
+        json_shapes.check(selection, jobs)
+    return Found(selection.root, format, files, left_out)
+
+
+def _no_data(selection: Selection, left_out: dict[str, str]) -> UsageError:
+    example = ""
+    if left_out:
+        path = max(left_out, key=selection.size)
+        example = f" It holds {selection.relative(path)}, left out {left_out[path]}."
+    return UsageError(
+        f"found no data files in {selection.root}.{example} Name the files, or choose them with "
+        "--include, as in --include '*.py'"
+    )

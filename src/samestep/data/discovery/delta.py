@@ -1,0 +1,113 @@
+"""Delta tables. Their files stay on disk after a delete, and the log says which still count.
+
+The log is replayed from its last checkpoint, or from its start. A table is refused if its rows
+are not simply the rows of those files.
+"""
+
+import re
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+from urllib.parse import unquote
+
+import msgspec
+
+from samestep.data import formats, pool
+from samestep.data.discovery.description import Description, damaged, unsupported
+from samestep.data.manifest import Layout
+
+# Deletion vectors and column mapping may be switched on but unused, so their use is checked.
+KNOWN_FEATURES = {"deletionVectors", "columnMapping", "timestampNtz", "vacuumProtocolCheck"}
+
+Map = dict[str, str | None] | list[tuple[str, str | None]]
+"""A commit has JSON objects where pyarrow gives a checkpoint's maps as lists of pairs."""
+
+
+class _File(msgspec.Struct, rename="camel"):
+    path: str
+    partition_values: Map | None = None
+    deletion_vector: dict[str, Any] | None = None
+
+
+class _Settings(msgspec.Struct):
+    configuration: Map | None = None
+
+
+class _Protocol(msgspec.Struct, rename="camel"):
+    reader_features: list[str] | None = None
+
+
+class _Action(msgspec.Struct, rename="camel"):
+    add: _File | None = None
+    remove: _File | None = None
+    meta_data: _Settings | None = None
+    protocol: _Protocol | None = None
+
+
+def table(log: Path) -> Description | None:
+    folder = log.parent
+    live: dict[str, _File] = {}
+    settings, protocol = _Settings(), _Protocol()
+    for actions in _versions(log):
+        for action in actions:  # One version may remove a file and add it again, in any order.
+            if action.remove:
+                live.pop(unquote(action.remove.path), None)
+        for action in actions:
+            if action.add:
+                live[unquote(action.add.path)] = action.add
+            settings, protocol = action.meta_data or settings, action.protocol or protocol
+    if feature := next(_unread_features(live, settings, protocol), None):
+        raise unsupported(folder, f"a Delta table with {feature}")
+    return Description(log, {"data": {str(folder / path) for path in live}})
+
+
+def _unread_features(
+    live: dict[str, _File], settings: _Settings, protocol: _Protocol
+) -> Iterator[str]:
+    for feature in sorted(set(protocol.reader_features or ()) - KNOWN_FEATURES):
+        yield f"the feature {feature}"
+    if dict(settings.configuration or {}).get("delta.columnMapping.mode", "none") != "none":
+        yield "column mapping"
+    for path, file in live.items():
+        if file.deletion_vector:
+            yield "deletion vectors"
+        if re.match(r"/|\.\./|\w+:/", path):
+            yield "files outside its folder"
+        if any(f"/{key}=" not in f"/{unquote(path)}" for key in dict(file.partition_values or {})):
+            yield "partitions that its folders do not name"
+
+
+def _versions(log: Path) -> Iterator[list[_Action]]:
+    commits, checkpoints = _numbered(log, "json"), _numbered(log, "checkpoint.parquet")
+    start = max(checkpoints, default=-1)
+    if checkpoints:
+        yield _checkpoint(checkpoints[start])
+    for version in range(start + 1, max(commits, default=start) + 1):
+        if version not in commits:
+            raise unsupported(log.parent, f"a Delta table whose log lacks version {version}")
+        try:
+            yield msgspec.json.Decoder(_Action).decode_lines(commits[version].read_bytes())
+        except (msgspec.DecodeError, UnicodeError) as error:
+            raise damaged(commits[version], error) from None
+
+
+def _numbered(log: Path, ending: str) -> dict[int, Path]:
+    return {int(path.name[:20]): path for path in log.glob(f"{'[0-9]' * 20}.{ending}")}
+
+
+def _checkpoint(path: Path) -> list[_Action]:
+    formats.load(Layout(format="parquet"))  # Without pyarrow, this says how to install it.
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    def read(_: int) -> list[_Action]:
+        columns = ["add.path", "add.partitionValues", "add.deletionVector", "metaData", "protocol"]
+        try:
+            with pa.OSFile(str(path)) as stream:
+                rows = pq.ParquetFile(stream).read(columns, use_threads=False).to_pylist()
+            return msgspec.convert(rows, list[_Action])
+        except (pa.ArrowException, OSError, ValueError) as error:
+            raise damaged(path, error) from None
+
+    [actions] = pool.in_order(read, 1, list[_Action], 1, lambda _: str(path), may_crash=True)
+    return actions

@@ -1,0 +1,51 @@
+"""What a reader of a folder's metadata returns, and what such readers share."""
+
+import json
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+from samestep.core.errors import DataError
+
+MAX_METADATA_BYTES = 256 << 20
+
+
+@dataclass(frozen=True)
+class Description:
+    source: Path
+    """The metadata that was read."""
+    parts: dict[str, set[str]]
+    """The data files, in named sets that the library reads one at a time."""
+    parts_are: str = "splits"
+    binding: bool = True
+    """Whether the library itself wrote the list, so that no other file there is data."""
+
+    @cached_property
+    def files(self) -> set[str]:
+        return set[str]().union(*self.parts.values())
+
+
+def read_json(path: Path) -> dict[str, Any]:
+    """The JSON object in a file. It is empty if the file is absent or holds something else."""
+    if not path.is_file() or path.stat().st_size > MAX_METADATA_BYTES:
+        return {}
+    try:
+        value = json.loads(path.read_bytes())
+    except (ValueError, RecursionError):
+        return {}
+    return value if isinstance(value, dict) else {}
+
+
+def unsupported(folder: Path, layout: str) -> DataError:
+    return DataError(
+        f"cannot index {folder}: it is {layout}, which only its own library reads correctly. "
+        "Export the records with that library, as plain Parquet or JSON Lines"
+    )
+
+
+def damaged(path: Path, cause: object) -> DataError:
+    return DataError(
+        f"cannot tell which files are data, since {path} is damaged ({cause}). Restore it, or "
+        "name the data files"
+    )

@@ -1,0 +1,160 @@
+"""What the names of files say: which are data, and in what format."""
+
+import os
+import re
+from collections import defaultdict
+from collections.abc import Sequence
+
+from samestep.core.errors import DataError, UsageError
+from samestep.data import compression
+from samestep.data.discovery import json_shapes
+from samestep.data.discovery.selection import Selection
+from samestep.data.formats import COLUMNAR
+from samestep.data.formats.megatron import index_path
+
+FORMATS = {
+    ".jsonl": "jsonl",
+    ".ndjson": "jsonl",
+    ".json": "jsonl",
+    ".txt": "text",
+    ".text": "text",
+    ".bin": "tokens",
+    ".npy": "tokens",
+    ".parquet": "parquet",
+    ".pq": "parquet",
+    ".arrow": "arrow",
+    ".arrows": "arrow",
+    ".feather": "arrow",
+    ".ipc": "arrow",
+    ".tar": "tar",
+}
+DELIMITED = (".csv", ".tsv", ".psv")
+UNREAD_DATA = (*DELIMITED, ".avro", ".orc", ".tfrecord", ".tfrecords", ".h5", ".xlsx", ".warc")
+PAPERWORK = re.compile(
+    r"(readme|licen[cs]e|copying|notice|changelog|(md5|sha\d+|check)sums?)([-_]\w+)?"
+    r"(\.(txt|text|md|rst|json))?"
+    r"|(dataset_infos?|dataset_dict|state|meta|metadata|config)\.json",
+    re.IGNORECASE,
+)
+BESIDE_MEGATRON = re.compile(r".*_indexmap_.*\.npy|\w+-\w+Dataset-.*\.(npy|txt)|dict.*\.txt")
+"""Megatron's caches of its shuffled orders, and fairseq's vocabulary."""
+NOT_DATA = "as not data"
+MUCH_BYTES = 1 << 20
+
+
+def choose(selection: Selection, format: str | None) -> None:
+    """Leave out the files whose names say that they are not the data."""
+    _pair_megatron_indexes(selection)
+    selection.leave_out(_unfinished(selection), "for a name that starts with _")
+    if selection.has_patterns:
+        return
+    paperwork = _named_like(PAPERWORK, selection.listed)
+    selection.leave_out({path for path in paperwork if not _is_json_data(path)}, NOT_DATA)
+    unknown = {path for path in selection.listed if not _is_data(path)}
+    selection.leave_out(unknown, NOT_DATA)
+    if any(format_of(path) == "megatron" for path in selection.listed):
+        selection.leave_out(_named_like(BESIDE_MEGATRON, selection.listed), NOT_DATA)
+    if format:
+        selection.leave_out(_of_other_formats(selection.listed, format), "by --format")
+    plain_json = {path for path in selection.listed if path.lower().endswith(".json")}
+    if selection.listed - plain_json:  # One JSON document beside data describes it.
+        selection.leave_out({path for path in plain_json if not _is_json_data(path)}, NOT_DATA)
+    if not format:
+        _refuse_notes_as_corpus(selection, unknown)
+
+
+def one_format(paths: Sequence[str]) -> str:
+    """The format that all these files have. A file whose ending says nothing is text."""
+    kinds = defaultdict(list)
+    for path in paths:
+        if compression.inner_ending(path) in DELIMITED:
+            raise UsageError(
+                f"{path} is a table of delimited text, whose header and quoted line breaks would "
+                "become records. Convert it to Parquet or JSON Lines, or pass --format text to "
+                "take its lines as they are"
+            )
+        kinds[format_of(path) or "text"].append(path)
+    if len(kinds) > 1:
+        kinds_seen = "; ".join(f"{len(of):,} {kind}, such as {of[0]}" for kind, of in kinds.items())
+        raise UsageError(
+            f"the files are of several formats ({kinds_seen}). Choose with --format or --include, "
+            "or index each on its own and join them with --mix"
+        )
+    return next(iter(kinds))
+
+
+def format_of(path: str) -> str | None:
+    ending = compression.inner_ending(path)
+    if ending == ".bin" and index_path(path):
+        return "megatron"
+    return FORMATS.get(ending)
+
+
+def _named_like(pattern: re.Pattern[str], paths: set[str]) -> set[str]:
+    return {path for path in paths if pattern.fullmatch(os.path.basename(path))}
+
+
+def _is_data(path: str) -> bool:
+    if (packed := compression.suffix(path)) in compression.UNREAD:
+        # Such a file stops the index, unless the user has unpacked it already.
+        return bool(format_of(path)) and not os.path.exists(path[: -len(packed)])
+    return bool(format_of(path))
+
+
+def _is_json_data(path: str) -> bool:
+    return path.lower().endswith(".json") and json_shapes.holds_records(path)
+
+
+def _of_other_formats(paths: set[str], format: str) -> set[str]:
+    if format == "megatron":  # A .bin that has lost its .idx stays, to be refused.
+        return {path for path in paths if compression.inner_ending(path) != ".bin"}
+    kinds = {path: format_of(path) for path in paths}
+    wanted = {"tokens", "megatron"} if format == "tokens" else {format}
+    if format == "text" and "text" not in kinds.values():
+        wanted = {"jsonl"}
+    return {path for path, kind in kinds.items() if kind not in wanted}
+
+
+def _pair_megatron_indexes(selection: Selection) -> None:
+    seen = selection.files | set(selection.left_out)
+    paired = (index_path(path) for path in seen if path.lower().endswith(".bin"))
+    selection.forget(filter(None, paired))
+    for path in selection.files:
+        if path.lower().endswith(".idx") and os.path.isfile(path):
+            with open(path, "rb") as index:
+                if index.read(7) == b"MMIDIDX":
+                    raise DataError(f"cannot index {path} without {path[:-4]}.bin")
+
+
+def _unfinished(selection: Selection) -> set[str]:
+    """Hadoop's unfinished output, and the tables' files that `pyarrow.dataset` and Spark ignore."""
+    ignored = set[str]()
+    for folder, choice in selection.choices_by_folder:
+        below = {path: path.removeprefix(folder) for path in choice}
+        ignored.update(path for path in choice if "/_temporary/" in below[path])
+        tables = {path for path in choice if format_of(path) in COLUMNAR}
+        marked = {path for path in tables if re.search(r"/_[^/=]*(/|$)", below[path])}
+        if marked != tables:  # If there are no others, the user has asked for these.
+            ignored |= marked
+    return ignored
+
+
+def _refuse_notes_as_corpus(selection: Selection, unknown: set[str]) -> None:
+    """Notes have the endings `.txt` and `.json` too. They are far smaller than their data."""
+    files = selection.files
+    if (
+        selection.named
+        or not files
+        or not all(p.lower().endswith((".txt", ".json")) for p in files)
+    ):
+        return
+    unknown_bytes = sum(map(selection.size, unknown))
+    if not unknown_bytes or unknown_bytes <= sum(map(selection.size, files)):
+        return
+    largest = max(sorted(unknown), key=selection.size)
+    if unknown_bytes >= MUCH_BYTES or compression.inner_ending(largest) in UNREAD_DATA:
+        raise UsageError(
+            f"most of {selection.root} is in files that samestep does not read, such as "
+            f"{selection.relative(largest)}, so {selection.relative(min(files))} may only describe "
+            "them. Convert them to Parquet or JSON Lines, or choose the data with --include"
+        )

@@ -1,0 +1,126 @@
+"""What the first lines of JSON files say: whether they are records, and of one kind.
+
+A whole JSON document on one line is valid JSON Lines, and so is a file of scores or other notes
+on the records. Either would pass the scan, so they are told from the data here.
+"""
+
+import json
+import os
+import re
+from collections import Counter, defaultdict
+from contextlib import suppress
+from itertools import combinations
+
+import msgspec
+
+from samestep.core.errors import DataError
+from samestep.data import compression, pool
+from samestep.data.discovery.selection import Selection, in_order
+from samestep.data.formats.base import Unsound
+from samestep.data.table import MAX_RECORD_BYTES
+
+SAMPLE_LINES, SAMPLE_BYTES = 8, 16 << 10
+BATCH_FILES = 256
+ARRAY_OF_OBJECTS = re.compile(rb"\[\s*\{")
+_OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
+
+
+class _Shape(msgspec.Struct, array_like=True):
+    fields: set[str]
+    main_field: str | None
+    """The one that takes the most bytes, apart from `id`. None if the lines are no objects."""
+    has_more_lines: bool
+    collection: str | None
+    """What the first line is, if the file is just that line and it may hold many records."""
+
+
+def holds_records(path: str) -> bool:
+    """Whether a file holds lines or an array of objects, and so is not just a description."""
+    lines = _first_lines(path)
+    if ARRAY_OF_OBJECTS.match(b"".join(line[:64] for line in lines)):
+        return True
+    return len(lines) > 1 and bool(_fields(lines[0]))
+
+
+def check(selection: Selection, jobs: int) -> None:
+    paths = in_order(selection.files)
+    batches = [paths[at : at + BATCH_FILES] for at in range(0, len(paths), BATCH_FILES)]
+    found = pool.in_order(
+        lambda number: [_shape(path) for path in batches[number]],
+        len(batches),
+        list[_Shape],
+        jobs,
+        lambda number: f"{batches[number][0]} or a file after it",
+    )
+    shapes = dict(zip(paths, (shape for batch in found for shape in batch), strict=True))
+    # A shard may hold a single record. Then other shards show what a record looks like.
+    of_records = {shape.main_field for shape in shapes.values() if shape.has_more_lines}
+    for path, shape in shapes.items():
+        if shape.collection and shape.main_field not in of_records:
+            raise DataError(
+                f"cannot index {path}: it is {shape.collection}, not JSON Lines, and would be one "
+                "record. Write a record on each line, as `jq -c '.[]'` does for an array, or pass "
+                "--format text to take each line as it is"
+            )
+    for choice in selection.choices:
+        _check_one_kind(selection, {path: shapes[path] for path in choice})
+
+
+def _check_one_kind(selection: Selection, shapes: dict[str, _Shape]) -> None:
+    """Records may have optional fields. They differ in kind if each lacks the other's main one."""
+    files, fields = defaultdict(set), defaultdict[str, set[str]](set)
+    for path, shape in shapes.items():
+        if shape.main_field is not None:
+            files[shape.main_field].add(path)
+            fields[shape.main_field] |= shape.fields
+    if any(a not in fields[b] and b not in fields[a] for a, b in combinations(files, 2)):
+        parts = {f"mainly {field!r}": paths for field, paths in files.items()}
+        selection.ask_to_choose("records with different fields", parts)
+
+
+def _shape(path: str) -> _Shape:
+    lines = _first_lines(path)
+    sizes, nested = Counter[str](), set[str]()
+    for line in lines:
+        for field, value in _fields(line).items():
+            sizes[field] += 0 if field == "id" else len(value)
+            if len(lines) == 1 and memoryview(value)[0] in b"[{":
+                nested.add(field)
+    main_field = max(sizes, key=sizes.__getitem__, default=None)
+    collection = None
+    if len(lines) == 1:
+        is_document = compression.inner_ending(path) == ".json"
+        if ARRAY_OF_OBJECTS.match(lines[0]) or (is_document and lines[0].startswith(b"[")):
+            collection = "one JSON array"
+        elif is_document and main_field in nested:
+            collection = f"one JSON document, with most of its content in {main_field!r}"
+    return _Shape(set(sizes), main_field, len(lines) > 1, collection)
+
+
+def _fields(line: bytes) -> dict[str, msgspec.Raw]:
+    """The fields of a JSON object, not yet decoded. Any other line has none."""
+    if not line.startswith(b"{"):
+        return {}
+    with suppress(ValueError, RecursionError):
+        return _OBJECT.decode(line)
+    with suppress(ValueError, RecursionError):  # Only Python's slower parser takes NaN.
+        return _OBJECT.decode(msgspec.json.encode(json.loads(line)))
+    return {}
+
+
+def _first_lines(path: str) -> list[bytes]:
+    """At least two lines that are not blank, if the file has them. The scan reports any fault."""
+    lines, size = list[bytes](), 0
+    if not os.path.isfile(path):
+        return lines
+    try:
+        with compression.opened(path) as stream:
+            while len(lines) < (SAMPLE_LINES if size < SAMPLE_BYTES else 2):
+                if not (line := stream.readline(MAX_RECORD_BYTES)):
+                    break
+                if line := line.removeprefix(b"\xef\xbb\xbf").strip():
+                    lines.append(line)
+                    size += len(line)
+    except (Unsound, OSError):
+        return []
+    return lines

@@ -1,0 +1,109 @@
+"""Folders that say for themselves which of their files are data.
+
+Libraries leave old versions, caches and other splits beside the data. Where a folder has such a
+library's metadata, only the files that it lists are data. A layout that samestep knows but cannot
+follow is refused by name.
+"""
+
+import os
+from collections import defaultdict
+from pathlib import Path
+
+from samestep.core.errors import DataError
+from samestep.data.discovery import delta, huggingface
+from samestep.data.discovery.description import Description, read_json, unsupported
+from samestep.data.discovery.selection import Selection
+
+READERS = {
+    "_delta_log": delta.table,
+    "dataset_dict.json": huggingface.saved_splits,
+    "state.json": huggingface.saved_dataset,
+    "dataset_info.json": huggingface.prepared_dataset,
+    "snapshots": huggingface.snapshots,
+    "README.md": huggingface.card,
+}
+"""By the name of the metadata that each reads. The first that recognises a folder decides."""
+ICEBERG = "metadata/*.metadata.json*"
+UNSUPPORTED = {
+    ".hoodie": "a Hudi table",
+    ".hoodie_partition_metadata": "part of a Hudi table",
+    ".hoodie_partition_metadata.parquet": "part of a Hudi table",
+    ICEBERG: "an Iceberg table",
+    "snapshot/snapshot-[0-9]*": "a Paimon table",
+    "_versions/*.manifest": "a Lance table",
+    "_spark_metadata": "the output of a Spark stream",
+}
+
+Described = list[tuple[Description, set[str]]]
+"""Each description, with all the files that were found below its folder."""
+
+
+def follow(selection: Selection) -> Described:
+    """Leave out what a library does not count among its files. Outer folders are asked first."""
+    described = []
+    for folder, files in sorted(_files_by_folder(selection).items()):
+        if files.isdisjoint(selection.listed) or not (description := _describe(Path(folder))):
+            continue
+        described.append((description, files))
+        if description.binding:
+            for path in sorted(description.files - selection.listed):
+                if not os.path.lexists(path):
+                    raise DataError(f"{description.source} lists {path}, which is missing")
+            _leave_out_unlisted(description, files, selection)
+    return described
+
+
+def choose_part(described: Described, selection: Selection) -> None:
+    """Once only data files remain, each choice must lie within one part of each description."""
+    for description, files in described:
+        if description.files & selection.listed and not selection.has_patterns:
+            _leave_out_unlisted(description, files, selection)
+        for choice in selection.choices if len(description.parts) > 1 else ():
+            parts = {name: part & choice for name, part in description.parts.items()}
+            if description.files & choice not in parts.values():
+                present = {name: part for name, part in parts.items() if part}
+                selection.ask_to_choose(f"several {description.parts_are}", present)
+
+
+def _leave_out_unlisted(description: Description, files: set[str], selection: Selection) -> None:
+    unlisted, source = files - description.files, description.source
+    selection.forget(path for path in unlisted if Path(path).is_relative_to(source))
+    selection.leave_out(unlisted, f"by {source.name}")
+
+
+def _describe(folder: Path) -> Description | None:
+    names = set(os.listdir(folder)) if os.access(folder, os.R_OK) else set()
+    for marker, layout in UNSUPPORTED.items():
+        if marker.partition("/")[0] in names and any(folder.glob(marker)):
+            raise unsupported(folder, layout)
+    match read_json(folder / "index.json") if "index.json" in names else None:
+        case {"shards": [{"raw_data": _}, *_]}:
+            raise unsupported(folder, "a Mosaic Streaming (MDS) dataset")
+        case {"chunks": [{"chunk_bytes": _}, *_]}:
+            raise unsupported(folder, "a LitData dataset")
+    descriptions = (read(folder / name) for name, read in READERS.items() if name in names)
+    return next(filter(None, descriptions), None)
+
+
+def _files_by_folder(selection: Selection) -> dict[str, set[str]]:
+    """Each folder whose metadata may apply, with all the files below it."""
+    tops = {_table_root(folder) for folder in selection.folders}
+    direct, below = defaultdict(set), defaultdict[str, set[str]](set)
+    for path in selection.listed:
+        direct[os.path.dirname(path)].add(path)
+    for folder, files in direct.items():
+        below[folder] |= files
+        while folder not in tops:
+            folder = os.path.dirname(folder)
+            below[folder] |= files
+    return below
+
+
+def _table_root(folder: str) -> str:
+    """The root of the table that this folder is a partition of, or else the folder itself."""
+    root = Path(folder)
+    while "=" in root.name:
+        root = root.parent
+    if root.name == "data" and any(root.parent.glob(ICEBERG)):
+        root = root.parent  # Iceberg keeps its files one level down.
+    return str(root)

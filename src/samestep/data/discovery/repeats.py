@@ -1,0 +1,75 @@
+"""Finds one file under two names, whose records would count twice in every epoch."""
+
+import filecmp
+import os
+import stat
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterable
+from itertools import pairwise
+from typing import NoReturn
+
+import xxhash
+
+from samestep.core.errors import UsageError
+from samestep.data import compression
+from samestep.data.discovery import endings
+from samestep.data.discovery.selection import Selection, in_order
+
+COPY_BYTES = 1 << 20
+"""Smaller files are equal by chance often enough that their names must suggest a copy too."""
+SAMPLE_BYTES = 4096
+
+
+def check(selection: Selection) -> None:
+    statuses = {
+        path: status
+        for path in selection.files
+        if (status := selection.status(path)) and stat.S_ISREG(status.st_mode) and status.st_size
+    }
+    for first, second, *_ in _sharing(statuses, lambda p: (statuses[p].st_dev, statuses[p].st_ino)):
+        _refuse(selection, first, second, "the same file, reached by a link")
+    for first, second, *_ in _sharing(statuses, compression.without_suffix):
+        _refuse(selection, first, second, "named as one file, compressed in different ways")
+    for same_size in _sharing(statuses, lambda path: statuses[path].st_size):
+        is_big = statuses[same_size[0]].st_size >= COPY_BYTES
+        suspects = filter(endings.format_of, same_size if is_big else _named_alike(same_size))
+        for group in _sharing(suspects, _sample):
+            for first, second in pairwise(sorted(group, key=_stem)):
+                alike = is_big or _stem(second).startswith(_stem(first))
+                wanted = {first, second} <= selection.named
+                if alike and not wanted and filecmp.cmp(first, second, shallow=False):
+                    _refuse(selection, first, second, "copies, with the same content")
+
+
+def _sharing(paths: Iterable[str], key: Callable[[str], Hashable]) -> list[list[str]]:
+    """The groups of two or more files that have the same key."""
+    groups = defaultdict(list)
+    for path in paths:
+        groups[key(path)].append(path)
+    return sorted(in_order(group) for group in groups.values() if len(group) > 1)
+
+
+def _named_alike(paths: list[str]) -> set[str]:
+    """The files whose names start alike, as `a.txt`, `old/a.txt` and `a (1).txt` do."""
+    pairs = pairwise(sorted(paths, key=_stem))
+    return {path for a, b in pairs if _stem(b).startswith(_stem(a)) for path in (a, b)}
+
+
+def _stem(path: str) -> str:
+    return os.path.splitext(compression.without_suffix(os.path.basename(path)))[0]
+
+
+def _sample(path: str) -> Hashable:
+    """Equal for copies. The same rows in two partitions are other records, and so no copies."""
+    partition = tuple(name for name in os.path.dirname(path).split(os.sep) if "=" in name)
+    with open(path, "rb", buffering=0) as stream:
+        stream.seek(max(stream.seek(0, os.SEEK_END) - SAMPLE_BYTES, 0) // 2)
+        return partition, xxhash.xxh3_64_intdigest(stream.read(SAMPLE_BYTES))
+
+
+def _refuse(selection: Selection, first: str, second: str, relation: str) -> NoReturn:
+    raise UsageError(
+        f"{selection.relative(first)} and {selection.relative(second)} in {selection.root} are "
+        f"{relation}, so the same records would count twice. Leave one out with --exclude or "
+        "--include. To give data more weight, use --mix"
+    )

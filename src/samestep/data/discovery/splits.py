@@ -1,0 +1,84 @@
+"""Names that say that a folder holds more than one corpus, as `train.jsonl` and `test.jsonl` do."""
+
+import os
+import re
+from collections import defaultdict
+from functools import cache
+
+from samestep.data import compression
+from samestep.data.discovery import endings
+from samestep.data.discovery.selection import Selection
+
+# The words that Hugging Face's `datasets` knows, and two more.
+WORDS = {
+    **dict.fromkeys(("train", "training"), "train"),
+    **dict.fromkeys(("validation", "valid", "val", "dev"), "validation"),
+    **dict.fromkeys(("test", "testing", "eval", "evaluation", "heldout", "holdout"), "test"),
+}
+ANY_WORD = re.compile("|".join(WORDS), re.IGNORECASE)
+WORD_BREAK = re.compile(r"[\W_]+|(?<=[a-z])(?=[A-Z])")
+SHARD = re.compile(r"(.*?)\d+[-_]of[-_](\d+)")
+
+
+def check(selection: Selection) -> None:
+    for choice in selection.choices:
+        # In source code, which comes in by --include, "test" does not mean a split.
+        data = {path for path in choice if endings.format_of(path)}
+        _check_splits(selection, data)
+        _check_shard_counts(selection, data)
+        if not selection.has_patterns:
+            _check_set_aside_folders(selection, data)
+
+
+def _check_splits(selection: Selection, files: set[str]) -> None:
+    """Held-out data must not join other data. But `acid_test.txt` among books is a book.
+
+    So a word marks a split only if it is all that a name says, or if another name differs from
+    it in that word alone, or if every file has such a word.
+    """
+    if not any(ANY_WORD.search(selection.relative(path)) for path in files):
+        return
+    top = os.path.join(os.path.commonpath(list(files)), "")
+    parse = cache(_parse)
+    parts, splits_by_rest = defaultdict(set), defaultdict(set)
+    for path in files:
+        stem = os.path.splitext(compression.without_suffix(path.removeprefix(top)))[0]
+        names = [parse(name) for name in stem.split(os.sep)]
+        parts[frozenset[str]().union(*(splits for splits, _ in names))].add(path)
+        for splits, rest in names:
+            splits_by_rest[rest].add(splits)
+    is_marked = (
+        any(splits_by_rest[()])
+        or any(len(splits) > 1 for splits in splits_by_rest.values())
+        or frozenset() not in parts
+    )
+    if is_marked and len(parts) > 1 and any(splits - {"train"} for splits in parts):
+        named = {" ".join(sorted(splits)) or "others": part for splits, part in parts.items()}
+        selection.ask_to_choose("several splits", named)
+
+
+def _parse(name: str) -> tuple[frozenset[str], tuple[str, ...]]:
+    """The splits that a name mentions, and its other words. Numbers and hashes are no words."""
+    words = [word.lower().strip("0123456789") for word in WORD_BREAK.split(name)]
+    rest = tuple(word for word in words if word.isalpha() and word not in WORDS and word != "of")
+    return frozenset(WORDS[word] for word in words if word in WORDS), rest
+
+
+def _check_shard_counts(selection: Selection, files: set[str]) -> None:
+    """`a-0-of-2` beside `a-0-of-3` means that the data was written twice."""
+    series = defaultdict[tuple[str, str], dict[str, set[str]]](dict)
+    for path in files:
+        folder, name = os.path.split(path)
+        if "of" in name and (shard := SHARD.match(name)):
+            series[folder, shard[1]].setdefault(f"of {int(shard[2])}", set()).add(path)
+    for _, parts in sorted(series.items()):
+        if len(parts) > 1:
+            selection.ask_to_choose("the shards of several versions", parts)
+
+
+def _check_set_aside_folders(selection: Selection, files: set[str]) -> None:
+    """Spark and pyarrow ignore a folder whose name starts with `_`, and other readers do not."""
+    aside = {path for path in files if re.search(r"(^|/)_[^/=]*/", selection.relative(path))}
+    if aside and aside != files:
+        parts = {"in such folders": aside, "others": files - aside}
+        selection.ask_to_choose("folders whose names start with _, which many tools skip", parts)
