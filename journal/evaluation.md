@@ -1,5 +1,8 @@
 # Evaluation as a task farm
 
+The farm is still how named evaluations share their work. The comparison of functions that is told
+of below is gone, and sums are now stored: see [stored-evaluations.md](stored-evaluations.md).
+
 ## Problem
 
 An evaluation sits in the loop's body, after a commit. A worker that is replaced there gets the

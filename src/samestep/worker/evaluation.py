@@ -4,7 +4,8 @@ The total is a function of the state, the data, the batch and the job's seed. Tr
 that it ran: the state and the random generators are left as they were found.
 
 Nothing short of running a rank's function on every part shows that it computes what another's does.
-So ranks share the work only if the program says so, by a name. See journal/evaluation.md.
+So ranks share the work only if the program says so, by a name.
+See journal/stored-evaluations.md.
 """
 
 import os
