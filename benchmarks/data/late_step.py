@@ -19,6 +19,7 @@ from samestep.data import table
 from samestep.data._records import checksum
 from samestep.data.feed import Feed
 from samestep.data.manifest import Files, Layout, Manifest, Source, holding, starts
+from samestep.data.seal import seal
 
 STEPS, RANK, WORLD_SIZE, LENGTH = range(119_999, 120_300), 300, 512, 2048
 
@@ -42,13 +43,14 @@ def make(folder):
     order = Order(manifest, seed=7, global_batch=corpora.TARGET_BATCH)
     ids = np.concatenate([order.ids(step, RANK, WORLD_SIZE) for step in STEPS])
     with open(files.table, "wb") as index:
-        index.write(table.HEADER)
+        index.write(table.SEALED_HEADER)
         index.truncate(table.table_bytes(manifest.records))
         for id, file in zip(ids, holding(firsts, ids), strict=True):
             record, offset = np.full(512, id, np.uint32).tobytes(), (id - firsts[file]) * LENGTH
             with open(files.stored(file), "r+b") as out:
                 os.pwrite(out.fileno(), record, offset)
             entry = np.array([(offset, LENGTH, checksum(record))], table.ENTRY)
+            seal(entry, np.array([id]), files.digest)
             os.pwrite(index.fileno(), entry.tobytes(), table.table_bytes(id))
 
 

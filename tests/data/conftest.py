@@ -35,3 +35,9 @@ def everything():
             reader.close()
 
     return read
+
+
+@pytest.fixture(params=["table in memory", "table on disk"])
+def either_table(request, monkeypatch):
+    if request.param == "table on disk":
+        monkeypatch.setattr("samestep.data.reader.MAX_TABLE_BYTES", 0)

@@ -32,12 +32,6 @@ def no_patience(monkeypatch):
     monkeypatch.setattr(retry, "PATIENCE_S", 0)
 
 
-@pytest.fixture(params=["table in memory", "table on disk"])
-def either_table(request, monkeypatch):
-    if request.param == "table on disk":
-        monkeypatch.setattr(reader, "MAX_TABLE_BYTES", 0)
-
-
 @pytest.fixture
 def feed_of():
     made = []

@@ -1,4 +1,4 @@
-"""Tells a file of bare tokens from one with a header of a kind that we do not know.
+"""Tells a file of bare tokens from one with an unknown header, or with tokens of another type.
 
 Bare tokens have no signature. What marks them is that a file's start looks like the rest of it.
 A header shows as a name, a magic number, a count of what follows, or padding. Real tokens look like
@@ -10,6 +10,7 @@ import re
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 SAMPLE_BYTES = 1 << 20
 FIELD_BYTES = 64
@@ -19,12 +20,29 @@ LARGEST_TOKEN, FEWEST_TOKENS = 2**24, 16
 NAME = re.compile(rb"[A-Z]{3}[A-Z0-9]|[A-Za-z]{6}|[ -~]{12}|[!-~]{4}[\x01-\x0f]\0{3}")
 
 
-def sign_of_a_header(path: str, dtype: np.dtype[Any]) -> str | None:
-    """What makes the file's start unlike tokens, if anything does."""
+def doubt_about(path: str, dtype: np.dtype[Any]) -> str | None:
+    """Why the file does not seem to be bare tokens of this type, and what to do about it."""
     with open(path, "rb") as stream:
         sample, size = stream.read(SAMPLE_BYTES), os.fstat(stream.fileno()).st_size
     if dtype.kind == "f" or size < FEWEST_TOKENS * dtype.itemsize:
         return None
+    if sign := _sign_of_a_header(sample, size, dtype):
+        return f"it seems to have a header, since {sign}. Give its size with --header-bytes"
+    tokens = np.frombuffer(sample, dtype)
+    if dtype.itemsize in (2, 4) and _are_upper_halves(tokens[1::2], tokens[::2]):
+        return (
+            f"every second {dtype} in it is 0 or nearly so, as if its tokens were twice as wide. "
+            f"Try --dtype {np.dtype(f'{dtype.kind}{2 * dtype.itemsize}')}"
+        )
+    return None
+
+
+def _are_upper_halves(upper: NDArray[Any], lower: NDArray[Any]) -> bool:
+    """Vocabularies end below 5 * 2**16, so the upper half of a wide token is at most 4."""
+    return bool(0 <= upper.min() <= upper.max() <= 4 and len(np.unique(lower)) > FEWEST_TOKENS)
+
+
+def _sign_of_a_header(sample: bytes, size: int, dtype: np.dtype[Any]) -> str | None:
     tokens = np.frombuffer(sample, dtype)
     largest = int(tokens[len(tokens) // 2 :].max())
     if (name := NAME.match(sample)) and not _may_spell(sample, dtype):
@@ -49,7 +67,8 @@ def _own_length(sample: bytes, size: int, token_bytes: int, largest: int) -> int
         count = int.from_bytes(sample[at : at + 4], "little")
         # A number that could be an ordinary token proves little, unless it is all of the header.
         ordinary = token_bytes >= 4 and count <= largest
-        sizes = [token_bytes] if ordinary else [*range(FIELD_BYTES), *PADDED_SIZES]
+        whole = 4 if any(sample[4:8]) else 8
+        sizes = [4, whole] if ordinary else [*range(FIELD_BYTES), *PADDED_SIZES]
         for header in (size - count * token_bytes, size - count):
             if count >= FEWEST_TOKENS and header in sizes and at + 4 <= header <= size // 2:
                 return count

@@ -71,7 +71,7 @@ def refuse_other_files(stream: BinaryIO, size: int) -> None:
     if second == 4 * (first + 2) <= size:  # The number of items, then the bounds of each.
         stream.seek(second - 4)
         if int.from_bytes(stream.read(4), "little") == size:
-            kinds.append("a chunk of LitData, whose items only that library can decode")
+            kinds.append("a LitData chunk with its table of items")
     if kinds:
         raise Unsound(
             f"it holds {kinds[0]}, not a plain run of tokens. Choose the token files with "

@@ -13,7 +13,7 @@ from samestep.core.errors import DataError, UsageError
 from samestep.core.tree import cut
 from samestep.data._records import checksum
 from samestep.data.formats import base
-from samestep.data.formats.bare_tokens import sign_of_a_header
+from samestep.data.formats.bare_tokens import doubt_about
 from samestep.data.formats.base import Format, Scan, Survey, Surveyed, Unsound
 from samestep.data.formats.token_headers import Header, known_header, refuse_other_files
 from samestep.data.manifest import Layout
@@ -62,7 +62,7 @@ class Tokens(Format):
 
     def check_corpus(self, files: Sequence[Surveyed]) -> None:
         if self.layout.header_bytes is None:
-            _refuse_unknown_headers([file for file in files if not file.survey.header_bytes])
+            _check_bare([file for file in files if not file.survey.header_bytes])
 
     def _join(self, files: Sequence[Surveyed]) -> None:
         self._paths = [file.path for file in files]
@@ -133,17 +133,17 @@ class Tokens(Format):
         return Header(given or 0, self.dtype)
 
 
-def _refuse_unknown_headers(bare: Sequence[Surveyed]) -> None:
+def _check_bare(bare: Sequence[Surveyed]) -> None:
     """A writer gives all its files a header, while tokens resemble one in a rare file by chance."""
     sampled = bare[:: len(bare) // BARE_FILES_SAMPLED + 1]
-    signs = [
-        (file.path, sign)
-        for file in sampled
-        if (sign := sign_of_a_header(file.path, np.dtype(file.survey.layout.dtype)))
-    ]
-    if signs and 10 * len(signs) >= len(sampled):
-        path, sign = signs[0]
+    doubts = []
+    for file in sampled:
+        try:
+            if doubt := doubt_about(file.path, np.dtype(file.survey.layout.dtype)):
+                doubts.append(f"{file.path}: {doubt}")
+        except OSError as error:
+            raise DataError(f"cannot index {file.path}: {error.strerror}") from None
+    if doubts and 10 * len(doubts) >= len(sampled):
         raise DataError(
-            f"cannot index {path}: it seems to have a header of an unknown kind, since {sign}. "
-            "Give the header's size with --header-bytes, which is 0 if the files hold only tokens"
+            f"cannot index {doubts[0]}. To take the files as they are, pass --header-bytes 0"
         )
