@@ -9,19 +9,20 @@ from samestep.cli.client import Target
 
 
 class Launch:
-    def __init__(self, shell, machines, *arguments):
+    def __init__(self, shell, machines, *arguments, first=0):
+        """Host number n has the folder diskn, and those from `first` on take part."""
         (shell.folder / "secret").write_text(shell.secret)
         shell.environment["SAMESTEP_SECRET_FILE"] = "secret"
         network = f"127.{1 + os.getpid() // 250 % 250}.{os.getpid() % 250}"  # Apart from others.
-        hosts = [f"{network}.{number}" for number in range(1, machines + 1)]
-        slurm = {"SLURM_JOB_NODELIST": f"{network}.[1-{machines}]"}
+        hosts = {at: f"{network}.{at + 1}" for at in range(first, first + machines)}
+        slurm = {"SLURM_JOB_NODELIST": f"{network}.[{first + 1}-{first + machines}]"}
         self.machines = [
             shell.start(
                 "launch", "--dir", f"disk{at}", *arguments, env=slurm | {"SLURMD_NODENAME": host}
             )
-            for at, host in enumerate(hosts)
+            for at, host in hosts.items()
         ]
-        self.target = Target.of_run(shell.folder / "disk0")
+        self.target = Target.of_run(shell.folder / f"disk{first}")
 
     def ends_with(self, code):
         return "".join(machine.ends_with(code).out for machine in self.machines)
@@ -33,6 +34,39 @@ def test_slurms_variables_place_every_role(shell):
     made = {str(path.relative_to(shell.folder)) for path in shell.folder.glob("disk*/*-*")}
     assert made == {"disk0/agent-0", "disk0/coordinator-0", "disk1/agent-1"}
     assert shell.run("status", "--dir", "disk0", "--json").json["state"] == "finished"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("written_by_0_2", [False, True])
+def test_a_job_resumes_when_its_first_host_is_dropped(shell, written_by_0_2):
+    Launch(shell, 3, "--until", 12, shell.script).ends_with(75)
+    first = shell.run("show", "--dir", "disk1", "--step", 0, "--json").json
+    if written_by_0_2:
+        forget_names(shell)
+    out = Launch(shell, 3, shell.script, first=1).ends_with(0)
+    assert out.count(f"total {shell.total},") == 3
+    assert shell.run("show", "--dir", "disk3", "--step", 0, "--json").json == first
+    made = {path.name for path in shell.folder.glob("disk1/*-*")}
+    assert made == {"agent-0", "coordinator-0"}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("written_by_0_2", [False, True])
+def test_a_job_is_not_begun_again_by_hosts_that_are_put_in_front(shell, written_by_0_2):
+    options = "--coordinators", 1, "--until", 12
+    Launch(shell, 1, *options, shell.script, first=1).ends_with(75)
+    if written_by_0_2:
+        forget_names(shell)
+    job = Launch(shell, 2, *options, shell.script)
+    job.ends_with(2)
+    assert "belongs to job" in job.machines[1].err
+    out = Launch(shell, 1, *options[:2], shell.script, first=1).ends_with(0)
+    assert f"total {shell.total}," in out
+
+
+def forget_names(shell):
+    for path in shell.folder.glob("disk*/*/samestep.*"):
+        path.unlink()
 
 
 @pytest.mark.slow

@@ -78,7 +78,7 @@ def test_a_fork_never_replays_its_parents_steps(shell, train, digest):
     for until in 6, 7, 8, 9:
         train("fork", "--until", until, code=75)
     for path in (shell.folder / "fork").glob("step-*"):
-        if ".fork." not in path.name:
+        if not path.name.startswith("step-000000005-"):
             path.unlink()
     assert ran(train("fork")) == list(range(5, 12))
     assert "its parent's" in shell.run("replay", "--dir", "fork", "--step", 4, code=2).err

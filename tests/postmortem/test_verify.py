@@ -131,12 +131,12 @@ def test_one_damaged_copy_of_three_fails(tmp_path, failures, damage):
 def test_a_ledger_that_was_rolled_back_behind_a_checkpoint_fails(tmp_path, failures):
     (tmp_path / "secret").touch()
     store(tmp_path / "coordinator-0", story()[:12])
-    Checkpoints([tmp_path / "agent-0" / "checkpoints"]).save(20, np.zeros(8, np.uint8))
+    Checkpoints([tmp_path / "agent-0" / "checkpoints"]).save(20, np.zeros(8, np.uint8), job=1)
     assert "has lost its last steps" in failures()["checkpoints"]
 
 
 def test_a_damaged_or_lost_checkpoint_fails(tmp_path, failures):
-    digest = Checkpoints([tmp_path]).save(20, np.arange(3_000_001).astype(np.uint8))
+    digest = Checkpoints([tmp_path]).save(20, np.arange(3_000_001).astype(np.uint8), job=1)
     told = [*story(), Checkpoint(20, digest, 0.0)]
     Archive(tmp_path).create([entries.encode(entry) for entry in told])
     assert failures() == {}

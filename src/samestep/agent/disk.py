@@ -1,13 +1,21 @@
-"""Checkpoint files, handled in order on one thread, so that no step ever waits for the disk."""
+"""Checkpoint files, handled in order on one thread, so that no step ever waits for the disk.
+
+Nothing is written to a shared folder, or deleted from it, unless its claim names this job. If it
+names another, the agent ends with a `UsageError`.
+"""
 
 import logging
 from asyncio import AbstractEventLoop
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 from typing import TypeVar
 
 from samestep.core.errors import DataError
-from samestep.storage.checkpoints import Checkpoints
+from samestep.storage.checkpoints import FOLDER, Checkpoints
+from samestep.storage.claims import Claim
+from samestep.storage.shared_folder import claim_shared
 from samestep.transport.memory import Bytes, allocate
 
 log = logging.getLogger(__name__)
@@ -16,17 +24,31 @@ _LOOK_EVERY_S = 5.0  # Other machines may write to a shared folder.
 
 
 class BackgroundDisk:
-    def __init__(self, loop: AbstractEventLoop, checkpoints: Checkpoints) -> None:
-        self.job = 0
-        self._loop, self._checkpoints = loop, checkpoints
+    def __init__(self, loop: AbstractEventLoop, folder: Path, shared: Path | None) -> None:
+        self._loop, self._shared, self._claim = loop, shared, Claim(folder)
+        self._checkpoints = Checkpoints([shared, folder / FOLDER] if shared else [folder / FOLDER])
+        self.job = self._claim.owner()
+        self.admitted = False  # Whether this agent has been given a place in a view.
+        self.in_view: Callable[[], bool] = lambda: True  # An older view may be another job's.
         self._thread = ThreadPoolExecutor(1, "checkpoints")
-        self._files = set(checkpoints.paths())
-        self._unsound: set[tuple[int, int]] = set()
+        self._files = set(self._checkpoints.paths())
+        self._old_drafts = self._checkpoints.drafts()  # Whoever wrote them, their view is over.
+        self._hidden: set[tuple[int, int]] = set()  # They are unsound, or cannot be deleted.
+        self._leaving: set[tuple[int, int]] = set()
         self._queued: list[Bytes] = []
         self._timer = loop.call_later(_LOOK_EVERY_S, self._look)
 
+    def claim(self, job: int) -> None:
+        def work() -> None:
+            with suppress(DataError):  # The next save tries again, and tells what is wrong.
+                self._make_claims()
+
+        if not self.admitted and self.in_view():
+            self.job, self.admitted = job, True
+            self._do(work, lambda _: None)
+
     def files(self) -> Sequence[tuple[int, int]]:
-        return sorted(self._files - self._unsound)
+        return sorted(self._files - self._hidden - self._leaving)
 
     def load(self, step: int, digest: int, then: Callable[[Bytes | None], None]) -> None:
         def work() -> Bytes | None:
@@ -34,7 +56,7 @@ class BackgroundDisk:
                 return self._checkpoints.load(step, digest, allocate)
             except DataError as error:
                 log.warning("%s; looking for another checkpoint", error)
-                self._unsound = self._unsound | {(step, digest)}
+                self._hidden = self._hidden | {(step, digest)}
                 return None
 
         self._do(work, then)
@@ -50,24 +72,43 @@ class BackgroundDisk:
             except IndexError:
                 return 0, "a later checkpoint displaced it"
             try:
-                digest = self._checkpoints.save(step, taken)
+                self._make_claims()
+                self._remove_abandoned_drafts(step)
+                digest = self._checkpoints.save(step, taken, job=self.job)
             except DataError as error:
                 log.warning("the checkpoint of step %d was not saved here: %s", step, error)
                 return 0, str(error)
-            self._unsound = self._unsound - {(step, digest)}
+            self._hidden = self._hidden - {(step, digest)}
             return digest, ""
 
         self._do(work, lambda outcome: then(*outcome))
 
-    def claim(self, job: int) -> None:
-        self.job = job
-
     def discard(self, files: Sequence[tuple[int, int]]) -> None:
-        self._do(lambda: self._checkpoints.discard(files), lambda _: None)
+        def work() -> None:
+            with suppress(DataError):
+                self._make_claims()
+                self._hidden = self._hidden | self._checkpoints.discard(fresh, job=self.job)
+
+        if self.admitted and (fresh := set(files) - self._leaving):
+            self._leaving |= fresh
+            self._do(work, lambda _: self._leaving.difference_update(fresh))
 
     def close(self) -> None:
         self._timer.cancel()
         self._thread.shutdown()
+
+    def _make_claims(self) -> None:
+        if self._shared:
+            claim_shared(self._shared, self.job)
+        with suppress(OSError):  # A disk that cannot take this takes no checkpoint either.
+            self._claim.make(self.job)
+
+    def _remove_abandoned_drafts(self, step: int) -> None:
+        """Other machines may be writing this step's checkpoint to a shared folder just now."""
+        for path, of_step in self._checkpoints.drafts().items():
+            if of_step < step or path in self._old_drafts:
+                with suppress(OSError):
+                    path.unlink()
 
     def _look(self) -> None:
         def again(_: None) -> None:

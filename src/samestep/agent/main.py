@@ -21,7 +21,6 @@ from samestep.core.entries import Machine, Policy
 from samestep.core.errors import Exit, without_traceback
 from samestep.core.messages import Beat, Farewell
 from samestep.protocol.member import Member
-from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.lock import lock_folder
 from samestep.transport import memory
 from samestep.transport.loop import SteadyClock, run
@@ -57,12 +56,11 @@ def serve(
 
     async def main() -> Exit:
         loop = asyncio.get_running_loop()
-        shared = [checkpoint_dir] if checkpoint_dir else []
         agent = Agent(
             loop,
             TcpNetwork(loop, coordinators, secret, listen, policy),
             WorkerProcesses(loop, command, seats=workers, threads=threads),
-            BackgroundDisk(loop, Checkpoints([*shared, folder / FOLDER])),
+            BackgroundDisk(loop, folder, checkpoint_dir),
         )
         host = agent.network.address.rpartition(":")[0]
         me = Machine(secrets.randbits(63), agent.network.address, workers, f"{host}:{folder}")
@@ -94,6 +92,7 @@ class Agent:
 
     async def serve(self, me: Machine, policy: Policy, began_at: float, *, quiet_end: bool) -> Exit:
         self._member = member = Member(self, me, policy)
+        self.disk.in_view = lambda: member.place is not None
         self.workers.connect(member)
         self.network.connect(member, me, partial(self._completed, began_at))
         self._loop.add_signal_handler(signal.SIGTERM, member.request_stop)
@@ -107,7 +106,9 @@ class Agent:
                 self.workers.tend()
             farewell = self._farewell.result()
             failed = farewell.code not in (Exit.FINISHED, Exit.STOPPED, Exit.INTERRUPTED)
-            level = logging.ERROR if failed and not quiet_end else logging.INFO
+            # The parent prints what the ledger says, which is nothing of one that was turned away.
+            turned_away = farewell.code is Exit.USAGE and self.disk.job and not self.disk.admitted
+            level = logging.ERROR if failed and (turned_away or not quiet_end) else logging.INFO
             log.log(level, "%s", without_traceback(farewell.reason))
         finally:
             self.network.close()

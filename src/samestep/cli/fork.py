@@ -16,8 +16,8 @@ from samestep.cli.past import Past, spell_runs
 from samestep.cli.rerun import Script, Workers, refuse_parents_steps, rerun_to, write_history
 from samestep.core.entries import Checkpoint, Entry, Fork
 from samestep.core.errors import UsageError
-from samestep.data.atomic import write_durably
-from samestep.storage.checkpoints import file_name
+from samestep.storage.checkpoints import Checkpoints
+from samestep.storage.claims import Claim
 from samestep.storage.run_files import RunFiles
 
 
@@ -33,24 +33,28 @@ def fork(
 ) -> None:
     """Begin a new job from a step of another, to skip some steps or to change the program."""
     files = RunFiles(parent)
-    past = Past(files.payloads())
+    past = Past.decode(files.payloads())
     skips = tuple(_steps(text, at) for text in skip or ())
     if at > past.history.cursor:
         raise UsageError(f"--at is at most {past.history.cursor}, the number of committed steps")
     if folder.exists() and any(folder.iterdir()):
         raise UsageError(f"{folder} is not empty: give the fork a new folder")
     refuse_parents_steps(past, at)
-    added: list[Entry] = [Fork(str(files.path), at, skips, time.time())]
+    entry = Fork(str(files.path), at, skips, time.time())
+    added: list[Entry] = [entry]
+    # The fork's id follows from its parent's as of that step, which is all that it copies.
+    job = Past([*past.before(at), entry]).history.job
     if not past.start.settings.stateless:
-        checkpoint = _copy_checkpoint(files, at, folder)
+        checkpoint = _copy_checkpoint(files, at, folder, job)
         if checkpoint is None:
             if at == past.history.origin > 0:
                 raise UsageError(f"{parent} has lost its first checkpoint: fork its parent instead")
             with rerun_to(at, files, past, script, workers) as rebuilt:
-                checkpoint = _copy_checkpoint(rebuilt, at, folder)
+                checkpoint = _copy_checkpoint(rebuilt, at, folder, job)
         assert checkpoint is not None
         added.append(checkpoint)
     write_history(folder, past.before(at), added, f"forked from {files.path} at step {at}")
+    Claim(folder).make(job)
     skipping = f", to skip steps {spell_runs(skips)}" if skips else ""
     print(f"forked at step {at}{skipping}. Continue with: samestep run --dir {folder} SCRIPT")
 
@@ -64,10 +68,10 @@ def _steps(text: str, at: int) -> tuple[int, int]:
     return int(match[1]), int(match[2])
 
 
-def _copy_checkpoint(source: RunFiles, step: int, folder: Path) -> Checkpoint | None:
+def _copy_checkpoint(source: RunFiles, step: int, folder: Path, job: int) -> Checkpoint | None:
     named, store = source.history().checkpoints.get(step), source.checkpoints()
     if named is None or store.sound_copy(step, named.digest) is None:
         return None
     state = store.load(step, named.digest, lambda size: np.empty(size, np.uint8))
-    write_durably(folder / file_name(step, named.digest, fork=True), state.data)
-    return Checkpoint(step, named.digest, time.time())
+    Checkpoints([folder]).save(step, state, job=job)
+    return Checkpoint(step, named.digest, time.time(), named.state)

@@ -17,6 +17,7 @@ from samestep.cli.hosts import await_own_name, expand, own_place
 from samestep.cli.options import SecretFile, check_coordinator_count, log_as
 from samestep.cli.plan import Plan
 from samestep.cli.progress import Progress
+from samestep.cli.renumber import renumber
 from samestep.cli.run_folder import RunFolder
 from samestep.cli.supervisor import End, Supervisor
 from samestep.core.errors import Exit, UsageError
@@ -71,6 +72,8 @@ def launch(
     note = Note(plan.addresses, str(plan.secret_file) if plan.secret_file else None, launched=True)
     if plan.coordinators:
         await_own_name(names[place])
+    renumber(home, names, place=place, coordinators=plan.coordinators)
+    if plan.coordinators:
         home.publish(note)
     end = supervisor.supervise()
     if plan.coordinators and end.status is not None:

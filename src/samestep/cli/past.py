@@ -18,15 +18,19 @@ Kind = TypeVar("Kind", Start, View)
 
 
 class Past:
-    def __init__(self, payloads: Iterable[bytes]) -> None:
-        self.entries: list[Entry] = [entries.decode(payload) for payload in payloads]
+    def __init__(self, ledger: Iterable[Entry]) -> None:
+        self.entries = list(ledger)
         self.history = History()
         for index, entry in enumerate(self.entries):
             self.history.apply(index, entry)
 
     @classmethod
+    def decode(cls, payloads: Iterable[bytes]) -> "Past":
+        return cls(map(entries.decode, payloads))
+
+    @classmethod
     def read(cls, folder: Path) -> "Past":
-        return cls(RunFiles(folder).payloads())
+        return cls.decode(RunFiles(folder).payloads())
 
     @property
     def start(self) -> Start:

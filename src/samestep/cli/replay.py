@@ -18,7 +18,7 @@ def replay(
 ) -> None:
     """Rerun a step on this machine, from the checkpoint before it, and check it."""
     files = RunFiles(folder)
-    past = Past(files.payloads())
+    past = Past.decode(files.payloads())
     commit = past.commit(step)
     refuse_parents_steps(past, step)
     with rerun_to(step + 1, files, past, script, workers):

@@ -20,7 +20,7 @@ from samestep.cli.past import Past
 from samestep.cli.run import run_job
 from samestep.cli.supervisor import End
 from samestep.core import entries
-from samestep.core.entries import Checkpoint, Entry, Finish, Halt, Start, View
+from samestep.core.entries import Checkpoint, Entry, Evaluation, Finish, Halt, Start, View
 from samestep.core.errors import Exit, UsageError
 from samestep.storage.archive import Archive
 from samestep.storage.run_files import RunFiles
@@ -74,6 +74,8 @@ def rerun_to(
     added: list[Entry] = [past.commit(stop)] if 0 < stop < _last(past, start) else []
     added += (each for at, each in past.history.checkpoints.items() if at <= stop)
     kept = [*past.before(step), past.commit(step)] if past.history.cursor else past.entries
+    later = past.entries[len(kept) :]
+    added += (each for each in later if isinstance(each, Evaluation) and each.step <= stop)
     threads = start.environment.get("threads", "")
     with TemporaryDirectory(prefix="samestep-") as name:
         scratch = Path(name)

@@ -42,7 +42,10 @@ def coordinator(
     secret = read_secret(secret_file)
     log_as(_name("coordinator", folder), verbose=verbose)
     from samestep.coordinator.main import serve  # Neither role pays for the other's imports.
+    from samestep.storage.shared_folder import occupy_shared
 
+    if checkpoint_dir:
+        occupy_shared(checkpoint_dir.absolute(), addresses)
     serve(
         listen=listen,
         coordinators=addresses,

@@ -70,7 +70,7 @@ def verify(
         copies.add_archive(shared)
     if not copies.sound and not copies.damaged:
         raise UsageError(f"{folder} holds no run: give the --dir or the --checkpoint-dir of a job")
-    past = Past(copies.longest())
+    past = Past.decode(copies.longest())
     history = past.history
 
     def checkpoints() -> str:

@@ -14,6 +14,7 @@ from pathlib import Path
 
 from samestep.core.errors import DataError, UsageError
 from samestep.storage.archive import Archive, Segment, extended
+from samestep.storage.shared_folder import claim_shared
 
 log = logging.getLogger(__name__)
 _PAGE = 512
@@ -22,9 +23,14 @@ _VOLUME = 16 * _PAGE
 
 class Archivist:
     def __init__(
-        self, checkpoint_dir: Path, read_range: Callable[[int, int], list[tuple[int, bytes]]]
+        self,
+        checkpoint_dir: Path,
+        read_range: Callable[[int, int], list[tuple[int, bytes]]],
+        *,
+        job: Callable[[], int] = lambda: 0,
     ) -> None:
-        self.checkpoint_dir = checkpoint_dir
+        """`job` gives the id of the ledger's job, which is 0 until it has a view."""
+        self.checkpoint_dir, self._job = checkpoint_dir, job
         self._archive, self._read_range = Archive(checkpoint_dir), read_range
         self.learned = self._digest = 0
         self._page_digests = array("Q", [0])  # Of the ledger's first 0, 1, 2, ... pages.
@@ -61,6 +67,8 @@ class Archivist:
         start, stop = max((each.stop for each in segments), default=0), self.learned
         if start > stop:
             return  # A later leader wrote it.
+        if job := self._job():
+            await asyncio.to_thread(claim_shared, self.checkpoint_dir, job)
         if not await self._sound():
             start = 0
         volume_start = start - start % _VOLUME

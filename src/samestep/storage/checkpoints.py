@@ -1,11 +1,11 @@
-"""Checkpoint files. Each is named after its step and digest, and appears whole or not at all.
+"""Checkpoint files. Each names its step, digest and job, and appears whole or not at all.
 
 A file is trusted only if its bytes hash to the digest that the ledger names.
 """
 
 import os
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -20,12 +20,8 @@ FOLDER = "checkpoints"
 """Inside an agent's own folder."""
 
 _PIECE_BYTES = 1 << 20
-_NAME = re.compile(r"step-(\d+)-([0-9a-f]{16})(\.fork)?\.safetensors")
-
-
-def file_name(step: int, digest: int, *, fork: bool = False) -> str:
-    """`fork` marks the state that a fork began with. Like the initial one, it is never pruned."""
-    return f"step-{step:09d}-{digest:016x}{'.fork' * fork}.safetensors"
+# Version 0.2 put no job in a name, and marked a fork's first checkpoint.
+_NAME = re.compile(r"step-(\d+)-([0-9a-f]{16})(?:\.([0-9a-f]{16})|\.fork)?\.safetensors")
 
 
 def file_digest(path: Path) -> int:
@@ -48,7 +44,7 @@ class Checkpoints:
         found: dict[tuple[int, int], list[Path]] = {}
         for path in self._listing():
             if match := _NAME.fullmatch(path.name):
-                found.setdefault((int(match[1]), int(match[2], 16)), []).append(path)
+                found.setdefault(_key(match), []).append(path)
         return found
 
     def sound_copy(self, step: int, digest: int) -> Path | None:
@@ -58,9 +54,9 @@ class Checkpoints:
                     return path
         return None
 
-    def save(self, step: int, state: NDArray[np.uint8]) -> int:
+    def save(self, step: int, state: NDArray[np.uint8], *, job: int) -> int:
         digest = checksum(state)
-        path = self._folders[0] / file_name(step, digest)
+        path = self._folders[0] / f"step-{step:09d}-{digest:016x}.{job:016x}.safetensors"
         try:
             write_durably(path, state.data)
         except OSError as error:
@@ -85,15 +81,23 @@ class Checkpoints:
             problem = f"{path} is damaged"
         raise DataError(problem)
 
-    def discard(self, files: Sequence[tuple[int, int]]) -> None:
-        """Removes these checkpoints, and the abandoned drafts of their steps and earlier ones."""
-        newest = max(step for step, _ in files)
+    def discard(self, files: Collection[tuple[int, int]], *, job: int) -> set[tuple[int, int]]:
+        """Removes these checkpoints, unless they are another job's. Returns those that stay."""
         for path in self._listing():
-            if match := _NAME.match(path.name):
-                step, digest = int(match[1]), int(match[2], 16)
-                if (step, digest) in files or (path.suffix == ".draft" and step <= newest):
-                    with suppress(OSError):
-                        path.unlink()
+            match = _NAME.fullmatch(path.name)
+            if match and _key(match) in files and match[3] in (None, f"{job:016x}"):
+                with suppress(OSError):
+                    path.unlink()
+        return self.paths().keys() & files
+
+    def drafts(self) -> dict[Path, int]:
+        """The files that are being written, or whose writers were killed, with their steps."""
+        found = ((path, _NAME.match(path.name)) for path in self._listing())
+        return {path: int(match[1]) for path, match in found if match and path.suffix == ".draft"}
 
     def _listing(self) -> list[Path]:
         return [path for folder in self._folders for path in folder.glob("step-*")]
+
+
+def _key(name: re.Match[str]) -> tuple[int, int]:
+    return int(name[1]), int(name[2], 16)

@@ -17,7 +17,7 @@ VARIABLE = "SAMESTEP_SOURCES_FD"
 
 
 def new_log() -> int:
-    descriptor = memfd_create("samestep-sources")
+    descriptor = memfd_create("sources")
     fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
     return descriptor
 

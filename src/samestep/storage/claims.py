@@ -1,0 +1,50 @@
+"""Whose a folder is. A small file in it names its owner, and only the first claim counts."""
+
+import os
+import time
+from pathlib import Path
+
+from samestep.data.atomic import sync_name, write_durably
+
+_PATIENCE_S = 2.0  # For another process that has made the file to write its name in it.
+
+
+class Claim:
+    """Every method may block, and may raise OSError."""
+
+    def __init__(self, folder: Path, kind: str = "job") -> None:
+        self.path = folder / f"samestep.{kind}"
+
+    def owner(self) -> int:
+        """Zero if the folder is free."""
+        try:
+            return int(self.path.read_bytes(), 16)
+        except (FileNotFoundError, NotADirectoryError, ValueError):
+            return 0
+
+    def make(self, owner: int) -> int:
+        """Returns the folder's owner, who is another if that one came first."""
+        content, give_up = b"%016x\n" % owner, time.monotonic() + _PATIENCE_S
+        while not (found := self.owner()):
+            if time.monotonic() > give_up:  # Whoever made the file died before writing it.
+                write_durably(self.path, content)
+            elif not self._create(content):
+                time.sleep(0.02)
+        return found
+
+    def _create(self, content: bytes) -> bool:
+        """Exclusive creation works on every shared file system, while hard links do not."""
+        self.path.parent.mkdir(parents=True, exist_ok=True)
+        try:
+            file = self.path.open("xb", buffering=0)
+        except FileExistsError:
+            return False
+        try:
+            with file:
+                file.write(content)
+                os.fsync(file.fileno())
+        except OSError:
+            self.path.unlink()
+            raise
+        sync_name(self.path)
+        return True

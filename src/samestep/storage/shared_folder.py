@@ -1,0 +1,81 @@
+"""A shared checkpoint folder serves one job, and one set of machines at a time.
+
+Its claim keeps other jobs out for good. A lock keeps a second start from taking up the history of
+a job that is still running, and so becoming that job too.
+"""
+
+import fcntl
+import os
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+from samestep.core.errors import DataError, UsageError
+from samestep.storage.archive import Archive
+from samestep.storage.checkpoints import Checkpoints
+from samestep.storage.claims import Claim
+
+_LOCK = "samestep.lock"
+_PATIENCE_S = 3.0  # A killed job takes a moment to go.
+
+
+def claim_shared(folder: Path, job: int) -> None:
+    """Call before writing or deleting there. Raises `UsageError` if it is another job's."""
+    try:
+        owner = Claim(folder).make(job)
+    except OSError as error:
+        raise DataError(f"cannot write to {folder}: {error.strerror}") from error
+    if owner != job:
+        raise UsageError(
+            f"the shared folder {folder} belongs to another job ({owner:x}, and this is {job:x}). "
+            "Nothing in it was changed. Give each job a --checkpoint-dir of its own"
+        )
+
+
+def occupy_shared(folder: Path, coordinators: Iterable[str]) -> None:
+    """Holds the folder for these coordinators, until the last of them has ended.
+
+    Where the file system has no locks, or cannot be written to, this does nothing.
+    """
+    ours, give_up = ",".join(sorted(coordinators)).encode(), time.monotonic() + _PATIENCE_S
+    with suppress(OSError):
+        folder.mkdir(parents=True, exist_ok=True)
+        lock = os.open(folder / _LOCK, os.O_RDWR | os.O_CREAT, 0o666)
+        while (theirs := _enter(folder, lock, ours)) != ours:
+            fcntl.lockf(lock, fcntl.LOCK_UN)
+            if time.monotonic() > give_up:
+                os.close(lock)
+                raise UsageError(
+                    f"the shared folder {folder} is in use by a running job, whose coordinators "
+                    f"are {theirs.decode(errors='replace')}. Stop it, or give this one a "
+                    f"--checkpoint-dir of its own. If those machines are gone, delete {_LOCK} there"
+                )
+            time.sleep(0.05)
+
+
+def _enter(folder: Path, lock: int, ours: bytes) -> bytes:
+    """Takes a shared lock, and returns the coordinators whom the first to do so has named."""
+    try:
+        fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except (BlockingIOError, PermissionError):
+        pass
+    else:
+        try:
+            os.pwrite(lock, ours, 0)
+            os.ftruncate(lock, len(ours))
+            os.fsync(lock)
+            _free_if_unused(folder)
+        except OSError:
+            os.close(lock)
+            raise
+    fcntl.lockf(lock, fcntl.LOCK_SH)  # Unlike `flock`, this lets nobody in between the two.
+    return os.pread(lock, 4096, 0)
+
+
+def _free_if_unused(folder: Path) -> None:
+    """A job that died before it stored any history cannot be continued from this folder."""
+    with suppress(DataError):
+        steps = (step for step, _ in Checkpoints([folder]).paths())
+        if not Archive(folder).segments() and not any(steps):
+            Claim(folder).path.unlink(missing_ok=True)
