@@ -104,7 +104,9 @@ class Coordinator:
         )
         self._learned = 0
         self._halted_at = 0.0
-        self._archivist = checkpoint_dir and Archivist(checkpoint_dir, self.replica.read_range)
+        self._archivist = checkpoint_dir and Archivist(
+            checkpoint_dir, self.replica.read_range, job=lambda: self._history.job
+        )
         self._chores: set[asyncio.Task[None]] = set()  # They end when the lead does.
         self._server = Endpoint(loop, secret, _Inbound, self._receive, self._closed).listen(address)
 
