@@ -54,7 +54,7 @@ class Cluster:
 
     def __init__(self, folder, *, machines=3, coordinators=3, program=None, **options):
         self.folder, self.machines = folder, machines
-        self.options = {"workers": 1} | options
+        self.options = {"workers": 1, "no_self_test": True} | options
         self.program = dict(program or {})
         self.script = HERE / "program.py"
         self.processes = {}

@@ -54,6 +54,7 @@ class Job:
         self.ids, self.addresses_by_id = count(1), {}
         self.unseeded = False  # If so, each process draws another initial state.
         self.splits_grad = False  # If so, `grad` travels as two keys, which may be packed.
+        self.habits = program.Habits()
         self.referee = Referee(self)
         self.ledger = Ledger(world, coordinators, partial(JobCoordinator, self))
         self.ledger.start()
@@ -74,10 +75,17 @@ class Job:
         self.world.note("extension", steps, machines)
         for agent in self.agents():
             agent.die()
-        self.start = replace(self.start, limit=self.start.limit + steps)
+        if self.habits.breaks_at == self.start.limit:
+            self.habits.breaks_at = None
+        code = {"train.py": self.world.random.choice([1, 2])}
+        self.start = replace(self.start, limit=self.start.limit + steps, code=code)
         self.policy = replace(self.policy, machines=machines)
         self.referee.ending = None
         self.start_agents()
+
+    @property
+    def end(self):
+        return min(self.start.limit, self.habits.breaks_at or self.start.limit)
 
     def left(self, agent, farewell):
         told = self.referee.history.farewells.get(agent.machine.id) == farewell
@@ -96,15 +104,17 @@ class JobFaults(Faults):
     KINDS = (
         *Faults.KINDS,
         *("kill_worker", "stall_worker", "misbehave", "rot", "fill_disk", "resize", "stop"),
+        *("fail_in_pass", "stray_agent"),
     )
     TRIGGERS = (
         *("Append", "Stored", "Chunk", "Vote", "Standing", "Briefing", "Fetch", "Piece"),
         *("Joined", "Admit", "Go", "Result", "Done", "Committed", "Donate", "Donation"),
+        *("Began", "Leaving", "Left"),
     )
 
     def __init__(self, job, budget):
         super().__init__(job.world, job.ledger, budget)
-        self.job = job
+        self.job, self._failures = job, 0
 
     def end(self):
         super().end()
@@ -138,7 +148,8 @@ class JobFaults(Faults):
 
     def misbehave(self, victim):
         """One worker's compute gives other bits from now on, or its state drifts."""
-        if (worker := self._worker(victim)) and self.random.random() < 0.3:
+        plain = self.job.habits.period == 1 and not self.job.habits.forgets
+        if plain and (worker := self._worker(victim)) and self.random.random() < 0.3:
             self.world.note("nondeterminism", worker.address)
             self.job.referee.excused.add(Exit.NOT_REPRODUCIBLE)
             if self.random.random() < 0.5 or self.job.start.settings.stateless:
@@ -146,6 +157,19 @@ class JobFaults(Faults):
                 worker.dies_when_done = self.random.random() < 0.7  # So that a retry differs.
             else:
                 worker.state = worker.state + 1
+
+    def fail_in_pass(self, victim):
+        if (worker := self._worker(victim)) and self._failures < 2:  # A third may stop the job.
+            self._failures += 1
+            worker.fails_in_pass = True
+
+    def stray_agent(self, _victim):
+        """A spare is restarted with other options, while the job's members live."""
+        agents = self.job.agents()
+        spares = [each for each in agents if each.member.place is None and each.member._enlisted]
+        for agent in spares[:1]:
+            self.world.note("stray agent", agent.address)
+            agent.member._own_policy = replace(self.job.policy, machines=1, keep_checkpoints=99)
 
     def rot(self, victim):
         if (home := self.job.homes.get(victim)) and home.files:
@@ -208,6 +232,8 @@ def simulate(world):
         deadline_s=0.6,
         machine_timeout_s=1.0,
         checkpoint_every_s=random.choice([0.2, 300.0]),
+        keep_every=random.choice([None, None, 3]),
+        self_test=random.random() < 0.6,
     )
     with shrunk(random):
         job = Job(
@@ -222,6 +248,15 @@ def simulate(world):
         )
         job.unseeded = random.random() < 0.3 and not job.start.settings.stateless
         job.splits_grad = random.random() < 0.3
+        job.habits = program.Habits(
+            period=random.choice([1, 1, 4]),
+            breaks_at=random.choice([None, None, 1, 4, 5]),
+            names_at=random.choice([None, 1, 4]),
+            knows_rank=random.random() < 0.1,
+            forgets=random.choice([""] * 8 + ["compute", "update"]),
+        )
+        if job.start.settings.stateless and job.habits.forgets == "update":
+            job.habits.forgets = ""
         run_to_the_end(job)
         if job.referee.ending.code is Exit.FINISHED and random.random() < 0.2:
             job.extend(steps=3, machines=random.randint(1, len(job.homes)))
@@ -231,8 +266,8 @@ def simulate(world):
 def run_to_the_end(job):
     world, random, history = job.world, job.world.random, job.referee.history
     if random.random() < 0.8:  # Or else most faults would hit a job that has yet to begin.
-        step = random.randint(history.cursor, job.start.limit)
-        world.run(5, lambda: history.begun and history.cursor >= step)
+        step = random.randint(history.cursor, job.end)
+        world.run(5, lambda: job.ended() or (history.begun and history.cursor >= step))
     faults = JobFaults(job, budget=random.choice([2, 6, 15, 30]))
     world.run(6, job.ended)
     faults.end()

@@ -11,9 +11,11 @@ from samestep.protocol.consensus.log import Log
 from samestep.protocol.consensus.node import Node
 from samestep.protocol.consensus.replication import Follower, Leader
 from samestep.protocol.crew import Crew
+from samestep.protocol.history import History
 from samestep.protocol.leader import Leader as JobLeader
 from samestep.protocol.member import Member
 from samestep.protocol.packs import Packs
+from samestep.protocol.roster import Roster
 from samestep.protocol.tally import Tally
 
 LEDGER_BUGS = {
@@ -56,14 +58,24 @@ JOB_BUGS = {
     "a vote without every result": (Attempt.try_vote, "or self._pending", ""),
     "a replay with today's slots": (
         JobLeader._described,
-        "self._recorded(step).slots",
+        "recorded.slots",
         "history.slots",
     ),
     "an unchecked retry": (Attempt._completed, ".checksum != outcome.checksum", " is None"),
     "a worker of another step is kept": (Crew.arrange, "and seat.step == view.start", ""),
     "a pack's keys stay pending": (Attempt._completed, "pack.specs if pack else {spec}", "{spec}"),
     "machines never compare their packs": (Packs.add, "self._tell(1,", "(1,"),
-    "unchecked drift": (Tally.add, "known != digest", "False"),
+    "unchecked drift": (Tally._merge, "_differing(ours.state, theirs.state)", "None"),
+    "an unchecked proof": (Tally._merge, "_differing(ours.work, theirs.work)", "None"),
+    "a resume at the cursor": (History._note_state, "provable = self.last_run", "provable = step"),
+    "an unchecked update": (JobLeader._close_step, "self._recorded_state(step)", "None"),
+    "the last pass counts as done": (JobLeader._described, "step < history.checked", "True"),
+    "a named checkpoint is not awaited": (
+        JobLeader._must_save_first,
+        "names or lasting",
+        "lasting",
+    ),
+    "the newest agent's options": (Roster.choose_policy, " if not beat.enlisted", ""),
 }
 
 

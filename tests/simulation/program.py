@@ -4,6 +4,7 @@ A step has four reductions. `seen` counts record ids, `grad` is a vector whose b
 order of addition, `odd/mix` belongs to the odd slots and needs `grad`, and `back` needs `odd/mix`.
 """
 
+from dataclasses import dataclass
 from functools import cache
 
 import numpy as np
@@ -32,7 +33,19 @@ _FEATURES = np.float32(
 
 
 def start(steps, slots, stateless):
-    return Start(Settings("corpus", 3, ((0, BATCH),), slots, 1, stateless), steps, "", (), "", {})
+    settings = Settings("corpus", 3, ((0, BATCH),), slots, 1, stateless)
+    return Start(settings, steps, "", ("train.py",), "", {}, code={"train.py": 1})
+
+
+@dataclass
+class Habits:
+    """How the program behaves, besides its arithmetic."""
+
+    period: int = 1  # The steps between checks of its state.
+    breaks_at: int | None = None  # It leaves its loop on the way to this step,
+    names_at: int | None = None  # and asks for a checkpoint of this one. Both unless `replayed`.
+    knows_rank: bool = False  # It computes other bits when it stands in for another rank.
+    forgets: str = ""  # A restored worker's "compute" or "update" gives other bits.
 
 
 def initial_state(salt):

@@ -6,13 +6,17 @@
 5        A step keeps the slots that the entry before it fixed, in every attempt and replay.
 6        Each worker enters each step with the state of a run without faults.
 7        The job halts for no reason but the true one. A program that is not deterministic may
-         stop it, but no two workers ever apply different results for one step.
+         stop it, but no two workers ever apply different results for one step. Nothing that a
+         restored worker gets wrong is ever committed or checkpointed.
+
+Also, the job ends where the program leaves its loop, a checkpoint that was asked for is neither
+skipped nor pruned, and the ledger's options hold.
 """
 
 from itertools import accumulate
 
 from samestep.core.arithmetic import checksum
-from samestep.core.entries import Checkpoint, Commit, Finish, Halt, Source, View
+from samestep.core.entries import Break, Checkpoint, Commit, Finish, Halt, Source, Trial, View
 from samestep.core.errors import Exit
 from samestep.core.messages import Task
 from samestep.protocol.history import History
@@ -56,6 +60,7 @@ class Referee:
                 last = history.view.number if history.view else 0
                 require(entry.number == last + 1, f"view {entry.number} follows view {last}")
                 require(entry.start <= history.cursor, "a view starts past the cursor")
+                require(entry.policy == self._job.policy, "a stray agent changed the options")
                 if history.view and history.view.world_size != entry.world_size:
                     self._world.events["new world size"] += 1
             case Checkpoint():
@@ -64,13 +69,18 @@ class Referee:
                     expected = checksum(self._states[entry.step])
                     require(entry.digest == expected, f"checkpoint {entry.step} is wrong")
             case Finish():
-                require(entry.step == history.cursor == history.start.limit, "finished too soon")
+                require(entry.step == history.cursor == self._job.end, "finished too soon")
+                self._require_checkpoints(entry.step)
                 require(entry.step in history.checkpoints, "finished without a checkpoint")
+            case Break():
+                require(entry.step == history.cursor == self._job.end, "the loop had not ended")
+            case Trial():
+                self._world.events["trial of " + ("all" if entry.whole_job else "one")] += 1
             case Halt():
                 self._world.events[f"Halt with {entry.code.name}"] += 1
                 self._halted(entry)
                 if entry.code is Exit.FINISHED:
-                    limit = self._job.start.limit
+                    limit = self._job.end
                     require(history.finished and history.cursor == limit, "the job ended early")
                     left = {(limit, rank) for rank in range(history.view.world_size)}
                     require(left <= self._finishers, "a rank never reached the end of its program")
@@ -84,18 +94,35 @@ class Referee:
         view = self.history.view
         initial_state_lost = view and view.source is not Source.CHECKPOINT and view.state_digest
         hopeless = self._job.unseeded and initial_state_lost and halt.code is _OTHER_BITS
+        if halt.code is _OTHER_BITS and self._job.habits.forgets:
+            self._world.events["failed proof"] += 1
+            return
         require(halt.code in self.excused or hopeless, f"the job halted: {halt.reason}")
 
     def entered(self, worker):
         step, task = worker.step, worker.go.assignment
         require(step <= self.history.cursor, f"{worker.address} is past the cursor")
         if task.task is Task.FINISH:
-            require(self.history.finished and step == self._job.start.limit, "left the loop early")
+            require(self.history.finished and step == self._job.end, "left the loop early")
             self._finishers.add((step, task.rank))
-        if self._sound and step:  # A fresh initial state is on trial until step 0 passes.
+        sure = self._job.habits.forgets != "update" or task.task is Task.FINISH
+        if self._sound and sure and step:  # A fresh initial state is on trial until step 0 passes.
             require(_same(worker.state, self._states[step]), f"wrong state at step {step}")
         if step and task.task is Task.RUN:
             require(task.slots == self._commits[step - 1].next_slots, f"step {step} changed slots")
+
+    def discarded(self, file):
+        known = self.history.checkpoints.get(file[0])
+        needed = known and known.digest == file[1] and (known.names or known.lasting)
+        require(not needed, f"the checkpoint of step {file[0]} was pruned")
+
+    def _require_checkpoints(self, step):
+        job, known = self._job, self.history.checkpoints.get(step)
+        if step == job.habits.names_at:
+            self._world.events["named checkpoint"] += 1
+            require(self.history.named == {"best": step}, "a named checkpoint was skipped")
+        if job.policy.keep_every and step and not step % job.policy.keep_every:
+            require(known and known.lasting, "a lasting checkpoint was skipped")
 
     def done(self, worker):
         task = worker.go.assignment
@@ -123,6 +150,10 @@ class Referee:
         ]
         require(all(each is not None for each in states), f"step {step} committed without a rank")
         require(all(_same(each, states[0]) for each in states), "states differed at a commit")
+        require(step < self._job.end, "the job went on after its loop had ended")
+        self._require_checkpoints(step)
+        if self._sound and step:
+            require(_same(states[0], self._states[step]), f"step {step} committed a wrong state")
         if not step:
             saved = checksum(states[0]) == self.history.checkpoints[0].digest
             require(saved or not self._sound, "the initial checkpoint is not the initial state")

@@ -57,7 +57,7 @@ class Agent(Process):
     def exited(self, worker, how):
         if self.crew.get(worker.seat) is worker:
             self.crew.pop(worker.seat).die()
-            self.member.worker_exited(worker.seat, how, killed=True)
+            self.member.worker_exited(worker.seat, how, killed=how == "was killed")
 
     def _tick(self):
         self.after(self.job.policy.beat_s / 2, self._tick)
@@ -167,6 +167,7 @@ class Disk:
 
     def discard(self, files):
         for file in files:
+            self._referee.discarded(file)
             self.home.files.pop(file, None)
 
 
@@ -219,6 +220,9 @@ class _LeaderPort:
     def send(self, agent, message):
         address = self._coordinator.job.addresses_by_id[agent]
         self._world.send(self._coordinator.address, address, message, agent)
+
+    def warn(self, text):
+        self._world.note("warning", text)
 
     def append(self, entry):
         self._coordinator.node.append([entries.encode(entry)])

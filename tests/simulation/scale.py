@@ -48,7 +48,7 @@ def measure(machines, fan_in=layout.VOTE_FAN_IN):
             world,
             coordinators=1,
             workers=[1] * machines,
-            policy=Policy(machines),
+            policy=Policy(machines, self_test=False),
             steps=_STEPS + 2,
             slots=None,
         )

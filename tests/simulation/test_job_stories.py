@@ -12,7 +12,7 @@ TIMEOUT_S = 1.0
 
 
 def job_at_step_three(*, machines, spares):
-    policy = Policy(machines, deadline_s=0.6, machine_timeout_s=TIMEOUT_S)
+    policy = Policy(machines, deadline_s=0.6, machine_timeout_s=TIMEOUT_S, self_test=False)
     workers = [1] * (machines + spares)
     job = Job(
         World(0),

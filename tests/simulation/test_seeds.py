@@ -21,7 +21,8 @@ MUST_HAPPEN = {
         *("agent crash", "worker crash", "eviction", "checkpoint rot", "new world size"),
         *("View from LIVE", "View from CHECKPOINT", "replayed by a worker", "extension"),
         *("Halt with FINISHED", "Halt with STOPPED", "packed keys", "keys taken out of packs"),
-        "uneven shares",
+        *("uneven shares", "Break", "named checkpoint", "failure in a pass", "failed proof"),
+        *("trial of one", "trial of all", "proof before a witness"),
     },
 }
 _QUICKLY_FOUND = {

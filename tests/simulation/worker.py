@@ -6,9 +6,10 @@ import numpy as np
 
 from samestep.core import packing, tree
 from samestep.core.arithmetic import checksum
-from samestep.core.messages import Task
+from samestep.core.messages import Findings, Task
 from samestep.core.worker_messages import (
     Admit,
+    Began,
     Committed,
     Contribution,
     Donate,
@@ -16,6 +17,8 @@ from samestep.core.worker_messages import (
     Done,
     Go,
     Joined,
+    Leaving,
+    Left,
     Result,
     Waiting,
 )
@@ -31,7 +34,9 @@ class Worker(Process):
         self.state = program.initial_state(self.job.unseeded * self.world.random.getrandbits(8))
         self.step = self.go = self._body = None
         self.noise = 0  # Set by a fault, to make it compute other bits.
-        self.dies_when_done = False
+        self.dies_when_done = self.fails_in_pass = False
+        self._names = None
+        self._left = self._forgot = False
         self._results, self._listings = {}, {}
         self._inbox = deque()
         self._busy = False
@@ -41,10 +46,10 @@ class Worker(Process):
         self._inbox.append((message, data))
         self._listen()
 
-    def crash(self):
+    def crash(self, how="was killed"):
         self.world.note("worker crash", self.address)
         self.die()
-        self.agent.after(0.001, self.agent.exited, self, "was killed")
+        self.agent.after(0.001, self.agent.exited, self, how)
 
     def _work(self, duration_s, then, *arguments):
         def finish():
@@ -65,9 +70,13 @@ class Worker(Process):
             match message:
                 case Admit():
                     require(self.step is None, f"{self.address} was admitted twice")
-                    self.step = message.step
+                    self.step, self._forgot = message.step, message.step > 0
+                    if self._forgot and self.job.habits.forgets == "compute":
+                        self.noise = 1
                     if data is not None:
                         self.state = data.view(np.float32).copy()
+                case Donate() if self._left and self.seat:
+                    pass  # Only the first worker keeps its state after the loop.
                 case Donate():
                     require(message.step == self.step, f"{self.address} lacks the state asked for")
                     self._say(Donation(self.step), self.state)
@@ -80,7 +89,24 @@ class Worker(Process):
                     require(self.go and not self._body, f"{self.address} was committed mid-step")
                     self.job.referee.applied(self, self._results)
                     self.state = program.updated(self.state, self._results, self.job.start.settings)
+                    if self._forgot and self.job.habits.forgets == "update":
+                        self.state = self.state + 1
+                    fresh = not self.go.assignment.pass_done
                     self.step, self.go = self.step + 1, None
+                    self._work(self.world.duration(0.01), self._end_pass, fresh)
+
+    def _end_pass(self, fresh):
+        habits = self.job.habits
+        self._names = ("best",) if fresh and self.step == habits.names_at else ()
+        if self.fails_in_pass:
+            self.world.note("failure in a pass", self.address)
+            self.crash("exited with code 1")
+        elif fresh and self.step == habits.breaks_at:
+            self._left = True
+            self._say(Leaving(can_donate=not self.seat))
+            self._work(self.world.duration(0.3), self._say, Left())
+        else:
+            self._say(Began())
 
     def _take(self, spec, data):
         results = self._results
@@ -106,7 +132,7 @@ class Worker(Process):
         self.job.referee.entered(self)
         if go.assignment.task is Task.FINISH:
             self._work(self.world.duration(0.3), self.agent.after, 0, self.agent.exited, self, None)
-        else:
+        elif go.assignment.last or not self._left:
             self._body = self._run(go)
             self._resume()
 
@@ -139,8 +165,17 @@ class Worker(Process):
             self.crash()
             return
         self.job.referee.done(self)
-        digest = checksum(self.state)
-        self._say(Done(go.run, {"weights": digest}, digest, 0, 0))
+        due = go.thorough or go.check or self._names or not self.step % self.job.habits.period
+        state = {"weights": checksum(self.state)} if due else {}
+        self._say(Done(go.run, Findings(state, (), self._names, self._proof(task)), 0, 0))
+
+    def _proof(self, task):
+        if task.task is not Task.RUN or task.proof is None:
+            return {}
+        self.world.events["proof before a witness"] += 1
+        value = program.leaf("grad", self.state, {}, self.step, 0, task.slots)
+        value = value + np.float32(self.noise + task.rank * self.job.habits.knows_rank)
+        return {"grad": checksum(value)}
 
     def _contribute(self, key, held):
         slots = self.go.assignment.slots

@@ -40,6 +40,13 @@ class AgentOptions:
     keep_checkpoints: Annotated[
         int, Option(min=2, help="Checkpoints to keep, besides the initial one.")
     ] = _DEFAULT.keep_checkpoints
+    keep_every: Annotated[
+        int | None,
+        Option(min=1, metavar="STEPS", help="Also keep a checkpoint of every so many steps."),
+    ] = None
+    no_self_test: Annotated[
+        bool, Option("--no-self-test", help="Do not restore a worker in a new job's third step.")
+    ] = False
     checkpoint_dir: CheckpointDir = None
     until: Annotated[
         int | None, Option(min=0, metavar="STEP", help="Checkpoint and stop on entering this step.")
@@ -68,6 +75,8 @@ class AgentOptions:
             keep_checkpoints=self.keep_checkpoints,
             until=self.until,
             replay_from=self.replay_from,
+            keep_every=self.keep_every,
+            self_test=not self.no_self_test,
         )
 
     def flags(self, *names: str) -> list[str]:

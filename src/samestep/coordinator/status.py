@@ -54,7 +54,7 @@ def recorded(history: History) -> Status:
     return Status(
         state=_HALTED.get(history.halt.code, "failed") if history.halt else "interrupted",
         committed_steps=history.cursor,
-        total_steps=history.start.limit if history.start else None,
+        total_steps=history.limit,
         digest=_hex(history.chain),
         step=history.cursor,
         view=view.number if view else 0,
@@ -72,7 +72,7 @@ def recorded(history: History) -> Status:
         faults=[
             Fault(view.number, view.start, view.reason, view.time)
             for view in history.recent_views
-            if view.number > 1
+            if view.number > 1 and not view.planned
         ],
         last_halt=_ending(history.last_halt) if history.last_halt else None,
     )

@@ -5,7 +5,6 @@ A new field goes last and has a default, so that every older ledger still opens.
 
 import struct
 from enum import IntEnum
-from typing import NamedTuple
 
 import msgspec
 from xxhash import xxh3_64_intdigest
@@ -45,10 +44,6 @@ class Start(Record, frozen=True, tag=1):
     sources: tuple[tuple[int, float, bool], ...] = ()
     code: dict[str, int] = {}  # A digest of each of the program's own files, by its name.
     values: dict[str, str] = {}  # The first plain values of the state, before any restore.
-
-    @property
-    def digest(self) -> int:
-        return digest_of((self.settings, self.limit))
 
 
 class Policy(Record, frozen=True):
@@ -103,7 +98,6 @@ class View(Record, frozen=True, tag=2):
     job: int = 0  # See `History.job`.
     policy: Policy | None = None  # Version 0.2 did not record it.
     planned: bool = False  # No fault ended the view before.
-    proof: int | None = None  # Restored workers prove themselves on this rank's work.
     cut_short: tuple[int, ...] = ()  # Ranks that may have lost the loop's pass before `start`.
 
     @property
@@ -234,20 +228,3 @@ def digest_of(value: object) -> int:
 
 def chained(chain: int, step: int, digest: int) -> int:
     return xxh3_64_intdigest(struct.pack("<QQQ", chain, step, digest))
-
-
-class Difference(NamedTuple):
-    name: str
-    first: object
-    second: object
-
-
-def difference(first: Start, second: Start) -> Difference | None:
-    """The first argument of `join` on which two programs disagree, with the limit last."""
-    for name in Settings.__struct_fields__:
-        values = getattr(first.settings, name), getattr(second.settings, name)
-        if values[0] != values[1]:
-            return Difference(name, *values)
-    if first.limit != second.limit:
-        return Difference("the limit in steps", first.limit, second.limit)
-    return None

@@ -34,10 +34,16 @@ class Standing(Record, frozen=True, tag=True):
     task: Task
     slots: int = 0
     replayed: bool = False
-    start_digest: int = 0  # Workers may run only if what they passed to `join` has this digest.
+    admit: bool = False  # The members' programs agree with each other and with the ledger.
     save: bool = False  # Checkpoint the state of this step.
     inquire: bool = False  # Nothing moves, so explain what you wait for.
     shares: bytes = b""  # Each place's weight as an owner of slices. It is fixed for an attempt.
+    check: bool = False  # Digest the whole state, even if it is not due.
+    pass_done: bool = False  # The loop's pass after this step is known to have run to its end.
+    last: bool = False  # The loop ends here.
+    vouched: bool = False  # Restored workers need no witness at this step. See `proofs`.
+    proof: int | None = None  # Otherwise, they and a witness hash this rank's contributions.
+    restart: int | None = None  # Replace this rank's worker, for the self-test.
 
 
 class Briefing(Record, frozen=True, tag=True):
@@ -66,6 +72,15 @@ class Outcome(Record, frozen=True):
     scalar: int | float | None
 
 
+class Findings(Record, frozen=True):
+    """What a rank knows at the end of a step, besides the results. Ranks must not differ in it."""
+
+    state: dict[str, int] = field(default_factory=dict)  # Digests by name, if the check was due.
+    nans: tuple[str, ...] = ()
+    names: tuple[str, ...] | None = None  # For a checkpoint. None if it missed the loop's pass.
+    work: dict[str, int] = field(default_factory=dict)  # Digests of the proof's contributions.
+
+
 class Vote(Record, frozen=True, tag=True):
     """These machines' workers have finished the step, and hold these results."""
 
@@ -73,9 +88,11 @@ class Vote(Record, frozen=True, tag=True):
     step: int
     machines: tuple[int, ...]  # Places in the view.
     outcomes: tuple[Outcome, ...]
-    state: dict[str, tuple[int, int]]  # For each checked key: its digest, and a rank that has it.
-    state_sample: int
+    findings: Findings  # Of all those workers together.
+    ranks: dict[str, int]  # For each field of `findings` that is filled, a rank that filled it.
     timing: Timing
+    checked: bool = False  # Every one of them digested its state.
+    dispute: str = ""  # How their proofs differ.
     arrivals: dict[int, list[float]] = field(default_factory=dict)  # See `balance`.
 
 
@@ -85,7 +102,7 @@ class Stall(Record, frozen=True):
     contributed: tuple[tuple[Spec, dict[int, bool]], ...]  # By rank: whether all its slots did.
     awaited: tuple[tuple[Name, tuple[int, ...]], ...]  # With the ranks that do.
     returned: tuple[int, ...]  # Ranks whose body has returned.
-    exited: tuple[int, ...]
+    exited: tuple[int, ...]  # Ranks that have left the loop.
     healing: bool
 
 
@@ -125,6 +142,14 @@ class Beat(Record, frozen=True, tag=True):
     unhurried: bool = False  # Some rank is at work that no deadline applies to.
     slow_disk: bool = False  # Reading a checkpoint has taken it longer than a deadline.
     job: int = 0  # Whose its folder is, if anyone's.
+    enlisted: bool = False  # It has seen the job move, so it is no request for other options.
+    preparing: bool = False  # The ranks that are starting are the first that this agent has had.
+    holders: int = 0  # How many of its workers have a state that is proven.
+    unproven: int | None = None  # A rank that was restored, and has yet to compute a step.
+    cut_short: tuple[int, ...] = ()  # Ranks that were replaced during the loop's pass.
+    rewind: bool = False  # The program failed in that pass, which must therefore run again.
+    left: bool = False  # A rank has left the loop.
+    looping: bool = False  # A rank that began the loop's last pass has not left the loop.
 
 
 class Greeting(Record, frozen=True, tag=True):

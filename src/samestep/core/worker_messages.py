@@ -7,7 +7,7 @@ abandoned run of the body sent can be ignored.
 from samestep.core.entries import Record, Start
 from samestep.core.errors import Exit
 from samestep.core.evaluation import Answer, Evaluated, Grant, Wanted
-from samestep.core.messages import Farewell, Task
+from samestep.core.messages import Farewell, Findings, Task
 from samestep.core.spec import Name, Spec
 
 
@@ -20,6 +20,9 @@ class Assignment(Record, frozen=True):
     rank: int
     world_size: int
     replayed: bool
+    pass_done: bool = False  # See `Standing`.
+    last: bool = False
+    proof: int | None = None  # Hash this rank's contributions, computing them if need be.
 
 
 class Go(Record, frozen=True, tag=True):
@@ -27,7 +30,8 @@ class Go(Record, frozen=True, tag=True):
 
     run: int
     assignment: Assignment
-    check_all: bool  # Digest the whole state, not just a slice.
+    check: bool = False  # Digest the state, even if it is not due.
+    thorough: bool = False  # Also look for changes that the body makes, and for unsaved objects.
 
 
 class Result(Record, frozen=True, tag=True):
@@ -59,6 +63,20 @@ class Joined(Record, frozen=True, tag=True):
     start: Start
 
 
+class Began(Record, frozen=True, tag=True):
+    """The loop's pass has ended. After a very short step, this waits for the next message."""
+
+
+class Leaving(Record, frozen=True, tag=True):
+    """The program has let go of its loop, either to leave it or because it is about to fail."""
+
+    can_donate: bool  # Whether it has kept a copy of the state as it was then.
+
+
+class Left(Record, frozen=True, tag=True):
+    """It did not fail, and waits for the job's end."""
+
+
 class Contribution(Record, frozen=True, tag=True):
     """Comes with the bytes of one leaf, or of the sum of a subtree."""
 
@@ -75,8 +93,7 @@ class Waiting(Record, frozen=True, tag=True):
 
 class Done(Record, frozen=True, tag=True):
     run: int
-    state: dict[str, int]
-    state_sample: int
+    findings: Findings
     read_us: int
     compute_us: int
 
@@ -97,10 +114,9 @@ class Crashing(Record, frozen=True, tag=True):
     detail: str
     code: Exit | None = None
     traceback: str = ""
-    line: int | None = None  # A digest of its file and number, if outside a body: not retried.
 
 
 ToWorker = Go | Result | Committed | Donate | Admit | Farewell | Grant | Answer
-FromWorker = (
-    Joined | Contribution | Waiting | Done | Donation | Unhurried | Crashing | Wanted | Evaluated
-)
+OfRun = Contribution | Waiting | Done
+OfLoop = Began | Leaving | Left
+FromWorker = Joined | OfRun | OfLoop | Donation | Unhurried | Crashing | Wanted | Evaluated

@@ -1,31 +1,98 @@
-"""All ranks must pass the same arguments to `join`, and the same as when the job last ran."""
+"""All ranks must run one program, with the same arguments to `join` as when the job last ran.
 
-from collections.abc import Sequence
+A resume may bring edited code or another command line. It is told what differs, and must then
+reproduce the job's last steps, as every resume must.
+"""
 
-from samestep.core.entries import Start, difference
+import shlex
+from collections.abc import Collection, Iterator
+
+from samestep.core.entries import Machine, Settings, Source, Start
 from samestep.core.errors import Exit
-from samestep.core.messages import Beat
-from samestep.protocol.history import History
+from samestep.protocol.history import History, edited_files
 from samestep.protocol.tally import Verdict
 
+_MAX_NAMED = 5
 
-def start_to_record(history: History, beats: Sequence[Beat], members: int) -> Start | None:
-    """What the ledger does not know yet, once every member agrees on it. Raises `Verdict`."""
-    starts = [(beat.start, beat.machine) for beat in beats if beat.start is not None]
-    if not starts:
-        return None
-    (start, machine), recorded = starts[0], history.start
-    for other, elsewhere in starts:
-        if found := difference(start, other):
+
+class Agreement:
+    """Compares the members' programs, once in each view. No worker is admitted before that."""
+
+    def __init__(self, history: History, members: Collection[int]) -> None:
+        self._history = history
+        self._unheard = set(members)
+        self._starts: dict[int, Start] = {}
+        self._first: tuple[Start, Machine] | None = None
+
+    @property
+    def complete(self) -> bool:
+        return bool(self._starts) and not self._unheard
+
+    def hear(self, machine: Machine, start: Start) -> None:
+        """Raises `Verdict`."""
+        if machine.id not in self._unheard:
+            return
+        first, elsewhere = self._first = self._first or (start, machine)
+        require_same(first, f"the machine at {elsewhere.home}", start, f"the one at {machine.home}")
+        recorded = self._history.start
+        if recorded and not self._history.may_become(start):
+            name, was, now = next(_differences(recorded, start))
             raise Verdict(
                 Exit.USAGE,
-                f"the ranks disagree on {found.name}: {found.first!r} on {machine.home}, "
-                f"but {found.second!r} on {elsewhere.home}",
+                f"{name} was {was!r} when this job last ran, and is now {now!r}. Change it back, "
+                "or start a new job in another folder.",
             )
-    if recorded and not history.may_become(start) and (found := difference(recorded, start)):
+        self._unheard.remove(machine.id)
+        self._starts[machine.id] = start
+
+    def to_record(self) -> Start | None:
+        """What the ledger does not know yet. Call it once the agreement is complete."""
+        view, recorded = self._history.view, self._history.start
+        assert view is not None
+        start = self._starts[view.machines[0].id]
+        return start if start != recorded and view.source is not Source.LIVE else None
+
+
+def require_same(first: Start, one: str, second: Start, other: str) -> None:
+    """`one` and `other` say where each program runs. Raises `Verdict` if they differ."""
+    for name, ours, theirs in _differences(first, second):
         raise Verdict(
             Exit.USAGE,
-            f"{found.name} was {found.first!r} when this job last ran, and is now "
-            f"{found.second!r}. Change it back, or start a new job in another folder.",
+            f"the ranks disagree on {name}: {one} has {ours!r}, and {other} has {theirs!r}",
         )
-    return start if start != recorded and len(starts) == members else None
+    if files := edited_files(first, second):
+        raise Verdict(
+            Exit.USAGE,
+            f"{one} and {other} run different versions of the program's file {files[0]}. Give "
+            "every machine the same files, and run the same command again.",
+        )
+
+
+def changes(history: History) -> list[str]:
+    """How the newest program differs from the one before, in words for the user."""
+    was, now, first = history.previous_start, history.start, history.first_start
+    if was is None or now is None or first is None:
+        return []
+    found = [f"{name} has been edited" for name in edited_files(was, now)[:_MAX_NAMED]]
+    if was.command != now.command:
+        found.append(
+            f"the arguments were `{shlex.join(was.command)}`, "
+            f"and are now `{shlex.join(now.command)}`"
+        )
+    overridden = [
+        f"the state's {name!r} began as {value} and is now given as {now.values[name]}, "
+        "which the restored state overrides"
+        for name, value in first.values.items()
+        if now.values.get(name, value) != value
+    ]
+    return found + overridden[:_MAX_NAMED] * history.begun
+
+
+def _differences(first: Start, second: Start) -> Iterator[tuple[str, object, object]]:
+    """The arguments of `join` on which two programs disagree, with the limit last."""
+    for name in Settings.__struct_fields__:
+        ours, theirs = getattr(first.settings, name), getattr(second.settings, name)
+        if ours != theirs:
+            yield name, ours, theirs
+    if first.limit != second.limit:
+        yield "the limit in steps", first.limit, second.limit

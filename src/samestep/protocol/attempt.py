@@ -119,9 +119,8 @@ class Attempt:
         reduce_us = max(0, round((self._completed_at - self._contributed_at) * 1e6))
         try:
             for rank, done in zip(self.layout.ranks, dones, strict=True):
-                state = {key: (digest, rank) for key, digest in done.state.items()}
                 timing = Timing(rank, done.read_us, done.compute_us, 0, reduce_us)
-                own.add(Vote(own.view, own.step, (), (), state, done.state_sample, timing))
+                own.add_rank(done.findings, timing)
         except Verdict as verdict:
             self._fail(verdict)
             return
@@ -162,7 +161,7 @@ class Attempt:
             tuple(contributed.items()),
             tuple((name, tuple(ranks)) for name, ranks in awaited.items()),
             returned=tuple(seat.rank for seat in seats if seat.run and seat.run.done),
-            exited=tuple(seat.rank for seat in seats if seat.exited),
+            exited=tuple(seat.rank for seat in seats if seat.exited or seat.left),
             healing=any(seat.run is None and not seat.exited for seat in seats),
         )
 
@@ -193,7 +192,8 @@ class Attempt:
         return Verdict(
             Exit.NOT_REPRODUCIBLE,
             f"step {self.step}: a retry gave other bits for key {label(name)!r}, so the "
-            f"program's compute is not deterministic.{where}",
+            "program's compute is not deterministic, or depends on something that is missing from "
+            f"`state`, such as a random generator of its own.{where}",
         )
 
 

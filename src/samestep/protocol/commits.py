@@ -4,10 +4,20 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from samestep.core.entries import MAX_MARKS, MAX_SCALARS, Commit, Timing, chained, digest_of
+from samestep.core.entries import (
+    MAX_MARKS,
+    MAX_SCALARS,
+    Commit,
+    StateCheck,
+    Timing,
+    chained,
+    digest_of,
+)
 from samestep.core.spec import label
 from samestep.protocol.history import History
 from samestep.protocol.tally import Tally
+
+_MAX_NAMED = 5
 
 
 def make_commit(
@@ -19,9 +29,6 @@ def make_commit(
         digest_of((each.spec.name, each.spec.dtype, each.spec.result_shape, each.checksum))
         for each in outcomes
     ]
-    marks = [0] * min(len(digests), MAX_MARKS)
-    for index, each in enumerate(digests):
-        marks[index % MAX_MARKS] ^= each & 0xFFFF
     scalars = [(i, each.scalar) for i, each in enumerate(outcomes) if each.scalar is not None]
     keys = tuple(label(each.spec.name) for each in outcomes)
     digest = digest_of(digests)
@@ -31,13 +38,22 @@ def make_commit(
         next_slots,
         digest,
         chained(history.chain, tally.step, digest),
-        tally.state_sample,
+        0,
         keys if keys != history.keys else None,
-        b"".join(mark.to_bytes(2, "little") for mark in marks),
+        _marks(digests),
         dict(scalars[:MAX_SCALARS]),
         replace(tally.timing or Timing(), commit_us=commit_us),
         time,
+        state_check(tally),
     )
+
+
+def state_check(tally: Tally) -> StateCheck | None:
+    if not tally.checked:
+        return None
+    digests = sorted(tally.findings.state.items())
+    marks = _marks([digest for _, digest in digests])
+    return StateCheck(digest_of(digests), marks, tally.findings.nans)
 
 
 def differing_keys(
@@ -46,34 +62,47 @@ def differing_keys(
     """The keys on which two commits part. Rarely none, although their digests differ."""
     if first_keys != second_keys:
         return sorted(set(first_keys) ^ set(second_keys))
-    marks = [
-        (first.marks[at : at + 2], second.marks[at : at + 2]) for at in range(0, 2 * MAX_MARKS, 2)
-    ]
-    return [key for i, key in enumerate(first_keys) if len(set(marks[i % MAX_MARKS])) > 1]
+    return _marked(first_keys, first.marks, second.marks)
 
 
-def replay_mismatch(
-    history: History, recorded: Commit, replayed: Commit, environments: Sequence[dict[str, str]]
-) -> str:
-    """How a replay differs from what the ledger holds, or an empty string."""
-    if recorded.state_sample != replayed.state_sample:
-        what = "the state is not what it was when the step was committed"
-    elif recorded.digest != replayed.digest:
-        keys = history.keys if replayed.keys is None else replayed.keys
-        found = differing_keys(recorded, history.keys_at(recorded.step), replayed, keys)
-        named = " for key " + ", ".join(map(repr, found[:5])) if found else ""
-        what = f"the replay gave other bits{named} than the ledger holds"
-    else:
+def state_mismatch(recorded: StateCheck | None, tally: Tally) -> str:
+    """How the ranks' state differs from the recorded one, or an empty string."""
+    found = recorded and state_check(tally)
+    if recorded is None or found is None or found.digest == recorded.digest:
         return ""
-    then = history.first_start.environment if history.first_start else {}
-    changes = {
-        f"{name} was {value} and is now {now.get(name)}"
-        for now in environments
-        for name, value in then.items()
-        if now.get(name) != value
-    }
-    cause = "; ".join(sorted(changes)) or (
-        "the program has changed, its compute is not deterministic, or something that it "
-        "depends on is missing from `state`"
+    same_parts = len(recorded.marks) == len(found.marks)
+    names = _marked(sorted(tally.findings.state), recorded.marks, found.marks) if same_parts else []
+    what = f"the state's key {_listed(names)}" if names else "the state"
+    return f"{what} is not what it was when the job first came to this step"
+
+
+def result_mismatch(history: History, recorded: Commit, repeated: Commit) -> str:
+    """How a step's results differ from what the ledger holds, or an empty string."""
+    if recorded.digest == repeated.digest:
+        return ""
+    found = differing_keys(
+        recorded,
+        history.keys_at(recorded.step) if recorded.keys is None else recorded.keys,
+        repeated,
+        history.keys if repeated.keys is None else repeated.keys,
     )
-    return f"step {recorded.step}: {what}. Likely cause: {cause}."
+    named = f" for key {_listed(found)}" if found else ""
+    return f"the replay gave other bits{named} than the ledger holds"
+
+
+def _marks(digests: Sequence[int]) -> bytes:
+    marks = [0] * min(len(digests), MAX_MARKS)
+    for index, each in enumerate(digests):
+        marks[index % MAX_MARKS] ^= each & 0xFFFF
+    return b"".join(mark.to_bytes(2, "little") for mark in marks)
+
+
+def _marked(names: Sequence[str], first: bytes, second: bytes) -> list[str]:
+    """The names whose marks differ."""
+    places = (2 * (index % MAX_MARKS) for index in range(len(names)))
+    pairs = zip(names, places, strict=True)
+    return [name for name, at in pairs if first[at : at + 2] != second[at : at + 2]]
+
+
+def _listed(names: Sequence[str]) -> str:
+    return ", ".join(map(repr, names[:_MAX_NAMED]))

@@ -7,18 +7,30 @@ forward by commits. One that falls out of step is replaced, never rewound.
 from collections import Counter
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from samestep.core.combine import Bytes
-from samestep.core.entries import Source, Start, View, difference
+from samestep.core.entries import Source, Start, View
 from samestep.core.errors import Exit, with_traceback
 from samestep.core.evaluation import Ask
 from samestep.core.messages import Standing, Task
 from samestep.core.spec import Name
-from samestep.core.worker_messages import Assignment, Contribution, Crashing, Done, Go, Waiting
+from samestep.core.worker_messages import (
+    Assignment,
+    Contribution,
+    Crashing,
+    Done,
+    Go,
+    Leaving,
+    Waiting,
+)
+from samestep.protocol.agreement import require_same
 from samestep.protocol.ports import Workers
 from samestep.protocol.tally import Verdict
 
 MAX_CRASHES = 3  # Of one rank at one step,
 MAX_KILLS = 20  # or this many if it was killed from outside, which says little about the step.
+PROVING_STEPS = 2  # One proves a restored worker's compute, and the next its update.
 
 
 @dataclass
@@ -54,9 +66,15 @@ class Seat:
 
     index: int
     rank: int
+    first: bool = False  # Whether it is one of the first that this agent started.
     start: Start | None = None  # Set when it calls `join`.
     step: int | None = None  # Whose state it has. Set when it is admitted.
     run: Run | None = None
+    proofs_due: int = PROVING_STEPS
+    passed: bool = False  # It has begun the loop's pass after the step before,
+    in_pass: bool = False  # and as far as the agent knows has not ended it.
+    leaving: Leaving | None = None
+    left: bool = False
     donating: bool = False
     unhurried: bool = False
     ask: Ask | None = None  # While it takes part in an evaluation.
@@ -69,13 +87,31 @@ class Seat:
 
     @property
     def can_donate(self) -> bool:
-        return self.step is not None and not self.finished and not self.exited
+        kept = self.leaving is None or self.leaving.can_donate
+        return self.step is not None and kept and not self.finished and not self.exited
+
+    @property
+    def proven(self) -> bool:
+        """Whether its state may stand for the job's."""
+        return self.step is not None and not self.proofs_due and not self.exited
+
+    @property
+    def needs_witness(self) -> bool:
+        return self.proofs_due == PROVING_STEPS
+
+    @property
+    def unhurried_work(self) -> bool:
+        """Whether it is at work that no deadline applies to, such as the code after a `break`."""
+        after_loop = self.leaving is not None and not self.left
+        return not self.exited and (self.unhurried or self.ask is not None or after_loop)
 
     @property
     def blocked(self) -> bool:
         """Whether it sits in the library, waiting for others."""
         if self.start is None or self.donating or self.exited:
             return False
+        if self.left and not self.finished and not (self.run and self.run.assignment.last):
+            return True
         if self.run is None:
             return self.step is None
         return self.run.waiting is not None or self.run.done is not None
@@ -83,15 +119,17 @@ class Seat:
     @property
     def busy(self) -> bool:
         """Whether others may blame it for a wait."""
-        return not (self.blocked or self.unhurried or self.ask or self.exited or self.finished)
+        return not (self.blocked or self.unhurried_work or self.exited or self.finished)
 
 
 class Crew:
     def __init__(self, workers: Workers) -> None:
         self.seats: list[Seat] = []
+        self.cut_short: set[int] = set()  # Ranks that were replaced in a pass, since the last view.
+        self.rewind = False  # The program failed in a pass, so all workers must go back before it.
         self._workers = workers
+        self._started = False
         self._world_size = self._runs = 0
-        self._loop_crashes: Counter[tuple[int, int]] = Counter()
         self._deaths: Counter[tuple[int | None, int, bool]] = Counter()
 
     @property
@@ -101,7 +139,7 @@ class Crew:
 
     @property
     def holds(self) -> int | None:
-        return next((seat.step for seat in self.seats if seat.can_donate), None)
+        return next((seat.step for seat in self.seats if seat.can_donate and seat.proven), None)
 
     def arrange(self, view: View, ranks: range, *, continuous: bool) -> None:
         """Gives each rank a process that has the view's first state, or can be admitted with it.
@@ -109,9 +147,11 @@ class Crew:
         `continuous` if this machine was in the view before, so that its state can be trusted.
         """
         self._world_size = view.world_size
+        self.rewind &= view.source is Source.LIVE
         if not self.seats or not ranks:
             self.dismiss()
             self.seats = [self._spawn(index, rank) for index, rank in enumerate(ranks)]
+            self._started = True
             return
         trusted = continuous and view.source is not Source.FRESH
         for seat, rank in zip(self.seats, ranks, strict=True):
@@ -124,20 +164,41 @@ class Crew:
             seat.rank = rank
             if not fits:
                 self.replace(seat)
+        self.cut_short.clear()
 
-    def assign(self, step: int, standing: Standing, *, check_all: bool) -> list[Seat]:
-        """Starts the body on each worker that is at this step, unless its last run still serves."""
+    def can_prove(self, standing: Standing, *, witness: bool) -> bool:
+        """Whether the standing lets each restored worker prove itself. If not, none may run."""
+        if standing.task is not Task.RUN or standing.vouched:
+            return True
+        if standing.proof is None:
+            return not any(seat.needs_witness for seat in self.seats)
+        return not witness or any(seat.proven for seat in self.seats)
+
+    def assign(self, step: int, standing: Standing, *, thorough: bool, witness: bool) -> list[Seat]:
+        """Starts the body on each worker that is at this step, unless its last run still serves.
+
+        With `witness`, one proven worker of this machine takes part in the standing's proof.
+        """
         started = []
+        chosen = next((seat for seat in self.seats if seat.proven), None) if witness else None
         for seat in self.seats:
             if seat.step != step or seat.exited or seat.finished:
                 continue
             assignment = Assignment(
-                step, standing.task, standing.slots, seat.rank, self._world_size, standing.replayed
+                step,
+                standing.task,
+                standing.slots,
+                seat.rank,
+                self._world_size,
+                standing.replayed,
+                standing.pass_done,
+                standing.last,
+                standing.proof if seat.needs_witness or seat is chosen else None,
             )
-            if seat.run is None or seat.run.assignment != assignment:
+            if seat.run is None or not _serves(seat.run.assignment, assignment):
                 self._runs += 1
                 seat.run = Run(self._runs, assignment)
-                self._workers.send(seat.index, Go(self._runs, assignment, check_all))
+                self._workers.send(seat.index, Go(self._runs, assignment, standing.check, thorough))
                 started.append(seat)
         return started
 
@@ -145,19 +206,19 @@ class Crew:
         for seat in self.seats:
             self._workers.kill(seat.index)
         self.seats = []
+        self.cut_short.clear()
+        self.rewind = False
 
     def replace(self, seat: Seat, *, show_stack: bool = False) -> None:
+        if seat.in_pass:
+            self.cut_short.add(seat.rank)
         self._workers.kill(seat.index, show_stack=show_stack)
         self.seats[seat.index] = self._spawn(seat.index, seat.rank)
 
     def joined(self, seat: Seat, start: Start) -> None:
         other = next((each for each in self.seats if each.start is not None), None)
-        if other and other.start and (found := difference(other.start, start)):
-            raise Verdict(
-                Exit.USAGE,
-                f"the ranks disagree on {found.name}: rank {other.rank} has {found.first!r}, "
-                f"and rank {seat.rank} has {found.second!r}",
-            )
+        if other and other.start:
+            require_same(other.start, f"rank {other.rank}", start, f"rank {seat.rank}")
         seat.start = start
 
     def died(self, seat: Seat, how: str, *, killed: bool) -> str:
@@ -170,14 +231,12 @@ class Crew:
             raise Verdict(words.code, f"rank {seat.rank}, {where}: {words.detail}")
         self._deaths[seat.step, seat.index, killed] += 1
         count = self._deaths[seat.step, seat.index, killed]
-        if words.line is not None and seat.step is not None:
-            # Its replacement skips that code, so the job would limp on and seem to succeed.
-            self._loop_crashes[seat.index, words.line] += 1
-            count = max(count, self._loop_crashes[seat.index, words.line])
         if count >= (MAX_KILLS if killed else MAX_CRASHES):
             hint = "The machine may have too little memory." if killed else words.detail
             reason = f"{story}, {count} times.\n{hint}".strip()
             raise Verdict(Exit.FAILED, with_traceback(reason, words.traceback))
+        # A replacement would skip the code that failed, and the job would seem to succeed.
+        self.rewind |= seat.in_pass and not killed
         self.replace(seat)
         return story
 
@@ -187,4 +246,9 @@ class Crew:
 
     def _spawn(self, index: int, rank: int) -> Seat:
         self._workers.start(index, rank, self._world_size)
-        return Seat(index, rank)
+        return Seat(index, rank, first=not self._started)
+
+
+def _serves(old: Assignment, new: Assignment) -> bool:
+    """A proof that is no longer asked for is no reason to run a body again."""
+    return new in (old, replace(old, proof=None))

@@ -79,6 +79,10 @@ class Healer:
             if admit and seat.start is not None and seat.step is None:
                 self._admit(seat, self._state)
 
+    def ask_again(self) -> None:
+        """The worker that was asked for the state can no longer give it."""
+        self._asked = False
+
     def obtained(self, state: Bytes) -> None:
         def hashed(digest: int) -> None:
             self.loading = False
@@ -129,6 +133,7 @@ class Healer:
             self._admit(seats[0], None)
         holders = [seat for seat in seats if seat.can_donate and seat.step == self._step]
         if holders:
+            holders = [seat for seat in holders if seat.proven] or holders
             donor = next((seat for seat in holders if seat.blocked), holders[-1])
             donor.donating = True
             self._port.workers.send(donor.index, Donate(self._step))
@@ -163,5 +168,7 @@ class Healer:
 
     def _admit(self, seat: Seat, state: Bytes | None) -> None:
         seat.step = self._step
+        if not self._step:  # It has missed nothing.
+            seat.proofs_due = 0
         order = Admit(self._step, seat.rank, self._view.world_size)
         self._port.workers.send(seat.index, order, state)

@@ -2,8 +2,10 @@
 
 from bisect import bisect_right
 from collections import deque
+from typing import NamedTuple
 
 from samestep.core.entries import (
+    Break,
     Checkpoint,
     Commit,
     Entry,
@@ -15,6 +17,8 @@ from samestep.core.entries import (
     Resize,
     Source,
     Start,
+    StateCheck,
+    Trial,
     View,
     digest_of,
 )
@@ -27,12 +31,26 @@ def first_job_id(machines: tuple[Machine, ...], time: float) -> int:
     return digest_of(([machine.id for machine in machines], time)) >> 1
 
 
+def edited_files(first: Start, second: Start) -> list[str]:
+    """Ranks may import different modules, so only the files that both programs have count."""
+    return [name for name, digest in first.code.items() if second.code.get(name, digest) != digest]
+
+
+class TurnedNan(NamedTuple):
+    """A part of the state had no NaN on entering step `sound`, and had one on entering `step`."""
+
+    name: str
+    sound: int
+    step: int
+
+
 class History:
     def __init__(self) -> None:
         self.job = 0  # The job's id, once it has a view.
         self.start: Start | None = None
         self.first_start: Start | None = None
-        self.start_digest = 0
+        self.previous_start: Start | None = None
+        self.edited = False  # The code or the command has changed, and has yet to prove itself.
         self.view: View | None = None
         self.step_in_view = 0  # How far the ledger shows the current view to have come.
         self.slots = 0  # Of the step at the cursor.
@@ -43,6 +61,15 @@ class History:
         self.checkpoints: dict[int, Checkpoint] = {}
         self.named: dict[str, int] = {}  # The step of each checkpoint that the program has named.
         self.evaluations: dict[int, dict[int, int]] = {}  # Places in the ledger, by step and key.
+        self.own_steps = 0  # How many were run, and not skipped, since the last fork.
+        self.last_run = 0  # The last step that was committed and not skipped.
+        self.checked = 0  # The last step on entering which the whole state was recorded.
+        self.last_check: StateCheck | None = None  # That state.
+        self.provable = 0  # The last step from which a replay meets both results and such a state.
+        self.trial: Trial | None = None  # Until its step is committed, or the job halts.
+        self.trial_begun = False  # Whether a view has restarted workers for it.
+        self.nans: list[TurnedNan] = []
+        self.broke_at: int | None = None
         self.finished = False
         self.halt: Halt | None = None  # Until the job is resumed.
         self.last_halt: Halt | None = None
@@ -51,6 +78,7 @@ class History:
         self.farewells: dict[int, Farewell] = {}  # By agent id.
         self.recent_commits: deque[Commit] = deque(maxlen=100)
         self.recent_views: deque[View] = deque(maxlen=10)
+        self._nan_names: set[str] | None = None  # All that were ever seen.
         self._served: set[int] = set()  # The agents of every view since the last halt.
         self._streaks: list[tuple[int, int]] = []  # The first step and index of adjacent commits.
 
@@ -63,6 +91,13 @@ class History:
     def origin(self) -> int:
         """The first step that is this job's own. Earlier ones were run by another program."""
         return self.forks[-1].step if self.forks else 0
+
+    @property
+    def limit(self) -> int | None:
+        """The step at which the loop ends."""
+        if self.broke_at is not None:
+            return self.broke_at
+        return self.start.limit if self.start else None
 
     def may_become(self, start: Start) -> bool:
         """Only the limit may change, and only upward, unless the run has just been forked."""
@@ -93,6 +128,12 @@ class History:
                 self.step_in_view = self.cursor
                 self.slots, self.chain = entry.next_slots, entry.chain
                 self.recent_commits.append(entry)
+                self._note_state(entry.step, entry.state)
+                self.trial, self.edited = None, False
+                if not self.skips(entry.step):
+                    self.own_steps, self.last_run = self.own_steps + 1, entry.step
+                if entry.state_sample:  # Version 0.2 wrote it, so only its results can be compared.
+                    self.checked, self.provable = entry.step, self.last_run
                 if entry.keys is not None:
                     self.keys = entry.keys
                     self.key_lists.append((entry.step, entry.keys))
@@ -100,26 +141,38 @@ class History:
                 self.view, self.step_in_view, self.halt = entry, entry.start, None
                 self.job = self.job or first_job_id(entry.machines, entry.time)
                 self.recent_views.append(entry)
+                self.trial_begun = True
+                self.finished &= entry.start == self.cursor  # A replay is checked to its end.
                 self._served.update(machine.id for machine in entry.machines)
                 goodbye = Farewell(Exit.FINISHED, "the job was resized, and this machine left it")
                 self.farewells.update(dict.fromkeys(entry.dismissed, goodbye))
                 if entry.source is Source.FRESH and not self.cursor:
                     self.checkpoints.clear()  # Nothing yet depends on the old initial state.
+                    self.last_check = None
             case Start():
-                self.start, self.first_start = entry, self.first_start or entry
-                self.start_digest = entry.digest
-                self.finished &= entry.limit == self.cursor
+                if old := self.start:
+                    self.edited |= old.command != entry.command or bool(edited_files(old, entry))
+                self.start, self.previous_start = entry, old
+                self.first_start = self.first_start or entry
+                self.finished &= self.limit == self.cursor
                 if not self.slots and self.view is not None:
                     self.slots = entry.settings.slots or self.view.world_size
             case Checkpoint():
                 self.checkpoints[entry.step] = entry
                 self.named |= dict.fromkeys(entry.names, entry.step)
+                self._note_state(entry.step, entry.state)
+            case Trial():
+                self.trial, self.trial_begun = entry, False
+                self._note_state(entry.commit.step, entry.commit.state)
+            case Break():
+                self.broke_at = entry.step
             case Evaluation():
                 self.evaluations.setdefault(entry.step, {})[entry.key] = index
             case Finish():
-                self.finished = True
+                self.finished, self.edited = True, False
             case Halt():
                 self.halt, self.last_halt, self.resize = entry, entry, None
+                self.trial = None
                 farewell = Farewell(entry.code, entry.reason)
                 # A machine that was replaced may wake later, and must not resume the job.
                 told = (self._served - self.farewells.keys()).union(entry.agents)
@@ -130,4 +183,18 @@ class History:
             case Fork():
                 self.forks.append(entry)
                 self.job = digest_of((self.job, entry.step, entry.time)) >> 1
-                self.finished = False
+                self.finished, self.broke_at, self.trial, self.own_steps = False, None, None, 0
+                self.nans.clear()
+
+    def _note_state(self, step: int, state: StateCheck | None) -> None:
+        if state is None or step < self.cursor - 1:  # A checkpoint may be recorded steps later.
+            return
+        if self._nan_names is None:
+            self._nan_names = set(state.nans)  # It began with these, so they are meant.
+        if fresh := [name for name in state.nans if name not in self._nan_names]:
+            self.nans.append(TurnedNan(fresh[0], self.checked, step))
+            self._nan_names.update(fresh)
+        if step > self.last_run:
+            self.provable = self.last_run
+        if step >= self.checked:
+            self.checked, self.last_check = step, state

@@ -7,17 +7,34 @@ that each member says which state it holds, then append a view.
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Commit, Entry, Evaluation, Finish, Halt, Machine, Resize, View
+from samestep.core.entries import (
+    Break,
+    Checkpoint,
+    Commit,
+    Entry,
+    Evaluation,
+    Finish,
+    Halt,
+    Machine,
+    Resize,
+    Source,
+    Start,
+    StateCheck,
+    Trial,
+    View,
+)
 from samestep.core.errors import Exit
 from samestep.core.messages import Beat, Briefing, Evict, Farewell, Standing, Task, Vote
-from samestep.protocol.agreement import start_to_record
+from samestep.protocol import proofs
+from samestep.protocol.agreement import Agreement
 from samestep.protocol.balance import Balance
-from samestep.protocol.commits import make_commit, replay_mismatch
+from samestep.protocol.commits import make_commit, result_mismatch, state_check, state_mismatch
 from samestep.protocol.diagnosis import diagnose
 from samestep.protocol.history import History
 from samestep.protocol.layout import vote_heads
+from samestep.protocol.notices import closing_words, notices
 from samestep.protocol.ports import LeaderPort
-from samestep.protocol.recovery import latest_start, newest_checkpoint, slow_donor
+from samestep.protocol.recovery import latest_restore, newest_checkpoint, slow_donor
 from samestep.protocol.roll_call import RollCall
 from samestep.protocol.roster import Roster
 from samestep.protocol.saving import Saving
@@ -27,9 +44,12 @@ from samestep.protocol.watch import Watch
 
 class Leader:
     def __init__(self, port: LeaderPort, history: History, term: int) -> None:
-        self.roster = Roster(port.now())
-        view = history.view.number if history.view else 0
-        self.standing = Standing(term, 1, view, history.step_in_view, Task.WAIT)
+        view = history.view
+        self.roster = Roster(port.now(), view.policy if view else None)
+        restart = proofs.rank_to_restart(history)
+        self.standing = Standing(
+            term, 1, view.number if view else 0, history.step_in_view, Task.WAIT, restart=restart
+        )
         self._port, self._history = port, history
         self._watch, self._saving, self._balance = Watch(), Saving(history), Balance()
         self._tally = Tally(0, 0)
@@ -46,6 +66,9 @@ class Leader:
         self._ending: Farewell | None = None
         self._queued: list[Resize | Evaluation] = []
         self._halted: tuple[Halt, float] | None = None
+        self._nans_told = len(history.nans)
+        self._dispute = ""
+        self._proof: int | None = None  # The rank on whose work restored workers prove themselves.
 
     @property
     def wanted_machines(self) -> int:
@@ -66,11 +89,14 @@ class Leader:
 
     def beat(self, beat: Beat) -> None:
         agent, standing = beat.machine.id, self.standing
-        if farewell := self._history.farewells.get(agent) or self._missed_halt(beat):
+        if farewell := self._turned_away(beat):
             self._port.send(agent, farewell)
             return
+        arrived = agent not in self.roster.beats
         if not self.roster.hear(beat, self._port.now()):
             return
+        if arrived:
+            self._welcome(beat)
         view = self._history.view if beat.view != standing.view else None
         unwanted = self._saving.unwanted(beat, standing.step, self.roster.policy)
         self._port.send(agent, Briefing(standing, view, unwanted))
@@ -79,12 +105,19 @@ class Leader:
             self._stopping |= beat.stop
             if beat.exited and beat.view == standing.view:
                 self._exited.add(agent)
-        if beat.trouble and beat.view == standing.view and standing.task is not Task.WAIT:
+        # A beat of an older view may be a dead agent's, from before the program was changed.
+        current = beat.view == standing.view and standing.task is not Task.WAIT
+        if current and beat.trouble:
             self._abort = self._abort or beat.trouble
+        if current and beat.start is not None:
+            try:
+                self._agreement.hear(beat.machine, beat.start)
+            except Verdict as verdict:
+                self._ending = self._ending or verdict.farewell
         roll_done = self._roll.hear(beat)
         if beat.vote is not None:
             self.vote(beat.vote)
-        if self._abort or self._ending or roll_done:
+        if self._abort or self._ending or roll_done or self._may_admit:
             self._decide()
 
     def vote(self, vote: Vote) -> None:
@@ -115,12 +148,18 @@ class Leader:
         """A majority has the entry, and the history has applied it."""
         self._appending = False
         self._commit_us = round((self._port.now() - self._appended_at) * 1e6)
+        for text in notices(self._history, entry, self._nans_told):
+            self._port.warn(text)
+        self._nans_told = len(self._history.nans)
+        if isinstance(entry, Checkpoint | View):
+            self._saving.reconsider()
         match entry:
             case Commit():
                 self._pass(entry.step)
             case View():
                 self._seat()
                 self._say_farewell(entry.dismissed)
+                self._proof = proofs.rank_to_prove(entry, self.roster.beats)
                 self._open(entry.start)
                 self._tell_all(entry)
             case Halt():
@@ -129,9 +168,15 @@ class Leader:
                 self._halted = entry, self._port.now()
                 self._ending, self._stopping = None, False
                 self._call_roll("")
-            case Resize() | Evaluation():
-                pass
-            case _ if self.standing.task is not Task.WAIT:
+            case Break():
+                self._call_roll("the program left its loop", planned=True)
+            case Trial() if self._dispute:
+                reason = f"a restored worker is in doubt, since {self._dispute}"
+                self._port.warn(f"{reason}. The job replays from a checkpoint to settle it")
+                self._call_roll(reason)
+            case Trial():
+                self._call_roll("the self-test restores a worker", planned=True)
+            case Start() | Checkpoint() | Finish() if self.standing.task is not Task.WAIT:
                 self._announce(self._described(self.standing.step))
                 self._tell_all()
         self._decide()
@@ -161,8 +206,11 @@ class Leader:
         if self.standing.task is Task.WAIT or view is None:
             if self._roll.unanswered and not review:
                 return None
+            self._choose_policy()
             wanted = self.wanted_machines
             return self._roll.next_view(wanted, resize=self._resizing, stopping=self._stopping)
+        if self._may_admit and not self._abort:
+            return self._admit(view)
         entry = self._review(view) if review else None
         if entry is None and self._complete:
             entry = self._close_step(view)
@@ -170,42 +218,79 @@ class Leader:
             self._call_roll(self._abort)
         return entry
 
+    def _admit(self, view: View) -> Start | None:
+        """The members run one program. Once the ledger has it, their workers may get the state."""
+        if start := self._agreement.to_record():
+            return start
+        latest = latest_restore(self._history, self.roster.policy)
+        if view.source is not Source.LIVE and view.start > latest:
+            self._call_roll("the changed program must reproduce the last steps", planned=True)
+        else:
+            self._admitting = True
+            self._announce(replace(self.standing, admit=True))
+            self._tell_all()
+        return None
+
     def _close_step(self, view: View) -> Entry | None:
-        history, standing = self._history, self.standing
+        history, standing, tally = self._history, self.standing, self._tally
         step = standing.step
-        closing_replay = standing.task is Task.CLOSE and step < history.cursor
-        if closing_replay and self._recorded(step).state_sample != self._tally.state_sample:
-            raise Verdict(
-                Exit.NOT_REPRODUCIBLE,
-                f"step {step}: the state is not what it was when the step was committed. "
-                "Likely cause: the update that follows a commit has changed.",
-            )
-        self._saving.agreed(step)
         if standing.task is Task.FINISH:
             return None  # The tally still holds the votes that closed the job.
+        if mismatch := state_mismatch(self._recorded_state(step), tally):
+            raise proofs.refuted(history, step, mismatch, self._member_beats())
+        if self._must_save_first(view):
+            return None
         if standing.task is Task.CLOSE:
-            if standing.save:
-                return None
-            if history.start and step == history.start.limit != self.roster.policy.until:
+            if step == history.limit != self.roster.policy.until:
                 return Finish(step)
             raise Verdict(Exit.STOPPED, f"stopped at step {step}, with a checkpoint")
-        names = {spec.name for spec in self._tally.outcomes}
-        if len(names) < len(self._tally.outcomes) or not history.begun:
-            return None  # An inquiry will name the mismatch, or the initial checkpoint will come.
+        if len({spec.name for spec in tally.outcomes}) < len(tally.outcomes):
+            return None  # An inquiry will name the mismatch.
         commit = make_commit(
-            self._tally,
+            tally,
             history,
             slots=standing.slots,
             next_slots=self._next_slots(view),
             commit_us=self._commit_us,
             time=self._port.date(),
         )
-        if step == history.cursor:
+        recorded = self._recorded(step)
+        if recorded and (mismatch := result_mismatch(history, recorded, commit)):
+            raise proofs.refuted(history, step, mismatch, self._member_beats())
+        if step < history.cursor:
+            self._pass(step)
+            return None
+        if standing.task is Task.SKIP:
             return commit
-        if mismatch := replay_mismatch(history, self._recorded(step), commit, self._environments()):
-            raise Verdict(Exit.NOT_REPRODUCIBLE, mismatch)
-        self._pass(step)
-        return None
+        self._dispute = tally.dispute
+        return proofs.trial_of(commit, tally.dispute, history, self.roster.policy) or commit
+
+    def _must_save_first(self, view: View) -> bool:
+        """Whether a checkpoint of this step has yet to be written, and no fault may skip it."""
+        history, step = self._history, self.standing.step
+        names, lasting = self._tally.findings.names or (), self._lasting(step)
+        if step < history.cursor:
+            names, lasting = (), False
+        elif names or lasting or self._restores_all_next(view):
+            self._saving.insist(step, self.roster.beats, self._port.date(), names)
+        if self._saving.step != step:
+            return False
+        self._saving.agreed(step, state_check(self._tally), names, lasting=lasting)
+        if not self.standing.save:
+            self._announce(replace(self.standing, save=True))
+            self._tell_all()
+        return self._saving.essential
+
+    def _restores_all_next(self, view: View) -> bool:
+        """Whether all workers will end at the next step. Their successors replay from this one."""
+        history, policy = self._history, self.roster.policy
+        if self.standing.task is not Task.RUN or (
+            history.start and history.start.settings.stateless
+        ):
+            return False
+        tests_next = view.world_size == 1 and proofs.steps_to_self_test(history, policy) == 1
+        stops_next = self._stopping or policy.until == self.standing.step + 1
+        return (tests_next or stops_next) and self.standing.step + 1 != history.limit
 
     def _next_slots(self, view: View) -> int:
         """A planned resize rides in the commit before it, so every step's slots are fixed."""
@@ -220,41 +305,59 @@ class Leader:
     def _review(self, view: View) -> Entry | None:
         standing, policy = self.standing, self.roster.policy
         if self._exited >= self._members.keys():
-            if self._history.start is None:
-                raise Verdict(Exit.USAGE, "the program ended without calling `samestep.join`")
-            early = f"the program left its loop at step {standing.step}"
-            raise Verdict(Exit.FINISHED, "finished" if standing.task is Task.FINISH else early)
+            raise self._all_exited()
         needed = view.machines + (view.donors if standing.step == view.start else ())
         # A machine whose workers have exited may still owe another the state.
         owing = standing.step == view.start and not self._exited.issuperset(view.needy)
         for machine in needed:
             if (owing or machine.id not in self._exited) and self.roster.lost(machine):
                 self._abort = self._abort or f"the machine at {machine.address} went silent"
-        # A late beat may be a dead agent's, from before the program was changed.
-        beats = [beat for beat in self._member_beats() if beat.view == view.number]
         self._resizing = self.roster.should_resize(view.machines, self.wanted_machines)
-        if start := start_to_record(self._history, beats, len(self._members)):
-            return start
-        if checkpoint := self._saving.review(view, self.roster.beats, self._port.date()):
+        if checkpoint := self._saving.review(view, self.roster.beats, policy, self._port.date()):
             return checkpoint
+        latest = latest_restore(self._history, policy)
         if standing.replayed and newest_checkpoint(
-            self._history, self.roster.beats, standing.step + 1, latest_start(self._history, policy)
+            self._history, self.roster.beats, standing.step + 1, latest
         ):
             self._abort = self._abort or "a machine came with a later checkpoint"
         if standing.step == view.start and (slow := slow_donor(view, self.roster.beats)):
             self._abort = self._abort or f"the disk of {slow.address} is slow to read a checkpoint"
         if self._abort or (self._complete and self._saving.step is not None and standing.save):
             return None
-        beats = [beat for beat in beats if beat.heard >= (standing.term, self._opened_serial)]
+        opened = standing.term, self._opened_serial
+        beats = [beat for beat in self._member_beats() if beat.heard >= opened]
         everyone = len(beats) == len(self._members)
+        left = any(beat.left for beat in beats) and not any(beat.looping for beat in beats)
+        if everyone and left and not standing.last:
+            if standing.replayed:
+                what = "the program left its loop, where it had gone on before"
+                raise proofs.refuted(self._history, standing.step, what, beats)
+            return Break(standing.step, self._port.date())
         if everyone and all(beat.idle for beat in beats):
             self._inquire(beats)
-        if miss := self._watch.review(beats, policy, everyone=everyone):
+        cold = view.source is not Source.LIVE
+        if miss := self._watch.review(beats, policy, everyone=everyone, cold=cold):
             self._abort = miss.reason
             for beat in beats:
                 if not set(beat.busy).isdisjoint(miss.evict):
                     self._port.send(beat.machine.id, Evict(view.number, miss.evict))
         return None
+
+    def _all_exited(self) -> Verdict:
+        history, standing = self._history, self.standing
+        if history.start is None:
+            return Verdict(Exit.USAGE, "the program ended without calling `samestep.join`")
+        if standing.task is Task.FINISH:
+            return Verdict(Exit.FINISHED, closing_words(history))
+        if standing.replayed:
+            return Verdict(
+                Exit.USAGE,
+                f"the program ended outside its loop, with the state of step {standing.step} and "
+                f"not of step {history.cursor}. To read a job's state, use `samestep.load_state`",
+            )
+        return Verdict(
+            Exit.FINISHED, f"the program ended outside its loop, at step {standing.step}"
+        )
 
     def _inquire(self, beats: list[Beat]) -> None:
         standing = self.standing
@@ -271,6 +374,8 @@ class Leader:
         """The step is saved, or its replay has matched."""
         self._watch.passed(self._port.now() - self._opened_at, self.roster.policy)
         self.roster.forgive()
+        if self.standing.task is Task.RUN:
+            self._proof = None
         self._balance.learn(self._tally.arrivals)
         if self._resizing and step + 1 == self._history.cursor:
             self._announce(replace(self.standing, step=step + 1))
@@ -293,7 +398,7 @@ class Leader:
     def _described(self, step: int) -> Standing:
         """The standing for this step, given all that the ledger now holds."""
         history = self._history
-        if history.start is not None and step == history.start.limit:
+        if step == history.limit:
             task = Task.FINISH if history.finished else Task.CLOSE
         elif self._closing:
             task = Task.CLOSE
@@ -301,27 +406,41 @@ class Leader:
             task = Task.SKIP if history.skips(step) else Task.RUN
         if task in (Task.CLOSE, Task.FINISH) or not history.begun:
             self._saving.insist(step, self.roster.beats, self._port.date())
-        replayed = step < history.cursor
+        recorded, vouched = self._recorded(step), proofs.vouched(history, step)
+        testing = proofs.steps_to_self_test(history, self.roster.policy) is not None
         return Standing(
             self.standing.term,
             0,
             history.view.number if history.view else 0,
             step,
             task,
-            slots=self._recorded(step).slots if replayed else history.slots,
-            replayed=replayed,
-            start_digest=history.start_digest,
+            slots=recorded.slots if recorded else history.slots,
+            replayed=step < history.cursor,
+            admit=self._admitting,
             save=self._saving.step == step,
             shares=self._balance.shares,
+            check=testing or self._lasting(step) or self._recorded_state(step) is not None,
+            # A pass that evaluated may have acted on the sums, so it is never one to skip.
+            pass_done=step < history.checked and step + 1 not in history.evaluations,
+            last=step == history.limit,
+            vouched=vouched,
+            proof=None if vouched else self._proof,
         )
 
-    def _call_roll(self, reason: str, *, resize: bool = False) -> None:
+    def _call_roll(self, reason: str, *, resize: bool = False, planned: bool = False) -> None:
         self._resizing, self._abort = resize, ""
         self._tally = Tally(0, 0)
         self._saving.cancel()
-        self._announce(replace(self.standing, task=Task.WAIT, save=False, inquire=False))
+        waiting = replace(self.standing, task=Task.WAIT, save=False, inquire=False)
+        self._announce(replace(waiting, restart=proofs.rank_to_restart(self._history)))
         self._roll = RollCall(
-            self._port, self._history, self.roster, self._members, self.standing, reason
+            self._port,
+            self._history,
+            self.roster,
+            self._members,
+            self.standing,
+            reason,
+            planned=planned,
         )
         self._tell_all()
 
@@ -332,6 +451,31 @@ class Leader:
         briefing = Briefing(self.standing, view)
         for agent in self.roster.beats:
             self._port.send(agent, briefing)
+
+    def _turned_away(self, beat: Beat) -> Farewell | None:
+        history = self._history
+        if history.job and beat.job not in (0, history.job):
+            return Farewell(Exit.USAGE, _foreign_folder(beat, f"is that of job {history.job:x}"))
+        return history.farewells.get(beat.machine.id) or self._missed_halt(beat)
+
+    def _welcome(self, beat: Beat) -> None:
+        view = self._history.view
+        if beat.job and view is None:
+            # Only a halt is sure to be the current leader's word, and not a deposed one's.
+            self._ending = Farewell(Exit.USAGE, _foreign_folder(beat, "is empty"))
+        if beat.policy == self.roster.policy:
+            return
+        if self.standing.task is Task.WAIT:
+            self._choose_policy()
+        elif not beat.enlisted:
+            self._port.warn(
+                f"the agent at {beat.machine.home} was started with other options than the "
+                "running job, whose own stay in force. To change them, stop the job and resume it"
+            )
+
+    def _choose_policy(self) -> None:
+        view = self._history.view
+        self.roster.choose_policy(view.policy if view else None, self._members)
 
     def _missed_halt(self, beat: Beat) -> Farewell | None:
         """An agent that began before the halt is no request to resume, though unheard by then."""
@@ -355,7 +499,17 @@ class Leader:
         self._world = view.world_size if view else 0
         self._balance.seat(view.machines if view else ())
         self._exited.clear()
-        self._resizing = False
+        self._agreement = Agreement(self._history, self._members)
+        self._resizing = self._admitting = False
+
+    @property
+    def _may_admit(self) -> bool:
+        waiting = self.standing.task is Task.WAIT
+        return self._agreement.complete and not self._admitting and not waiting
+
+    def _lasting(self, step: int) -> bool:
+        every = self.roster.policy.keep_every
+        return every is not None and step > 0 and step % every == 0
 
     @property
     def _complete(self) -> bool:
@@ -364,10 +518,24 @@ class Leader:
     def _member_beats(self) -> list[Beat]:
         return [self.roster.beats[agent] for agent in self._members if agent in self.roster.beats]
 
-    def _environments(self) -> list[dict[str, str]]:
-        return [beat.start.environment for beat in self._member_beats() if beat.start]
-
-    def _recorded(self, step: int) -> Commit:
+    def _recorded(self, step: int) -> Commit | None:
+        """What the ledger holds of this step's results: its commit, or its trial's."""
+        if step >= self._history.cursor:
+            return self._history.trial.commit if self._history.trial else None
         commit = self._port.read(self._history.commit_index(step))
         assert isinstance(commit, Commit)
         return commit
+
+    def _recorded_state(self, step: int) -> StateCheck | None:
+        if step == self._history.checked and self._history.last_check:
+            return self._history.last_check
+        entries = self._recorded(step), self._history.checkpoints.get(step)
+        return next((each.state for each in entries if each and each.state), None)
+
+
+def _foreign_folder(beat: Beat, ledger: str) -> str:
+    return (
+        f"the folder {beat.machine.home} belongs to job {beat.job:x}, but the coordinators' ledger "
+        f"{ledger}. Resume that job with its own coordinators or --checkpoint-dir, or give this "
+        "one new folders"
+    )

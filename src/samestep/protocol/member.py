@@ -32,6 +32,7 @@ from samestep.core.messages import (
 )
 from samestep.core.spec import Name
 from samestep.core.worker_messages import (
+    Began,
     Committed,
     Contribution,
     Crashing,
@@ -39,6 +40,8 @@ from samestep.core.worker_messages import (
     Done,
     FromWorker,
     Joined,
+    Leaving,
+    Left,
     Unhurried,
     Waiting,
 )
@@ -63,7 +66,8 @@ class Member:
         self.place: int | None = None  # None for a spare.
         self.standing = Standing(0, 0, 0, 0, Task.WAIT)
         self.step = 0
-        self._port, self._me, self._policy = port, me, policy
+        self.policy = policy  # Its own, until a view brings the job's.
+        self._port, self._me, self._own_policy = port, me, policy
         self._errands = Errands(port, self.crew, me.id)
         self._layout: Layout | None = None
         self._attempt: Attempt | None = None
@@ -76,7 +80,7 @@ class Member:
         self._failure: Farewell | None = None
         self._saving: tuple[int, int] | None = None
         self._saved: Saved | None = None
-        self._stop = self._was_idle = False
+        self._stop = self._was_idle = self._enlisted = False
         self._slow_disk = False  # It stays set, so that slow disks cannot take turns for ever.
         self._moved_at = self._beat_at = port.now()
 
@@ -84,9 +88,9 @@ class Member:
 
     def tick(self) -> None:
         """Call at least twice per heartbeat."""
-        if self._healer is not None and self._healer.reading_s > self._policy.deadline_s:
+        if self._healer is not None and self._healer.reading_s > self.policy.deadline_s:
             self._slow_disk = True
-        due = self._port.now() - self._beat_at >= self._policy.beat_s
+        due = self._port.now() - self._beat_at >= min(self.policy.beat_s, self._own_policy.beat_s)
         if due or (self._idle() and not self._was_idle):
             self.beat()
 
@@ -99,9 +103,10 @@ class Member:
         self._beats += 1
         seats, attempt, idle = self.crew.seats, self._attempt, self._idle()
         waited_s = self._waited_s() if any(seat.blocked for seat in seats) else 0.0
+        starting = [seat for seat in seats if seat.start is None]
         return Beat(
             self._me,
-            self._policy,
+            self._own_policy,
             self._beats,
             heard=(self.standing.term, self.standing.serial),
             view=self.view.number if self.view else 0,
@@ -112,7 +117,7 @@ class Member:
             unreachable=tuple(self._unreachable),
             failure=self._failure,
             busy=tuple(seat.rank for seat in seats if seat.busy),
-            starting=any(seat.start is None for seat in seats),
+            starting=bool(starting),
             waited_s=waited_s,
             idle=idle,
             stall=attempt.stall() if attempt and idle and self.standing.inquire else None,
@@ -120,9 +125,17 @@ class Member:
             saved=self._saved,
             exited=bool(seats) and not self._failure and all(seat.exited for seat in seats),
             stop=self._stop,
-            unhurried=any(seat.unhurried or seat.ask for seat in seats if not seat.exited),
+            unhurried=any(seat.unhurried_work for seat in seats),
             slow_disk=self._slow_disk,
             job=self._port.disk.job,
+            enlisted=self._enlisted,
+            preparing=bool(starting) and all(seat.first for seat in starting),
+            holders=sum(seat.proven for seat in seats),
+            unproven=next((seat.rank for seat in seats if seat.needs_witness or seat.exited), None),
+            cut_short=tuple(self.crew.cut_short),
+            rewind=self.crew.rewind,
+            left=any(seat.left for seat in seats),
+            looping=any(seat.passed and not seat.left for seat in seats),
         )
 
     def request_stop(self) -> None:
@@ -173,13 +186,18 @@ class Member:
                 return
             self._enter(view)
         self.standing = standing
+        self._enlisted |= standing.view == old.view and standing.step > old.step
+        for seat in self.crew.seats:
+            if seat.rank == standing.restart and seat.step is not None:
+                self.crew.replace(seat)
         if relay:
             self._relay(standing)
         attempt = self._attempt
         if attempt is not None and attempt.vote is not None and standing.step == self.step + 1:
             self._commit(attempt, replayed=old.replayed)
         self._advance()
-        if standing.task is Task.WAIT or standing.inquire:
+        awaited = standing.view != old.view and self.crew.start is not None  # See `Agreement`.
+        if standing.task is Task.WAIT or standing.inquire or awaited:
             self.beat()
 
     def _relay(self, standing: Standing) -> None:
@@ -194,7 +212,7 @@ class Member:
         continuous = last == view.number - 1
         if not continuous or view.start != self.step or view.source is Source.FRESH:
             self._earlier = {}
-        self.view, self._layout = view, None
+        self.view, self._layout, self.policy = view, None, view.policy or self.policy
         self.place = view.machines.index(self._me) if self._me in view.machines else None
         self._trouble, self._unreachable = "", set()
         self._port.network.enter(view)
@@ -210,6 +228,9 @@ class Member:
         passed = [seat for seat in self.crew.seats if seat.run and seat.run.done]
         for seat in passed:
             attempt.deliver(seat)
+            ran = seat.run is not None and seat.run.assignment.task is Task.RUN
+            seat.passed = seat.in_pass = ran
+            seat.proofs_due = max(seat.proofs_due - ran, 0)
             seat.step, seat.run = self.step + 1, None
         self._earlier = {}
         self._begin(self.step + 1)  # First, so that the workers get their buffers back.
@@ -232,8 +253,6 @@ class Member:
             return
         if self.place is None and self.step != standing.step:
             self._begin(standing.step)
-        start = self.crew.start
-        agreed = start is not None and start.digest == standing.start_digest
         if self._healer is None:
             self._healer = self._make_healer(view)
         if standing.save and self._saving != (view.number, self.step):
@@ -241,7 +260,7 @@ class Member:
             if self._me in checkpoint_writers(view):
                 self._save(self._healer, view.number, self.step)
         try:
-            self._healer.advance(admit=agreed)
+            self._healer.advance(admit=standing.admit)
         except Verdict as verdict:
             self.fail(verdict)
             return
@@ -270,15 +289,18 @@ class Member:
         healer.give(lambda state: self._port.disk.save(step, state, written))
 
     def _run(self, view: View, place: int) -> None:
-        standing = self.standing
+        standing, witness = self.standing, self._me == view.donors[0]
+        if standing.admit and not self.crew.can_prove(standing, witness=witness):
+            self._abort("a restored worker has no witness")
+            return
         if self._layout is None or self._layout.slots != standing.slots:
             self._layout = Layout(view, place, standing.slots)
         layout, attempt = self._layout, self._attempt
         if attempt is None:
             layout.share_out(standing.shares)
             attempt = Attempt(self._port, self.crew, layout, self.step, self._earlier, self.fail)
-        check_all = standing.save or self.step - view.start < FULLY_CHECKED_STEPS
-        for seat in self.crew.assign(self.step, standing, check_all=check_all):
+        thorough = standing.save or self.step - view.start < FULLY_CHECKED_STEPS
+        for seat in self.crew.assign(self.step, standing, thorough=thorough, witness=witness):
             attempt.began(seat)
         if self._attempt is None:
             self._attempt = attempt
@@ -349,6 +371,17 @@ class Member:
             case Contribution() | Waiting() | Done():
                 if seat.run is not None and seat.run.note(message, data) and self._attempt:
                     self._attempt.from_body(seat, message, data)
+            case Began():
+                seat.in_pass = False
+            case Leaving():
+                seat.leaving = message
+                if seat.donating and not message.can_donate:
+                    seat.donating = False
+                    self._ask_another_donor()
+            case Left():
+                seat.left, seat.in_pass = True, False
+                if all(each.left or not each.passed for each in self.crew.seats):
+                    self.beat()
             case Joined():
                 self._joined(seat, message)
             case Donation():
@@ -363,6 +396,11 @@ class Member:
                 seat.ask = None
             case Crashing():
                 seat.last_words = message
+
+    def _ask_another_donor(self) -> None:
+        if self._healer is not None:
+            self._healer.ask_again()
+            self._advance()
 
     def _joined(self, seat: Seat, message: Joined) -> None:
         first = self.crew.start is None

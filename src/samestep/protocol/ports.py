@@ -27,6 +27,9 @@ class LeaderPort(Protocol):
 
     def read(self, index: int) -> Entry: ...
 
+    def warn(self, text: str) -> None:
+        """Tells the user."""
+
 
 class Network(Protocol):
     def to_leader(self, message: ToLeader) -> None:

@@ -25,6 +25,18 @@ def latest_start(history: History, policy: Policy) -> int:
     return history.cursor if bound is None else min(bound, history.cursor)
 
 
+def latest_restore(history: History, policy: Policy) -> int:
+    """The last step at which every worker may be a restored one, and still prove itself."""
+    ended = history.cursor == history.limit and history.cursor in history.checkpoints
+    if ended and not history.edited:
+        provable = history.cursor  # The last pass has ended, and nothing more will be computed.
+    elif history.start is not None and history.start.settings.stateless:
+        provable = history.last_run
+    else:
+        provable = history.provable
+    return min(latest_start(history, policy), max(provable, history.origin))
+
+
 def newest_checkpoint(
     history: History, beats: Mapping[int, Beat], first: int, last: int
 ) -> tuple[Checkpoint, list[Machine]] | None:
@@ -64,20 +76,19 @@ def plan_recovery(
         needy = tuple(machine.id for machine in machines if machine.id not in ids)
         return Recovery(start, source, digest, tuple(have[:_MAX_DONORS]), needy)
 
-    last = latest_start(history, policy)
-    # Until the initial state is in the ledger, nobody can tell whose it is.
-    old = {each.id for each in history.view.machines} if history.view and history.begun else set()
-    held = {each: beats[each.id].holds for each in machines if each.id in old}
-    live = max((step for step in held.values() if step is not None and step <= last), default=-1)
+    last = latest_restore(history, policy)
+    live, holders = _live_state(history, machines, beats, policy)
     stateless = history.start is not None and history.start.settings.stateless
     if found := newest_checkpoint(history, beats, max(live + 1, last if stateless else 0), last):
         checkpoint, keepers = found
         return plan(checkpoint.step, Source.CHECKPOINT, checkpoint.digest, keepers)
-    initial = history.checkpoints.get(0) if history.cursor else None
+    # Version 0.2 recorded no code, and may have written the same state as other bytes.
+    comparable = history.cursor and history.first_start and history.first_start.code
+    initial = history.checkpoints.get(0) if comparable else None
     if live >= 0:
         # A live state of step 0 may be a fresh one that nobody has compared with the ledger yet.
         expected = initial.digest if initial and live == 0 else None
-        return plan(live, Source.LIVE, expected, [each for each in held if held[each] == live])
+        return plan(live, Source.LIVE, expected, holders)
     if stateless:
         return plan(last, Source.FRESH, None, [machines[0]])
     if patient and history.cursor:
@@ -90,3 +101,24 @@ def plan_recovery(
             "they cannot be replayed here. Bring a checkpoint back, or fork again.",
         )
     return plan(0, Source.FRESH, initial.digest if initial else None, [machines[0]])
+
+
+def _live_state(
+    history: History, machines: Sequence[Machine], beats: Mapping[int, Beat], policy: Policy
+) -> tuple[int, list[Machine]]:
+    """The latest step whose state may be copied from live workers, and who has it. Or else -1."""
+    view, trial = history.view, history.trial
+    # Until the initial state is in the ledger, nobody can tell whose it is.
+    if view is None or not history.begun or (trial and trial.whole_job and not history.trial_begun):
+        return -1, []
+    old = {each.id for each in view.machines}
+    answers = [beats[each.id] for each in machines if each.id in old]
+    last = latest_start(history, policy)
+    steps = [beat.holds for beat in answers if beat.holds is not None and beat.holds <= last]
+    live = max(steps, default=-1)
+    holding = [beat for beat in answers if beat.holds == live]
+    # A lone survivor may have drifted since the last check, and no other rank could show it.
+    alone = view.world_size > 1 and sum(beat.holders for beat in holding) < 2
+    if any(beat.rewind for beat in answers) or (alone and live > history.checked + 1):
+        return -1, []
+    return live, [beat.machine for beat in holding]

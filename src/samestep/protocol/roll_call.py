@@ -6,10 +6,11 @@ that it claims to hold is still the one that it holds when the view arrives.
 
 from collections.abc import Mapping
 
-from samestep.core.entries import Machine, View
+from samestep.core.entries import Machine, Source, View
 from samestep.core.errors import Exit
 from samestep.core.messages import Beat, Standing
 from samestep.protocol.history import History, first_job_id
+from samestep.protocol.layout import ranks_by_place
 from samestep.protocol.ports import LeaderPort
 from samestep.protocol.recovery import plan_recovery
 from samestep.protocol.roster import Roster
@@ -17,7 +18,10 @@ from samestep.protocol.tally import Verdict
 
 
 class RollCall:
-    """`standing` is the one that announces it, and `reason` says why the last view ended."""
+    """`standing` is the one that announces it, and `reason` says why the last view ended.
+
+    It is `planned` if that was no fault.
+    """
 
     def __init__(
         self,
@@ -27,11 +31,13 @@ class RollCall:
         members: Mapping[int, Machine],
         standing: Standing,
         reason: str,
+        *,
+        planned: bool = False,
     ) -> None:
         self.unanswered = {agent for agent, each in members.items() if not roster.lost(each)}
         self.waiting_for = ""
         self._port, self._history, self._roster, self._members = port, history, roster, members
-        self._standing, self._reason = standing, reason
+        self._standing, self._reason, self._planned = standing, reason, planned
         self._tenants = {each.home: agent for agent, each in members.items()}
         self._began_at = port.now()
         self._staffed_at: float | None = None
@@ -78,6 +84,21 @@ class RollCall:
             reason=self._full_reason(),
             time=date,
             job=self._history.job or first_job_id(machines, date),
+            policy=roster.policy,
+            planned=self._planned and all(each.id in roster.beats for each in old),
+            cut_short=self._cut_short()
+            if recovery.source is Source.LIVE and recovery.start
+            else (),
+        )
+
+    def _cut_short(self) -> tuple[int, ...]:
+        """A machine that is lost cannot say how far its ranks had come, so all of them count."""
+        view, beats = self._history.view, self._roster.beats
+        assert view is not None
+        return tuple(
+            rank
+            for machine, ranks in zip(view.machines, ranks_by_place(view), strict=True)
+            for rank in (beats[machine.id].cut_short if machine.id in beats else ranks)
         )
 
     def _settled(self) -> bool:

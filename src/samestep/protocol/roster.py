@@ -15,9 +15,9 @@ _BENCH_TIMEOUTS = 30  # Trying a bad link again costs two time-outs, so it must 
 
 
 class Roster:
-    def __init__(self, now: float) -> None:
+    def __init__(self, now: float, policy: Policy | None = None) -> None:
         self.beats: dict[int, Beat] = {}  # Each live agent's latest.
-        self.policy = Policy(machines=1)  # The newest agent's.
+        self.policy = policy or Policy(machines=1)
         self._heard_at: dict[int, float] = {}
         self._tenants: dict[str, int] = {}
         self._began_at = self._arrival_at = self._now = now
@@ -34,9 +34,17 @@ class Roster:
         if last is None:
             self.forget(self._tenants.get(machine.home, machine.id))
             self._tenants[machine.home] = machine.id
-            self.policy, self._arrival_at = beat.policy, now
+            self._arrival_at = now
         self.beats[machine.id], self._heard_at[machine.id] = beat, now
         return True
+
+    def choose_policy(self, recorded: Policy | None, members: Iterable[int]) -> None:
+        """The ledger's holds while a member lives. Otherwise new agents are resuming the job."""
+        asked = Counter(beat.policy for beat in self.beats.values() if not beat.enlisted)
+        if recorded and (not asked or any(agent in self.beats for agent in members)):
+            self.policy = recorded
+        elif asked:
+            self.policy = max(asked, key=lambda each: (asked[each], each.machines))
 
     @property
     def known(self) -> set[int]:

@@ -1,4 +1,4 @@
-"""When to checkpoint, and when a checkpoint counts.
+"""When to checkpoint, when a checkpoint counts, and which ones may go.
 
 One counts once a machine has synced it and the ranks' votes have shown that they all had that
 state. The initial one is rank 0's by definition, so it needs no votes.
@@ -6,7 +6,7 @@ state. The initial one is rank 0's by definition, so it needs no votes.
 
 from collections.abc import Mapping
 
-from samestep.core.entries import Checkpoint, Policy, View
+from samestep.core.entries import Checkpoint, Policy, StateCheck, View
 from samestep.core.errors import Exit
 from samestep.core.messages import Beat
 from samestep.protocol.history import History
@@ -17,10 +17,14 @@ from samestep.protocol.tally import Verdict
 class Saving:
     def __init__(self, history: History) -> None:
         self.step: int | None = None  # The checkpoint that is being written.
+        self.essential = False  # The job cannot go on, or end, without it.
         self._history = history
-        self._essential = self._agreed = False
+        self._agreed = self._lasting = False
+        self._state: StateCheck | None = None
+        self._names: tuple[str, ...] = ()
         self._tried_at = 0.0
         self._synced_at: float | None = None  # When the first copy was.
+        self._kept: set[int] | None = None
 
     def due(self, policy: Policy, date: float) -> bool:
         newest = self._history.checkpoints.get(max(self._history.checkpoints, default=0))
@@ -28,14 +32,22 @@ class Saving:
         return self.step is None and abs(date - last) >= policy.checkpoint_every_s
 
     def begin(self, step: int, date: float, *, essential: bool) -> None:
-        """`essential` if the job cannot go on, or end, without it."""
-        self.step, self._essential, self._tried_at = step, essential, date
+        self.step, self.essential, self._tried_at = step, essential, date
         self._agreed, self._synced_at = step == 0, None
+        self._state, self._names, self._lasting = None, (), False
 
-    def insist(self, step: int, beats: Mapping[int, Beat], date: float) -> None:
-        """Begins an essential checkpoint, unless the ledger names one and a machine has it."""
+    def insist(
+        self, step: int, beats: Mapping[int, Beat], date: float, names: tuple[str, ...] = ()
+    ) -> None:
+        """Makes a checkpoint essential, unless the ledger has it, so named, and a machine too."""
         known = self._history.checkpoints.get(step)
-        if known is None or not any((step, known.digest) in each.files for each in beats.values()):
+        if self.step == step:
+            self.essential = True
+        elif (
+            known is None
+            or not set(names) <= set(known.names)
+            or not any((step, known.digest) in each.files for each in beats.values())
+        ):
             self.begin(step, date, essential=True)
 
     def cancel(self) -> None:
@@ -43,15 +55,33 @@ class Saving:
         if self.step is not None:
             self.step, self._tried_at = None, 0.0
 
-    def agreed(self, step: int) -> None:
-        self._agreed |= step == self.step
+    def agreed(
+        self, step: int, state: StateCheck | None, names: tuple[str, ...], *, lasting: bool
+    ) -> None:
+        """Every rank has voted on this step."""
+        if step == self.step:
+            self._agreed, self._state, self._names, self._lasting = True, state, names, lasting
+
+    def reconsider(self) -> None:
+        """Call when the ledger has gained an entry that may change which checkpoints are kept."""
+        self._kept = None
 
     def unwanted(self, beat: Beat, step: int, policy: Policy) -> tuple[tuple[int, int], ...]:
-        oldest = min(sorted(self._history.checkpoints)[-policy.keep_checkpoints :], default=0)
-        kept = 0, self._history.origin
-        return tuple(f for f in beat.files if f[0] < min(step, oldest) and f[0] not in kept)
+        """Those of an agent's files that may go, now that the job has come to `step`."""
+        known = self._history.checkpoints
+        if self._kept is None:
+            self._kept = kept_steps(self._history, policy)
+        return tuple(
+            (at, digest)
+            for at, digest in beat.files
+            if 0 < at < step
+            and at != self.step
+            and (at not in self._kept or known[at].digest != digest)
+        )
 
-    def review(self, view: View, beats: Mapping[int, Beat], date: float) -> Checkpoint | None:
+    def review(
+        self, view: View, beats: Mapping[int, Beat], policy: Policy, date: float
+    ) -> Checkpoint | None:
         """The entry to append, once each writer has answered or is late. Raises `Verdict`."""
         if self.step is None or not self._agreed:
             return None
@@ -63,7 +93,7 @@ class Saving:
             if not digests:
                 return None
             self._synced_at = date if self._synced_at is None else self._synced_at
-            if abs(date - self._synced_at) < next(iter(beats.values())).policy.deadline_s:
+            if abs(date - self._synced_at) < policy.deadline_s:
                 return None  # After that, a disk that hangs must not hold up the job.
         step, self.step = self.step, None
         if len(digests) > 1:
@@ -71,16 +101,27 @@ class Saving:
                 Exit.NOT_REPRODUCIBLE,
                 f"step {step}: the ranks that saved a checkpoint had different states",
             )
-        known = self._history.checkpoints.get(step)
-        if known and digests - {known.digest}:
-            raise Verdict(
-                Exit.NOT_REPRODUCIBLE,
-                f"step {step}: the state is not what it was when this step was last checkpointed",
-            )
-        if not digests and self._essential:
+        if not digests and self.essential:
             raise Verdict(
                 Exit.FAILED,
                 f"no machine could save the checkpoint of step {step}: {answers[0].error}. "
                 "Every commit is safe. Make room, and run the same command again.",
             )
-        return Checkpoint(step, digests.pop(), date) if digests else None
+        if not digests:
+            return None
+        old = self._history.checkpoints.get(step) or Checkpoint(step, 0, date)
+        names, lasting = self._names or old.names, self._lasting or old.lasting
+        return Checkpoint(step, digests.pop(), date, self._state or old.state, names, lasting)
+
+
+def kept_steps(history: History, policy: Policy) -> set[int]:
+    """The checkpoints that are not pruned."""
+    steps = sorted(history.checkpoints)
+
+    def newest_up_to(bound: int) -> list[int]:
+        return [step for step in steps if step <= bound][-1:]
+
+    kept = {history.origin, *steps[-policy.keep_checkpoints :], *history.named.values()}
+    kept.update(step for step in steps if history.checkpoints[step].lasting)
+    kept.update(step for nan in history.nans for step in newest_up_to(nan.sound))
+    return kept.union(newest_up_to(history.provable)).intersection(steps)

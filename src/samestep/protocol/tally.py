@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Timing
 from samestep.core.errors import Exit
-from samestep.core.messages import Farewell, Outcome, Vote
+from samestep.core.messages import Farewell, Findings, Outcome, Vote
 from samestep.core.spec import Spec, label
 
 
@@ -21,25 +21,19 @@ class Tally:
         self.view, self.step = view, step
         self.machines: set[int] = set()
         self.outcomes: dict[Spec, Outcome] = {}
-        self.state_sample = 0
+        self.findings = Findings()
+        self.checked = True  # Whether every rank so far has digested its state.
+        self.dispute = ""
         self.timing: Timing | None = None
         self.arrivals: dict[int, list[float]] = {}
-        self._state: dict[str, tuple[int, int]] = {}
+        self._ranks: dict[str, int] = {}
 
     def add(self, vote: Vote) -> None:
         """Ignores a vote from another attempt. Raises `Verdict` if it contradicts the others."""
         if (vote.view, vote.step) != (self.view, self.step):
             return
-        for key, (digest, rank) in vote.state.items():
-            known, witness = self._state.setdefault(key, (digest, rank))
-            if known != digest:
-                raise Verdict(
-                    Exit.NOT_REPRODUCIBLE,
-                    f"step {self.step}: the state's key {key!r} differs between rank "
-                    f"{min(rank, witness)} and rank {max(rank, witness)}. The state must be the "
-                    "same on all ranks and change only in the loop, after a commit. Is something "
-                    "that the update depends on, such as an optimizer, missing from `state`?",
-                )
+        if vote.findings != self.findings:
+            self._merge(vote.findings, vote.ranks)
         for outcome in vote.outcomes:
             if self.outcomes.setdefault(outcome.spec, outcome).checksum != outcome.checksum:
                 raise Verdict(
@@ -49,8 +43,16 @@ class Tally:
                 )
         self.machines.update(vote.machines)
         self.arrivals.update(vote.arrivals)
-        self.state_sample = vote.state_sample
+        self.checked &= vote.checked
+        self.dispute = self.dispute or vote.dispute
         self.timing = _slower(self.timing, vote.timing) if self.timing else vote.timing
+
+    def add_rank(self, findings: Findings, timing: Timing) -> None:
+        """Adds what one worker found. Its rank is in `timing`."""
+        filled = [name for name in ("state", "work") if getattr(findings, name)]
+        filled += ["names"] * (findings.names is not None)
+        ranks, checked = dict.fromkeys(filled, timing.slowest_rank), bool(findings.state)
+        self.add(Vote(self.view, self.step, (), (), findings, ranks, timing, checked))
 
     def vote(self) -> Vote:
         return Vote(
@@ -58,11 +60,45 @@ class Tally:
             self.step,
             tuple(self.machines),
             tuple(self.outcomes.values()),
-            self._state,
-            self.state_sample,
+            self.findings,
+            self._ranks,
             self.timing or Timing(),
+            self.checked,
+            self.dispute,
             self.arrivals,
         )
+
+    def _merge(self, theirs: Findings, ranks: dict[str, int]) -> None:
+        def between(field: str) -> str:
+            return "between rank {} and rank {}".format(*sorted((self._ranks[field], ranks[field])))
+
+        ours = self.findings
+        if key := _differing(ours.state, theirs.state):
+            raise Verdict(
+                Exit.NOT_REPRODUCIBLE,
+                f"step {self.step}: the state's key {key!r} differs {between('state')}. The state "
+                "must be the same on all ranks and change only in the loop, after a commit. Is "
+                "something that the update depends on, such as an optimizer, missing from `state`?",
+            )
+        if None not in (ours.names, theirs.names) and ours.names != theirs.names:
+            raise Verdict(
+                Exit.USAGE,
+                f"step {self.step - 1}: the calls of `job.checkpoint` differ {between('names')}. "
+                "Make the same calls on every rank, so that no fault can skip one.",
+            )
+        if key := _differing(ours.work, theirs.work):
+            self.dispute = f"the same slots' key {key!r} differs {between('work')}"
+        self._ranks = ranks | self._ranks
+        self.findings = Findings(
+            ours.state or theirs.state,
+            ours.nans or theirs.nans,
+            theirs.names if ours.names is None else ours.names,
+            ours.work | theirs.work,
+        )
+
+
+def _differing(ours: dict[str, int], theirs: dict[str, int]) -> str | None:
+    return next((key for key, digest in theirs.items() if ours.get(key, digest) != digest), None)
 
 
 def _slower(a: Timing, b: Timing) -> Timing:

@@ -12,6 +12,9 @@ from samestep.core.messages import Beat
 from samestep.core.spec import spell
 
 _STARTING_GRACE_S = 10.0  # For imports, which no deadline for a step allows for.
+_PREPARING_DEADLINES = (
+    30  # Before a run's first step, a rank may be downloading or converting data.
+)
 
 
 class Miss(NamedTuple):
@@ -26,8 +29,13 @@ class Watch:
         self._blamed: set[int] = set()
         self._excused_s = 0.0
 
-    def review(self, beats: Sequence[Beat], policy: Policy, *, everyone: bool) -> Miss | None:
-        """`beats` are those that reflect the current step; `everyone` if each member's does."""
+    def review(
+        self, beats: Sequence[Beat], policy: Policy, *, everyone: bool, cold: bool
+    ) -> Miss | None:
+        """`beats` are those that reflect the current step; `everyone` if each member's does.
+
+        `cold` if no live worker had the state that this view began with.
+        """
         waited_s = max((beat.waited_s for beat in beats), default=0.0)
         # The time spent waiting for unhurried work must not count against the step after it.
         if waited_s < self._excused_s or any(beat.unhurried for beat in beats):
@@ -38,12 +46,12 @@ class Watch:
         self.waiting_for = (
             f"ranks {spell(busy)}, for {waited_s:.0f} s" if busy and waited_s > 1 else ""
         )
-        late = {
-            rank
-            for beat in beats
-            if waited_s > deadline_s + beat.starting * _STARTING_GRACE_S
-            for rank in beat.busy
-        }
+
+        def allowed_s(beat: Beat) -> float:
+            deadlines = _PREPARING_DEADLINES if cold and beat.preparing else 1
+            return deadlines * deadline_s + beat.starting * _STARTING_GRACE_S
+
+        late = {rank for beat in beats if waited_s > allowed_s(beat) for rank in beat.busy}
         if late:
             evict, self._blamed = late & self._blamed, late - self._blamed
             self._misses += 1

@@ -9,7 +9,7 @@ import os
 
 from samestep.transport.frames import BadFrame
 
-_PROTOCOL = b"samestep wire 1 "
+_PROTOCOL = b"samestep wire 2 "
 _CHALLENGE_BYTES = 16
 _PROOF_BYTES = 32
 

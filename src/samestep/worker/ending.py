@@ -1,10 +1,66 @@
-"""What a worker does when its program returns or raises."""
+"""What a worker tells its agent when its program returns or raises."""
 
-from samestep.worker.session import report_crash
+import os
+import sys
+import traceback
+from contextlib import suppress
+from typing import NoReturn
+
+from samestep.core.errors import Exit, UsageError
+from samestep.core.worker_messages import Crashing
+from samestep.worker.audit import StateChanged
+from samestep.worker.environment import started_as
+from samestep.worker.session import is_success, session
+
+_LONGEST_TEXT = 20_000
 
 
 def end_program(error: BaseException | None) -> None:
-    if isinstance(error, Exception):
-        report_crash(error)
-    if error is not None:
+    """Call it last of all, with the exception that the program did not catch, if any."""
+    link = session()
+    if is_success(error):
+        try:
+            link.succeed()  # The program may have left its loop outside any `with`.
+        except BaseException as later:
+            error = later
+    if error is None:
+        return
+    if is_success(error) or not isinstance(error, Exception | SystemExit):
         raise error
+    if link.open:
+        _fail(_last_words(error))
+    if isinstance(error, SystemExit) or link.forked:
+        raise error
+    _fail(None)  # The job has ended, and the agent prints why, once.
+
+
+def _last_words(error: BaseException) -> Crashing:
+    if isinstance(error, SystemExit):
+        return Crashing(_sendable([f"the program called sys.exit({error.code!r})"]), Exit.FAILED)
+    if isinstance(error, StateChanged):
+        return Crashing(_sendable([str(error)]), Exit.NOT_REPRODUCIBLE)
+    frames, script = error.__traceback__, started_as()[0][0]
+    while frames and frames.tb_next and frames.tb_frame.f_code.co_filename != script:
+        frames = frames.tb_next
+    story = _sendable(traceback.format_exception(type(error), error, frames))
+    if isinstance(error, UsageError):
+        return Crashing(_sendable([str(error)]), Exit.USAGE, story)
+    return Crashing(_sendable(traceback.format_exception_only(error)), None, story)
+
+
+def _fail(words: Crashing | None) -> NoReturn:
+    if words is not None:
+        try:
+            session().tell(words)  # The agent prints it, unless it has seen the like.
+        except OSError:
+            print(words.traceback or words.detail, file=sys.stderr)
+    with suppress(OSError, ValueError):
+        sys.stdout.flush()
+    os._exit(Exit.FAILED)  # A thread that the program left running must not delay the recovery.
+
+
+def _sendable(lines: list[str]) -> str:
+    """Valid UTF-8 of a size that the ledger can keep. The middle of a long text says least."""
+    text = "".join(lines).rstrip().encode(errors="replace").decode()
+    half = _LONGEST_TEXT // 2
+    return text if len(text) <= _LONGEST_TEXT else f"{text[:half]}\n[...]\n{text[-half:]}"

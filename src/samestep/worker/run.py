@@ -5,6 +5,7 @@ The body may call from several threads, and they take turns: copies and sums rel
 
 import math
 import threading
+from collections import defaultdict
 from collections.abc import Iterable
 from typing import Any
 
@@ -12,7 +13,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.arithmetic import DTYPES, OPS
+from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
+from samestep.core.messages import Findings
 from samestep.core.packing import Pack
 from samestep.core.spec import Name, Op, Spec, label
 from samestep.core.tree import Span, cut
@@ -21,11 +24,13 @@ from samestep.transport import memory
 from samestep.transport.memory import Bytes
 from samestep.worker.packer import SMALL_BYTES, Packer, unpack
 from samestep.worker.session import Abandoned, Session
+from samestep.worker.state_digest import array_digest
 from samestep.worker.subtrees import Subtrees
 from samestep.worker.tensors import as_array, is_tensor, tensor_copy
 
 MAX_BYTES = 64 << 30
 MAX_KEY_LENGTH = 1000
+MAX_KEYS = 100_000  # In a step. The leader must merge them all between two heartbeats.
 _FLUSH_BYTES = 64 << 10  # Smaller ones that are not packed wait for company.
 _POOLED_BYTES = 64 << 10  # A smaller buffer is a plain array.
 _DTYPE_NAMES = {dtype: name for name, dtype in DTYPES.items()}
@@ -46,6 +51,7 @@ class Run:
         self.held = cut(assignment.slots, assignment.world_size, assignment.rank)
         self.open = True
         self.read_s = 0.0
+        self.work: dict[str, int] | None = None  # If set, it gathers a digest of each key.
         self._session, self._number = session, go.run
         self._turn = threading.RLock()
         self._abandoned = self._more_results = False
@@ -56,7 +62,7 @@ class Run:
         self._differ_from = math.inf  # The first pack on which its own slots differ.
         self._sums: dict[Name, dict[Spec, Subtrees]] = {}  # Several, if its own slots disagree.
         self._unmatched: set[Name] = set()  # Sums of packed keys, since the last wait.
-        self._given: set[tuple[int, Name]] = set()
+        self._given: defaultdict[Name, set[int]] = defaultdict(set)  # The slots, by key.
         self._buffers: dict[tuple[int, int], Bytes] = {}  # By address and size.
         self._results: dict[Name, tuple[NDArray[Any], bool]] = {}  # And if it is a tensor.
 
@@ -88,13 +94,19 @@ class Run:
         """Takes the value of one of `leaves`, which count the group's slots from 0."""
         with self._turn:
             self._check_open()
-            if (slot, name) in self._given:
+            given = self._given[name]
+            if len(self._given) > MAX_KEYS:
+                raise UsageError(
+                    f"a step may have at most {MAX_KEYS:,} keys; join small ones into arrays"
+                )
+            if slot in given:
                 raise UsageError(f"slot {slot} contributed key {label(name)!r} twice in one step")
             array = as_array(value)
             dtype, size = dtype_name(name, array), array.nbytes
             if size * (len(leaves) if op == "gather" else 1) > MAX_BYTES:
                 raise UsageError(f"key {label(name)!r} is over the limit of {MAX_BYTES} bytes")
-            self._given.add((slot, name))
+            given.add(slot)
+            self._hash(slot, name, array)
             tensor = array is not value and is_tensor(value)
             # All ranks must choose alike, and one that contributes nothing could not read a pack.
             from_all = not members and self._last_rank.start in leaves
@@ -127,7 +139,7 @@ class Run:
         array, tensor = self._results[name]
         return tensor_copy(array) if tensor else array[()] if not array.shape else array
 
-    def finish(self, state: dict[str, int], sample: int, busy_s: float) -> None:
+    def finish(self, findings: Findings, busy_s: float) -> None:
         """Says that the body has returned, and waits for the commit."""
         with self._turn:
             self._check_open()
@@ -138,7 +150,7 @@ class Run:
             self._sums.clear()
             self._buffers.clear()
             read_us, compute_us = round(self.read_s * 1e6), round((busy_s - self.read_s) * 1e6)
-            self._session.queue(Done(self._number, state, sample, read_us, compute_us))
+            self._session.queue(Done(self._number, findings, read_us, compute_us))
             while not isinstance(self._receive(), Committed):
                 pass
 
@@ -147,6 +159,11 @@ class Run:
         self.open = False
         self._sums, self._buffers, self._results = {}, {}, {}
         self._packer = Packer(self._session.pool)
+
+    def _hash(self, slot: int, name: Name, array: NDArray[Any]) -> None:
+        if self.work is not None:  # A sum, so that the order of the calls does not matter.
+            key, digest = label(name), digest_of((slot, array_digest(array)))
+            self.work[key] = (self.work.get(key, 0) + digest) % 2**64
 
     def _send_packs(self) -> None:
         while self._packer.ended:

@@ -7,26 +7,22 @@ sure to be that of the current step, so that is when it is given to those who as
 import os
 import sys
 import time
-import traceback
 from collections import deque
+from collections.abc import Callable
 from functools import cache
 from pathlib import Path
 from typing import NoReturn
 
-from samestep.core.entries import digest_of
 from samestep.core.errors import Exit, JobFailed, UsageError
 from samestep.core.evaluation import Answer, Grant
 from samestep.core.messages import Farewell
-from samestep.core.worker_messages import Crashing, Donate, Donation, FromWorker, Go, ToWorker
+from samestep.core.worker_messages import Began, Donate, Donation, FromWorker, Go, ToWorker
 from samestep.transport import memory
 from samestep.transport.channel import Channel
 from samestep.transport.memory import Bytes
 from samestep.transport.post import Envelope, Post
 from samestep.transport.vigil import SHORT_STEP_S
-from samestep.worker.own_code import is_own
 from samestep.worker.state import State
-
-_LONGEST_TEXT = 20_000
 
 
 class Abandoned(BaseException):
@@ -39,12 +35,45 @@ class Session:
         self.state: State | None = None
         self.waited_s = 0.0
         self.in_body = False  # It stays set if the body raises.
+        self.on_success: Callable[[], None] = lambda: None
+        self._pid, self._dismissed = os.getpid(), False
+        self._loop_left = False
+        self._kept_state: Bytes | None = None
         self._channel = Channel(descriptor, Envelope[ToWorker])
         self._post = Post(private=True)
         self._put_back: deque[tuple[ToWorker, Bytes | None]] = deque()
 
     def queue(self, message: FromWorker, data: Bytes | None = None) -> None:
         self._channel.queue(*self._post.wrap(message, data))
+
+    def tell(self, message: FromWorker) -> None:
+        if self.open:
+            self.queue(message)
+            self.flush()
+
+    @property
+    def open(self) -> bool:
+        """False once the job has sent this worker away."""
+        return not self._dismissed and not self.forked
+
+    @property
+    def forked(self) -> bool:
+        """Whether this is not the worker, but a process that its program has forked."""
+        return os.getpid() != self._pid
+
+    def succeed(self) -> None:
+        """The program is done with the job, and has not failed."""
+        if self.open:
+            self.on_success()
+
+    def keep_state(self, snapshot: Bytes | None) -> None:
+        """From now on only this copy is given out, if there is one."""
+        self._loop_left, self._kept_state = True, snapshot
+
+    def pass_ended(self) -> None:
+        self.queue(Began())
+        if not self._channel.spin_s:
+            self.flush()
 
     def step_took(self, seconds: float) -> None:
         """Waking up costs a fifth of a very short step, so after one, wait awake."""
@@ -59,9 +88,7 @@ class Session:
         while True:
             message, data = self._put_back.popleft() if self._put_back else self._read()
             if isinstance(message, Donate):
-                assert self.state is not None
-                self.queue(Donation(message.step), self.state.snapshot(memory.allocate))
-                self.flush()  # The order to finish may be here already, and nothing follows that.
+                self._donate(message.step)
             else:
                 self.waited_s += time.perf_counter() - began
                 return message, data
@@ -85,9 +112,17 @@ class Session:
             elif message.key == key:
                 return message
 
+    def _donate(self, step: int) -> None:
+        assert self.state is not None
+        snapshot = self._kept_state if self._loop_left else self.state.snapshot(memory.allocate)
+        if snapshot is not None:  # Otherwise the agent has been told, and asks another worker.
+            self.queue(Donation(step), snapshot)
+            self.flush()  # The order to finish may be here already, and nothing follows that.
+
     def _read(self) -> tuple[ToWorker, Bytes | None]:
         envelope = self._channel.receive()
         if isinstance(envelope.message, Farewell):
+            self._dismissed = True
             _leave(envelope.message)
         return envelope.message, self._post.unwrap(envelope, self._channel.descriptors)
 
@@ -103,38 +138,9 @@ def session() -> Session:
     return Session(int(descriptor))
 
 
-def report_crash(error: Exception) -> NoReturn:
-    """Ends the process after an exception that the program did not catch."""
-    if not isinstance(error, JobFailed):  # The agent prints that reason, once.
-        frames = error.__traceback__
-        while frames and frames.tb_next and frames.tb_frame.f_code.co_filename != sys.argv[0]:
-            frames = frames.tb_next
-        story = _sendable(traceback.format_exception(type(error), error, frames))
-        line = None if session().in_body else _place_of(error)
-        words = Crashing(_sendable(traceback.format_exception_only(error)), None, story, line)
-        if isinstance(error, UsageError):
-            words = Crashing(_sendable([str(error)]), Exit.USAGE, story)
-        try:
-            session().queue(words)  # The agent prints it, unless it has seen the like.
-            session().flush()
-        except OSError:
-            print(story, file=sys.stderr)
-    sys.stdout.flush()
-    os._exit(Exit.FAILED)  # A thread that the program left running must not delay the recovery.
-
-
-def _place_of(error: Exception) -> int:
-    """A digest of the file and the number of the innermost line that is the program's own."""
-    frames = traceback.walk_tb(error.__traceback__)
-    own = [(frame.f_code.co_filename, line) for frame, line in frames if is_own(frame.f_code)]
-    return digest_of(ascii(own[-1:]))
-
-
-def _sendable(lines: list[str]) -> str:
-    """Valid UTF-8 of a size that the ledger can keep. The middle of a long text says least."""
-    text = "".join(lines).rstrip().encode(errors="replace").decode()
-    half = _LONGEST_TEXT // 2
-    return text if len(text) <= _LONGEST_TEXT else f"{text[:half]}\n[...]\n{text[-half:]}"
+def is_success(error: BaseException | None) -> bool:
+    """Whether code that ended with this exception, or with none, ended well."""
+    return error is None or (isinstance(error, SystemExit) and error.code in (0, None))
 
 
 def _leave(farewell: Farewell) -> NoReturn:

@@ -66,16 +66,6 @@ class State:
         _Restorer(arrays).build(tree, self.values)
         self._check_restored(tree, arrays)
 
-    def digests(self, step: int, *, whole: bool) -> dict[str, int]:
-        """Digests of everything, or of the one slice whose turn comes at `step`."""
-        digests = {state_digest.KEYS: state_digest.keys_digest(self.values)}
-        if whole:
-            for key, value in self.values.items():
-                digests |= state_digest.whole_digests(value, str(key))
-        elif self.values:
-            digests |= state_digest.slice_digests(self.values, step)
-        return digests
-
     def _flatten(self) -> tuple[Node, dict[str, NDArray[Any]]]:
         flattener = Flattener()
         try:

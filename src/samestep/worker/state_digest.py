@@ -1,116 +1,100 @@
-"""Digests of the state by readable name. One name with two values, on two ranks, is drift."""
+"""Digests of the state by readable name. One name with two values, on two ranks, is drift.
+
+The ledger stores a digest of these, and a replay compares it. So a release that changes how an
+existing state is digested must also stop comparing the digests that older releases stored.
+"""
 
 import json
+import re
+from collections.abc import Iterator
 from itertools import islice
-from typing import Any
+from typing import Any, NamedTuple
 
+import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest as _digest
 
-from samestep.worker.state_tree import (
-    MAPPINGS,
-    SEQUENCES,
-    Flattener,
-    array_of,
-    child_name,
-    is_array,
-    is_stateful,
-    raw_bytes,
-)
+from samestep.worker.state_tree import Flattener, child_name, is_stateful, raw_bytes
 
-KEYS = "(the set of keys)"
-_SLICE_BYTES = 128 * 1024
-_SMALL_STATE_NODES = 32
+LONGEST_PERIOD = 64
+"""The most steps from one check of the state to the next."""
+
+_KEYS = "(the set of keys)"
+_BYTES_A_STEP = 1 << 20  # A state that costs more to digest than this is checked less often.
+_BYTES_A_CHARACTER = 256  # What a character of the state's outline costs, in bytes of an array.
 _MAX_NAMES_PER_KEY = 2048  # Further arrays share their key's digest, so that votes stay small.
-_CONTAINERS = frozenset([*MAPPINGS.values(), *SEQUENCES.values()])
+_MAX_NANS_PER_KEY = 8
+_MAX_PLAIN_VALUES = 100
+_LONGEST_PLAIN = 80  # In characters, or items of a list.
+_INFINITY_BITS = {"float16": 0x7C00, "bfloat16": 0x7F80}
+_SPELLED_FLOAT = re.compile(r'\["(?:float|scalar", "(b?float\d+))", "(\w+)"\]')
+
+
+class Survey(NamedTuple):
+    digests: dict[str, int]  # One for each array, and one for the rest of each key.
+    arrays: set[str]  # The names of the arrays that hold more than one number.
+    nans: tuple[str, ...]
+    period: int  # The state is due for a check at each multiple of this step.
+
+
+def survey(values: dict[Any, Any]) -> Survey:
+    found = {_KEYS: _digest(ascii(sorted(map(str, values))).encode())}
+    arrays: set[str] = set()
+    nans: list[str] = []
+    cost = 0
+    for key, value in values.items():
+        name, flattener = str(key), Flattener()
+        outline = json.dumps(flattener.flatten(value, name))
+        own = [(label, array_digest(array)) for label, array in flattener.arrays.items()]
+        named = dict(own[:_MAX_NAMES_PER_KEY])
+        rest = f"{outline}{named.get(name)}{own[_MAX_NAMES_PER_KEY:]}"
+        found |= named | {name: _digest(rest.encode())}
+        arrays.update(label for label, array in flattener.arrays.items() if array.size > 1)
+        nans += islice(_nans(name, outline, flattener.arrays), _MAX_NANS_PER_KEY)
+        cost += len(outline) * _BYTES_A_CHARACTER
+        cost += sum(array.nbytes for array in flattener.arrays.values())
+    period = min(1 << (cost // _BYTES_A_STEP).bit_length(), LONGEST_PERIOD)
+    return Survey(found, arrays, tuple(nans), period)
+
+
+def digests(values: dict[Any, Any]) -> dict[str, int]:
+    return survey(values).digests
 
 
 def array_digest(array: NDArray[Any]) -> int:
     return _digest(raw_bytes(array).data)
 
 
-def keys_digest(values: dict[Any, Any]) -> int:
-    return _digest(ascii(sorted(map(str, values))).encode())
+def plain_values(values: dict[Any, Any]) -> dict[str, str]:
+    """The first few numbers and words in the state, such as learning rates, by name."""
+    return dict(islice(_plain(values, ""), _MAX_PLAIN_VALUES))
 
 
-def digests(values: dict[Any, Any]) -> dict[str, int]:
-    """Of the whole state, by readable name."""
-    found = {KEYS: keys_digest(values)}
-    for key, value in values.items():
-        found |= whole_digests(value, str(key))
-    return found
+def _plain(value: Any, name: str) -> Iterator[tuple[str, str]]:
+    value = value.state_dict() if is_stateful(value) else value
+    if isinstance(value, dict):
+        for key, item in value.items():
+            yield from _plain(item, child_name(name, key))
+    elif isinstance(value, list | tuple) and any(isinstance(item, dict) for item in value[:1]):
+        for index, item in enumerate(value[:_LONGEST_PLAIN]):
+            yield from _plain(item, child_name(name, index))
+    elif isinstance(value, float | str | np.number) or (type(value) is int and abs(value) < 2**64):
+        yield name.encode(errors="replace").decode(), ascii(str(value))[1:-1][:_LONGEST_PLAIN]
 
 
-def whole_digests(value: Any, name: str) -> dict[str, int]:
-    """One digest for each array in `value`, and one under `name` for all the rest."""
-    flattener = Flattener()
-    node = flattener.flatten(value, name)
-    found = [(label, array_digest(array)) for label, array in flattener.arrays.items()]
-    digests = dict(found[:_MAX_NAMES_PER_KEY])
-    rest = [node, digests.get(name), found[_MAX_NAMES_PER_KEY:]]
-    digests[name] = _digest(json.dumps(rest).encode())
-    return digests
-
-
-def _all_if_small(values: dict[Any, Any]) -> dict[str, int] | None:
-    todo: list[tuple[str, Any]] = [("", values)]
-    leaves, size = [], 0
-    for name, value in todo:
-        value = value.state_dict() if is_stateful(value) else value
-        if type(value) in _CONTAINERS and value:
-            if len(todo) + len(value) > _SMALL_STATE_NODES:
-                return None
-            items = value.items() if isinstance(value, dict) else enumerate(value)
-            todo += [(child_name(name, key), item) for key, item in items]
-        else:
-            size += value.nbytes if is_array(value) else 0
-            leaves.append((name, value))
-    if size > _SLICE_BYTES:
-        return None
-    digests = {f"{name}[0]": _leaf_digest(value, name) for name, value in leaves}
-    return digests | {"(layout)": _digest(ascii(list(digests)).encode())}
-
-
-def _leaf_digest(value: Any, name: str) -> int:
-    if is_array(value):
-        return array_digest(array_of(value, name))
-    if type(value) in (int, float, bool):  # Counters are common, and worth a short cut.
-        return _digest(b"%a" % (value if type(value) is float else hex(value)))
-    return whole_digests(value, name)[name]
-
-
-def slice_digests(values: dict[Any, Any], turn: int) -> dict[str, int]:
-    """Digest one slice of one leaf, at a cost that follows the state's depth and not its size.
-
-    A state that is no larger than a slice is digested whole.
-    `turn` is read as a number in mixed radix, whose digits choose a child at each level.
-    """
-    if (everything := _all_if_small(values)) is not None:
-        return everything
-    value: Any = values
-    path: list[str] = []
-    sizes = []
-    while True:
-        if type(value) in _CONTAINERS and value:
-            sizes.append(len(value))
-            turn, index = divmod(turn, len(value))
-            key = next(islice(value, index, None)) if isinstance(value, dict) else index
-            path.append(str(key))
-            value = value[key]
-        elif is_stateful(value):
-            value = value.state_dict()
-        else:
+def _nans(name: str, outline: str, arrays: dict[str, NDArray[Any]]) -> Iterator[str]:
+    for dtype, bits in _SPELLED_FLOAT.findall(outline):
+        if _has_nan(np.frombuffer(bytes.fromhex(bits), dtype or "float64")):
+            yield name
             break
-    name = ".".join(path)
-    if is_array(value):
-        array = array_of(value, name)
-        length = max(1, _SLICE_BYTES // array.itemsize)
-        index = turn % max(1, -(-array.size // length))
-        flat = array.reshape(-1) if array.flags.c_contiguous else array.flat
-        digest = array_digest(flat[index * length : (index + 1) * length])
-        sizes.extend(array.shape)
-    else:
-        index, digest = 0, _leaf_digest(value, name)
-    # Ranks whose containers differ pick different leaves, which only the route can reveal.
-    route = _digest(ascii((path, sizes)).encode())
-    return {f"{name}[{index}]": digest, child_name(path[0], "(layout)"): route}
+    yield from (label for label, array in arrays.items() if _has_nan(array))
+
+
+def _has_nan(array: NDArray[Any]) -> bool:
+    """Maxima are quick and need no memory. For 16-bit floats, only those of their bits are."""
+    if not array.size:
+        return False
+    if array.itemsize == 2 and (infinity := _INFINITY_BITS.get(array.dtype.name)):
+        positive, negative = array.view(np.int16).max(), array.view(np.uint16).max()
+        return bool(positive > infinity or negative > 0x8000 + infinity)
+    return array.dtype.kind in "fc" and bool((largest := array.max()) != largest)

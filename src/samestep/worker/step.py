@@ -31,7 +31,11 @@ class Step:
         self.world_size = run.assignment.world_size
         self.slots = run.assignment.slots
         self.replayed = run.assignment.replayed
-        """True when a step that was committed earlier is run again, to rebuild the state."""
+        """True when this has been done before, and is done again to rebuild the state.
+
+        In a body, that means that the step is committed. In the loop, it means that the pass is
+        known to have run to its end, and that it made no evaluation.
+        """
         self.parts = Parts(run, order.seed, feed)
         self._run, self._order = run, order
 

@@ -1,0 +1,224 @@
+"""The loop over committed steps, and its end.
+
+The runtime owns retries. The body may run more than once for a step, but the loop sees each step
+once, and only after it is committed, so an aborted attempt can never reach the model. The code
+that the program runs for a step that it was given is the loop's *pass* for that step.
+"""
+
+import os
+import time
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from typing import Any, TypeVar
+
+import numpy as np
+
+from samestep.core.errors import JobFailed, UsageError
+from samestep.core.messages import Findings, Task
+from samestep.core.order import Order
+from samestep.core.tree import cut
+from samestep.core.worker_messages import Admit, Go, Leaving, Left
+from samestep.data.feed import Feed
+from samestep.transport import memory
+from samestep.worker.audit import Audit
+from samestep.worker.evaluation import Evaluator
+from samestep.worker.run import Run
+from samestep.worker.seeding import loop_seed, seed_generators
+from samestep.worker.session import Abandoned, Session
+from samestep.worker.stand_in import OutOfReach, StandIn
+from samestep.worker.state import State
+from samestep.worker.step import Step
+
+Value = TypeVar("Value")
+Body = Callable[[Step, Run], Any]
+_RAISED = "(an exception)"  # The key of a proof that says whether the body raised one.
+
+
+class Loop:
+    def __init__(
+        self,
+        link: Session,
+        admit: Admit,
+        order: Order,
+        feed: Feed,
+        state: State,
+        evaluator: Evaluator,
+    ) -> None:
+        self.rank, self.world_size = admit.rank, admit.world_size
+        self.audit = Audit(state)
+        self.in_pass = False
+        self._session, self._order, self._feed, self._state = link, order, feed, state
+        self._evaluator, self._step = evaluator, admit.step
+        self._begun = self._over = False
+        self._failure: Exception | None = None
+        self._parting: Findings | None = None  # Set when the program lets go of the loop.
+        self._resumed_at, link.waited_s = time.perf_counter(), 0.0
+        evaluator.reached(admit.step, in_pass=False)
+
+    def steps(
+        self, body: Body, collect: Callable[[Any, Run], Value]
+    ) -> Iterator[tuple[Step, Value]]:
+        if self._begun:
+            raise UsageError(
+                "a job has one loop, since a restarted worker could not tell which of several to "
+                "begin in. Pass `epochs` to `join`, and choose the phase by `step.number`"
+            )
+        self._begun = True
+        try:
+            why = "Every restart runs it again"
+            self.audit.require_unchanged("the code between `join` and the loop", why)
+            while not self._over:
+                # Nothing here refers to the last step's results, so their memory can be reused.
+                committed = self._next(body, collect)
+                while committed:
+                    self.in_pass = True
+                    yield committed.pop()
+                    self.in_pass = False
+                    self._session.pass_ended()
+        except GeneratorExit:
+            self._let_go()
+            raise
+        except Exception as error:
+            self._failure = error
+            raise
+
+    def end(self) -> None:
+        """The program is done with the job, and has not failed. Returns once the ledger agrees."""
+        if self._over:
+            return
+        self._let_go()
+        if self._failure is not None:  # The program swallowed it, but the job is not done.
+            raise self._failure
+        self._over = True
+        if self._begun:
+            self._session.queue(Left())
+        while True:
+            go = self._next_order()
+            if go.assignment.task is Task.FINISH:
+                return
+            if go.assignment.last:
+                self._vote_to_end(go)
+            elif not self._begun:
+                return  # The program has only looked at the job, and that must not end it.
+
+    def _let_go(self) -> None:
+        """Notes the state as the loop left it, since the code that follows may change it.
+
+        Python does not say whether a `break` or an exception has ended the loop, so this cannot
+        wait for the other ranks. One worker on each machine keeps a copy, to give out later.
+        """
+        if not self.in_pass:
+            return
+        self.in_pass = False
+        self._evaluator.reached(self._step, in_pass=False)
+        keeps = os.environ.get("LOCAL_RANK") == "0"
+        try:
+            self._session.tell(Leaving(can_donate=keeps))
+            self._session.keep_state(self._state.snapshot(memory.allocate) if keeps else None)
+            self._parting = self.audit.findings(self.audit.look())
+        except Exception as error:  # Raised here, while a generator closes, it would be lost.
+            self._failure = error
+
+    def _vote_to_end(self, go: Go) -> None:
+        findings = self._parting or self.audit.findings(self.audit.look())
+        with suppress(Abandoned):  # No step is committed here, so the next order always ends it.
+            Run(self._session, go).finish(findings, 0.0)
+
+    def _next_order(self) -> Go:
+        while not isinstance(go := self._session.receive()[0], Go):
+            pass  # Results for a run that was abandoned.
+        place = go.assignment.rank, go.assignment.world_size
+        if place != (self.rank, self.world_size):
+            self.rank, self.world_size = place
+            os.environ.update(RANK=str(self.rank), WORLD_SIZE=str(self.world_size))
+        return go
+
+    def _next(self, body: Body, collect: Callable[[Any, Run], Value]) -> list[tuple[Step, Value]]:
+        """Carries out one order from the agent. Returns the step, if it ran and was committed."""
+        go = self._next_order()
+        task, number = go.assignment.task, go.assignment.step
+        committed = []
+        if task is Task.FINISH:
+            self._over = True
+        else:
+            run = Run(self._session, go)
+            step = Step(run, self._order, self._feed)
+            self._session.in_body = True
+            try:
+                value = self._attempt(body, step, run, go)
+                if task is Task.RUN:
+                    committed.append((step, collect(value, run)))
+                    step.replayed = go.assignment.pass_done
+                    self.audit.begin_pass()
+                else:
+                    self.audit.skip_pass()
+            except Abandoned:
+                pass
+            finally:
+                run.release()
+            self._session.in_body = False
+            self._session.pool.age()
+        self._step = number + bool(committed)
+        self._evaluator.reached(self._step, in_pass=bool(committed))
+        seed_generators(loop_seed(self._order.seed, number))
+        return committed
+
+    def _attempt(self, body: Body, step: Step, run: Run, go: Go) -> Any:
+        """Returns what the body returned, once the step is committed."""
+        link, audit, value = self._session, self.audit, None
+        if go.thorough:
+            audit.guard.check()
+            audit.look()
+        if go.assignment.task is Task.RUN:
+            rank = self._rank_to_prove(run)
+            run.work = {_RAISED: 0} if rank == step.rank else None
+            value = self._run_body(body, step, run)
+            if rank is not None and rank != step.rank:
+                run.work = self._stand_in(body, run, rank)
+        now = None
+        if go.thorough or go.check or audit.due(step.number):
+            link.flush()
+            why = "A body may run twice"
+            now = audit.require_unchanged("the body", why) if go.thorough else audit.look()
+        busy_s = time.perf_counter() - self._resumed_at - link.waited_s
+        run.finish(audit.findings(now, run.work), busy_s)
+        link.step_took(time.perf_counter() - self._resumed_at)
+        self._resumed_at, link.waited_s = time.perf_counter(), 0.0
+        return value
+
+    def _run_body(self, body: Body, step: Step, run: Run) -> Any:
+        self._feed.expect(step.number, run.held, step.slots)
+        try:
+            return body(step, run)
+        except Exception as error:
+            slot = step.parts.seeded_slot
+            for each in [slot] if slot >= 0 else run.held[:8]:
+                ids = self._order.slot_ids(step.number, each, step.slots)
+                listed = np.array2string(ids, separator=", ", threshold=1000, max_line_width=10**9)
+                error.add_note(f"at step {step.number}, slot {each} has the record ids {listed}")
+            raise
+
+    def _rank_to_prove(self, run: Run) -> int | None:
+        """The one that the leader named, unless it has no records in this step."""
+        task = run.assignment
+        if task.proof is None:
+            return None
+        slots = cut(task.slots, task.world_size, task.proof)
+        return task.proof if slots and slots.start < self._order.size(task.step) else 0
+
+    def _stand_in(self, body: Body, real: Run, rank: int) -> dict[str, int]:
+        """The digests of what `rank` contributes to this step, as this worker computes it."""
+        run, own_rank = StandIn(self._session, real, rank), self.rank
+        self.rank, run.work[_RAISED] = rank, 0
+        try:
+            body(Step(run, self._order, self._feed), run)
+        except OutOfReach:
+            pass
+        except JobFailed:
+            raise
+        except Exception:  # The program may hold only its own rank's data. A replay settles it.
+            run.work[_RAISED] = own_rank + 1
+        finally:
+            self.rank = own_rank
+            run.release()
+        return run.work
