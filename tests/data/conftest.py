@@ -24,6 +24,18 @@ def indexed(corpus):
 
 
 @pytest.fixture
+def put(corpus):
+    """Write files into the corpus folder, given as `{name: text or bytes}`."""
+
+    def write(files):
+        for name, content in files.items():
+            (corpus / name).parent.mkdir(parents=True, exist_ok=True)
+            (corpus / name).write_bytes(content.encode() if isinstance(content, str) else content)
+
+    return write
+
+
+@pytest.fixture
 def everything():
     """All of a manifest's records, in id order."""
 

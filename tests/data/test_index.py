@@ -1,3 +1,5 @@
+import errno
+import fcntl
 import gzip
 import json
 import os
@@ -236,3 +238,34 @@ def test_a_fault_met_by_a_scanning_process_names_the_first_bad_file(corpus, inde
     write(corpus, {f"{n:03}.jsonl": "{" if n in (70, 190) else "1" for n in range(200)})
     with pytest.raises(DataError, match=r"070\.jsonl: line 1"):
         indexed(jobs=3)
+
+
+def test_the_command_ends_with_what_the_corpus_holds(put, corpus):
+    put(
+        {"a/0.bin": bytes(range(50)), "b/0.bin": bytes(range(56)), "b/1.bin": bytes(8), "x.md": "x"}
+    )
+    options = ["--dtype", "uint16", "--window", "10", "--exclude", "1.*", "-o", "../a.json"]
+    assert samestep(corpus, "index", ".", *options).stdout.splitlines()[1:] == [
+        "  53 tokens, in windows of 10 that leave 3 unused",
+        "  records by folder: 3 in a, 2 in b",
+        "  left out by --exclude: b/1.bin (8 bytes)",
+        "  left out as not data: x.md (1 byte)",
+    ]
+
+
+def test_the_command_says_that_lines_lack_their_partition_columns(put, corpus):
+    put({"lang=en/a.jsonl": '"one"\n"three"'})
+    assert samestep(corpus, "index", ".", "-o", "../a.json").stdout.splitlines()[1:] == [
+        "  12 bytes, 6 bytes a record",
+        "  not in the records: the folders' partition columns (lang)",
+    ]
+
+
+def test_a_file_system_without_locks_is_named(put, indexed, monkeypatch):
+    def lockf(*_):
+        raise OSError(errno.ENOSYS, "Function not implemented")
+
+    put({"a.txt": "one"})
+    monkeypatch.setattr(fcntl, "lockf", lockf)
+    with pytest.raises(DataError, match="no file locks"):
+        indexed()

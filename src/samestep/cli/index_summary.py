@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -54,6 +54,7 @@ def _contents(source: Source, files: Files) -> Iterator[str]:
     else:
         total = count(size, unit) if unit == "token" else decimal(size)
         yield f"  {total}, {count(round(size / records), unit)} a record"
+    yield from _folders(source, files)
     if layout.columns is not None:
         yield f"  columns: {', '.join(layout.columns)}"
     elif keys := {key for path in files.paths for key in PARTITION.findall(path)}:
@@ -62,6 +63,19 @@ def _contents(source: Source, files: Files) -> Iterator[str]:
     if 0 in source.counts and not files.headers:
         example = files.paths[source.counts.index(0)]
         yield f"  no records in {count(source.counts.count(0), 'file')}, such as {example}"
+
+
+def _folders(source: Source, files: Files) -> Iterator[str]:
+    """No rule can tell that `v1/` and `v2/` are two versions, but the user can at a glance."""
+    top = os.path.commonpath([os.path.dirname(path) for path in files.paths])
+    records = Counter[str]()
+    for path, number in zip(files.paths, source.counts, strict=True):
+        folder = os.path.dirname(path).removeprefix(top).strip("/").partition("/")[0]
+        records[os.path.join(top, folder) or "."] += number
+    if len(records) > 1:
+        shown = ", ".join(f"{number:,} in {name}" for name, number in records.most_common(SHOWN))
+        more = f", the rest in {len(records) - SHOWN:,} more" if len(records) > SHOWN else ""
+        yield f"  records by folder: {shown}{more}"
 
 
 def _windows(files: Files, records: int) -> str:

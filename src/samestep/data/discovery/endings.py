@@ -28,8 +28,18 @@ FORMATS = {
     ".ipc": "arrow",
     ".tar": "tar",
 }
-DELIMITED = (".csv", ".tsv", ".psv")
-UNREAD_DATA = (*DELIMITED, ".avro", ".orc", ".tfrecord", ".tfrecords", ".h5", ".xlsx", ".warc")
+DELIMITED = (".csv", ".tsv", ".psv", ".tab")
+UNREAD_DATA = (
+    *DELIMITED,
+    ".avro",
+    ".orc",
+    ".tfrecord",
+    ".tfrecords",
+    ".mds",
+    ".h5",
+    ".xlsx",
+    ".warc",
+)
 PAPERWORK = re.compile(
     r"(readme|licen[cs]e|copying|notice|changelog|(md5|sha\d+|check)sums?)([-_]\w+)?"
     r"(\.(txt|text|md|rst|json))?"
@@ -67,11 +77,16 @@ def one_format(paths: Sequence[str]) -> str:
     """The format that all these files have. A file whose ending says nothing is text."""
     kinds = defaultdict(list)
     for path in paths:
-        if compression.inner_ending(path) in DELIMITED:
+        if (ending := compression.inner_ending(path)) in DELIMITED:
             raise UsageError(
                 f"{path} is a table of delimited text, whose header and quoted line breaks would "
                 "become records. Convert it to Parquet or JSON Lines, or pass --format text to "
                 "take its lines as they are"
+            )
+        if ending in UNREAD_DATA:
+            raise UsageError(
+                f"samestep does not read {ending} files, such as {path}. Convert them to Parquet "
+                "or JSON Lines"
             )
         kinds[format_of(path) or "text"].append(path)
     if len(kinds) > 1:

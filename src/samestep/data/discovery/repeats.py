@@ -1,6 +1,5 @@
 """Finds one file under two names, whose records would count twice in every epoch."""
 
-import filecmp
 import os
 import stat
 from collections import defaultdict
@@ -33,12 +32,11 @@ def check(selection: Selection) -> None:
     for same_size in _sharing(statuses, lambda path: statuses[path].st_size):
         is_big = statuses[same_size[0]].st_size >= COPY_BYTES
         suspects = filter(endings.format_of, same_size if is_big else _named_alike(same_size))
-        for group in _sharing(suspects, _sample):
-            for first, second in pairwise(sorted(group, key=_stem)):
-                alike = is_big or _stem(second).startswith(_stem(first))
-                wanted = {first, second} <= selection.named
-                if alike and not wanted and filecmp.cmp(first, second, shallow=False):
-                    _refuse(selection, first, second, "copies, with the same content")
+        for same_sample in _sharing(suspects, _sample):
+            for same in _sharing(same_sample, _digest):
+                copies = same if is_big else in_order(_named_alike(same))
+                if not selection.named.issuperset(copies):
+                    _refuse(selection, copies[0], copies[1], "copies, with the same content")
 
 
 def _sharing(paths: Iterable[str], key: Callable[[str], Hashable]) -> list[list[str]]:
@@ -65,6 +63,14 @@ def _sample(path: str) -> Hashable:
     with open(path, "rb", buffering=0) as stream:
         stream.seek(max(stream.seek(0, os.SEEK_END) - SAMPLE_BYTES, 0) // 2)
         return partition, xxhash.xxh3_64_intdigest(stream.read(SAMPLE_BYTES))
+
+
+def _digest(path: str) -> int:
+    digest = xxhash.xxh3_128()
+    with open(path, "rb") as stream:
+        while chunk := stream.read(1 << 20):
+            digest.update(chunk)
+    return digest.intdigest()
 
 
 def _refuse(selection: Selection, first: str, second: str, relation: str) -> NoReturn:

@@ -17,7 +17,7 @@ WORDS = {
 }
 ANY_WORD = re.compile("|".join(WORDS), re.IGNORECASE)
 WORD_BREAK = re.compile(r"[\W_]+|(?<=[a-z])(?=[A-Z])")
-SHARD = re.compile(r"(.*?)\d+[-_]of[-_](\d+)")
+SHARD = re.compile(r"(.*?)[-_.]?\d+[-_]of[-_](\d+)")
 
 
 def check(selection: Selection) -> None:
@@ -25,7 +25,7 @@ def check(selection: Selection) -> None:
         # In source code, which comes in by --include, "test" does not mean a split.
         data = {path for path in choice if endings.format_of(path)}
         _check_splits(selection, data)
-        _check_shard_counts(selection, data)
+        _check_series(selection, data)
         if not selection.has_patterns:
             _check_set_aside_folders(selection, data)
 
@@ -33,8 +33,8 @@ def check(selection: Selection) -> None:
 def _check_splits(selection: Selection, files: set[str]) -> None:
     """Held-out data must not join other data. But `acid_test.txt` among books is a book.
 
-    So a word marks a split only if it is all that a name says, or if another name differs from
-    it in that word alone, or if every file has such a word.
+    So among text files a word marks a split only if it is all that a name says, or if another
+    name differs from it in that word alone, or if every file has such a word.
     """
     if not any(ANY_WORD.search(selection.relative(path)) for path in files):
         return
@@ -48,7 +48,8 @@ def _check_splits(selection: Selection, files: set[str]) -> None:
         for splits, rest in names:
             splits_by_rest[rest].add(splits)
     is_marked = (
-        any(splits_by_rest[()])
+        endings.format_of(min(files)) != "text"
+        or any(splits_by_rest[()])
         or any(len(splits) > 1 for splits in splits_by_rest.values())
         or frozenset() not in parts
     )
@@ -64,14 +65,19 @@ def _parse(name: str) -> tuple[frozenset[str], tuple[str, ...]]:
     return frozenset(WORDS[word] for word in words if word in WORDS), rest
 
 
-def _check_shard_counts(selection: Selection, files: set[str]) -> None:
-    """`a-0-of-2` beside `a-0-of-3` means that the data was written twice."""
-    series = defaultdict[tuple[str, str], dict[str, set[str]]](dict)
+def _check_series(selection: Selection, files: set[str]) -> None:
+    """Files named `NAME-00000-of-00002` form a series. The hub names each split in this way."""
+    by_name = defaultdict[str, dict[str, set[str]]](dict)
+    by_count = defaultdict[tuple[str, str], dict[str, set[str]]](dict)
     for path in files:
         folder, name = os.path.split(path)
         if "of" in name and (shard := SHARD.match(name)):
-            series[folder, shard[1]].setdefault(f"of {int(shard[2])}", set()).add(path)
-    for _, parts in sorted(series.items()):
+            by_name[folder].setdefault(shard[1], set()).add(path)
+            by_count[folder, shard[1]].setdefault(f"of {int(shard[2])}", set()).add(path)
+    for _, parts in sorted(by_name.items()):
+        if len(parts) > 1 and "train" in parts:
+            selection.ask_to_choose("several splits", parts)
+    for _, parts in sorted(by_count.items()):
         if len(parts) > 1:
             selection.ask_to_choose("the shards of several versions", parts)
 

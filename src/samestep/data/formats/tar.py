@@ -18,6 +18,7 @@ from samestep.data.formats.base import Format, Scan, Unsound
 
 NAME = re.compile(r"((?:.*/)?[^./]+)\.([^/]*)", re.DOTALL)
 METADATA = re.compile(r"__[^/]*__($|/)")
+SHARD_EXTENSION = re.compile(r"(^|\.)(jsonl|ndjson|parquet|arrow|csv|tsv|tar)(\.\w+)?$")
 
 
 class _Sample(Struct):
@@ -39,8 +40,9 @@ class Tar(Format):
                 base.refuse_other_types(stream.read(32))
             raise Unsound(f"it is truncated, damaged or not a tar archive ({error})") from None
         _refuse_halves(samples)
+        _refuse_packed_corpus(samples)
         scan = base.scan_ranges(path, ((one.start, one.stop - one.start) for one in samples))
-        return replace(scan, decoded_bytes=sum(sum(one.sizes.values()) for one in samples))
+        return replace(scan, decoded_bytes=_size(samples))
 
     def decode(self, stored: Sequence[bytes]) -> Sequence[Any]:
         return [_unpack(record) for record in stored]
@@ -87,6 +89,21 @@ def _refuse_halves(samples: list[_Sample]) -> None:
                 "again with them together, as `tar --sort=name` does"
             )
         earlier[key] = sample
+
+
+def _refuse_packed_corpus(samples: list[_Sample]) -> None:
+    """Downloads come as tar files too. Then most of the bytes are in whole files of records."""
+    shards = [sample for sample in samples if all(map(SHARD_EXTENSION.search, sample.sizes))]
+    if 2 * _size(shards) > _size(samples):
+        name = f"{shards[0].key}.{min(shards[0].sizes)}"
+        raise Unsound(
+            f"it holds files of many records, such as {name}, and not WebDataset samples. Unpack "
+            "it, and index those files"
+        )
+
+
+def _size(samples: list[_Sample]) -> int:
+    return sum(size for sample in samples for size in sample.sizes.values())
 
 
 def _unpack(record: bytes) -> dict[str, Any]:

@@ -1,0 +1,183 @@
+"""Folders whose own metadata says which files are data. `folders/make.py` wrote two of them."""
+
+import json
+import random
+import shutil
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from samestep.core.errors import DataError, UsageError
+
+FOLDERS = Path(__file__).parent / "folders"
+SHARD = FOLDERS / "saved/data-00000-of-00002.arrow"
+
+
+@pytest.fixture
+def numbers(indexed, everything):
+    return lambda *paths, **options: sorted(r["n"] for r in everything(indexed(*paths, **options)))
+
+
+@pytest.fixture
+def delta(corpus):
+    """Copy the Delta table into the corpus folder, and give its log."""
+    return shutil.copytree(FOLDERS / "delta", corpus, dirs_exist_ok=True) / "_delta_log"
+
+
+def commit(log, version, *actions):
+    (log / f"{version:020}.json").write_text("\n".join(map(json.dumps, actions)))
+
+
+def write_rows(corpus, files):
+    for name, values in files.items():
+        (corpus / name).parent.mkdir(parents=True, exist_ok=True)
+        pq.write_table(pa.table({"n": values}), corpus / name)
+
+
+@pytest.mark.parametrize("include", [[], ["*.arrow"], ["*"]])
+def test_a_saved_dataset_is_the_files_that_its_state_lists(numbers, include):
+    assert len(list(SHARD.parent.glob("*.arrow"))) == 4
+    assert numbers(FOLDERS / "saved", include=include) == [0, 1, 2, 3]
+
+
+def test_a_saved_dataset_must_be_whole(corpus, indexed):
+    shutil.copytree(FOLDERS / "saved", corpus, dirs_exist_ok=True)
+    (corpus / SHARD.name).unlink()
+    with pytest.raises(DataError, match=f"lists .*{SHARD.name}, which is missing"):
+        indexed()
+    (corpus / "state.json").write_text('{"_data_fi')
+    with pytest.raises(DataError, match=r"state\.json is damaged"):
+        indexed()
+
+
+def test_saved_splits_need_a_choice_whatever_their_names(put, corpus, indexed, numbers):
+    for name in ("big", "small"):
+        shutil.copytree(FOLDERS / "saved", corpus / name)
+    put({"dataset_dict.json": '{"splits": ["big", "small"]}'})
+    with pytest.raises(UsageError, match=r"several splits:\n  big: .*\n  small: "):
+        indexed()
+    assert numbers(include=["small/*"]) == [0, 1, 2, 3]
+    put({"dataset_dict.json": '{"splits": ["big"]}'})
+    assert numbers() == [0, 1, 2, 3]
+
+
+def test_the_cache_of_load_dataset(put, indexed, numbers):
+    info = json.dumps({"splits": {"big": {}, "small": {}}})
+    names = ["my-set-big-00000-of-00001.arrow", "cache-b5e7e940d22c2420.arrow"]
+    put({"dataset_info.json": info} | dict.fromkeys(names, SHARD.read_bytes()))
+    assert numbers() == [0, 1]
+    put({"my-set-small.arrow": SHARD.read_bytes()})
+    with pytest.raises(UsageError, match="several splits"):
+        indexed()
+
+
+def test_a_dataset_card_says_which_files_go_together(put, corpus, indexed, numbers):
+    write_rows(corpus, {"data/de/0.parquet": [1], "data/en/0.parquet": [2], "few/0.parquet": [3]})
+    card = """---
+configs:
+- config_name: all
+  data_files: data/**
+- config_name: en
+  data_files:
+  - split: train
+    path: [data/en/*.parquet]
+"""
+    put({"README.md": f"{card}---\n# A dataset"})
+    assert numbers() == [1, 2]
+    put({"README.md": f"{card}- config_name: sample\n  data_dir: few\n---\n# A dataset"})
+    with pytest.raises(UsageError, match=r"(?s)configurations.*sample, train: few/0\.parquet"):
+        indexed()
+    assert numbers(include=["data/*"]) == [1, 2]
+    assert numbers(include=["few/*"]) == [3]
+
+
+def test_the_hubs_cache_gives_one_revision(put, corpus, indexed, numbers):
+    for number, revision in enumerate(("1a", "2b")):
+        write_rows(corpus, {f"blobs/{number}": [number]})
+        (folder := corpus / "snapshots" / revision).mkdir(parents=True)
+        (folder / "a.parquet").symlink_to(f"../../blobs/{number}")
+    with pytest.raises(UsageError, match="several revisions"):
+        indexed()
+    assert numbers(include=["snapshots/2b/*"]) == [1]
+
+
+@pytest.mark.parametrize("gone", ["nothing", "*.checkpoint.parquet", "*[012].json"])
+def test_a_delta_table_is_the_files_that_its_log_keeps(corpus, delta, numbers, gone):
+    for path in delta.glob(gone):
+        path.unlink()
+    assert numbers() == numbers(include=["*.parquet"]) == [0, 1, 2, 4, 5]
+    assert numbers(corpus / "kind=a%20b") == [0, 1, 2, 4, 5]
+
+
+@pytest.mark.parametrize(
+    ("version", "action", "cause"),
+    [
+        (4, {"add": {"path": "a", "deletionVector": {"cardinality": 1}}}, "deletion vectors"),
+        (4, {"add": {"path": "file:/b/a.parquet"}}, "files outside its folder"),
+        (4, {"add": {"path": "x/a", "partitionValues": {"kind": "c"}}}, "folders do not name"),
+        (4, {"metaData": {"configuration": {"delta.columnMapping.mode": "id"}}}, "column mapping"),
+        (4, {"protocol": {"readerFeatures": ["variantType"]}}, "the feature variantType"),
+        (4, {"add": {"path": "gone.parquet"}}, "gone.parquet, which is missing"),
+        (4, {"add": 7}, r"4\.json is damaged"),
+        (5, {}, "lacks version 4"),
+    ],
+)
+def test_a_delta_table_that_is_more_than_its_files_is_refused(
+    delta, indexed, version, action, cause
+):
+    commit(delta, version, action)
+    with pytest.raises(DataError, match=cause):
+        indexed()
+
+
+@pytest.mark.parametrize(
+    ("files", "start", "layout"),
+    [
+        ({"metadata/00001-c5.metadata.json": "{}"}, ".", "Iceberg"),
+        ({"metadata/v2.metadata.json": "{}"}, "data/day=1", "Iceberg"),
+        ({".hoodie/hoodie.properties": ""}, ".", "Hudi"),
+        ({"data/day=1/.hoodie_partition_metadata": ""}, "data/day=1", "Hudi"),
+        ({"_spark_metadata/0": "v1"}, ".", "Spark stream"),
+        ({"index.json": '{"shards": [{"raw_data": {}}]}'}, ".", "MDS"),
+        ({"data/index.json": '{"chunks": [{"chunk_bytes": 9}]}'}, ".", "LitData"),
+    ],
+)
+def test_other_layouts_are_refused_by_name(put, corpus, indexed, numbers, files, start, layout):
+    write_rows(corpus, {"data/day=1/a.parquet": [1]})
+    put(files)
+    with pytest.raises(DataError, match=f"{layout}.* Export the records"):
+        indexed(corpus / start)
+    assert numbers(corpus / "data/day=1/a.parquet") == [1]
+
+
+def test_files_that_only_share_a_name_with_metadata_change_nothing(put, corpus, numbers):
+    write_rows(corpus, {"a.parquet": [1], "snapshots/b.parquet": [2], "metadata/c.parquet": [3]})
+    put({"state.json": "[]", "index.json": '{"shards": ["a"]}', "dataset_info.json": "{}"})
+    put({"README.md": "---\nconfigs: 3\n---\n"})
+    assert numbers() == [1, 2, 3]
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "saved/state.json",
+        f"delta/_delta_log/{3:020}.json",
+        f"delta/_delta_log/{2:020}.checkpoint.parquet",
+    ],
+)
+def test_damaged_metadata_gives_a_message_and_never_a_crash(corpus, indexed, name):
+    folder = name.partition("/")[0]
+    shutil.copytree(FOLDERS / folder, corpus / folder)
+    rng, sound, refused = random.Random(0), (corpus / name).read_bytes(), 0
+    for _ in range(15):
+        damaged = bytearray(sound)
+        for _ in range(len(sound) // 200 + 1):
+            damaged[rng.randrange(len(sound))] = rng.randrange(256)
+        (corpus / name).write_bytes(damaged)
+        try:
+            indexed()
+        except DataError:
+            refused += 1
+    assert refused
