@@ -65,9 +65,36 @@ def test_fine_tuning_distilgpt2(tmp_path):
     assert sum(losses[-3:]) < sum(losses[:3])
 
 
+def test_fine_tuning_exports_a_bfloat16_model(tmp_path):
+    torch = pytest.importorskip("torch")
+    models = pytest.importorskip("transformers").AutoModelForCausalLM
+    name = "HuggingFaceTB/SmolLM2-135M-Instruct"
+    index(tmp_path, "corpus")
+    options = ["--model", name, "--steps", 3, "--batch", 4, "--slots", 2, "--output", "tuned"]
+    command = [SAMESTEP, "run", "--workers", 2, "--dir", "run", EXAMPLES / "finetune.py", *options]
+    call(*command, folder=tmp_path)
+    tuned, original = (models.from_pretrained(each) for each in (tmp_path / "tuned", name))
+    assert tuned.dtype == original.dtype
+    assert not torch.equal(tuned.lm_head.weight, original.lm_head.weight)
+
+
 def test_an_awkward_model_gets_the_gradients_of_plain_autograd(tmp_path):
     pytest.importorskip("torch")
     same_weights_three_ways(tmp_path, HERE / "awkward_model.py")
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        *("LossParameters", "PromptOfAFrozenModel", "HandWrittenUpdate", "UndetachedTeachers"),
+        *("SparseRows", "Complex", "OverflowingScaler", "SkipsNanSteps"),
+        *("GrowingCache", "SharedScratch", "SizedOnFirstUse", "LossWithBuffers"),
+    ],
+)
+def test_an_ordinary_program_trains_as_in_bare_pytorch(tmp_path, name):
+    """It has two slots, so the run on three machines has a rank with none."""
+    pytest.importorskip("torch")
+    same_weights_three_ways(tmp_path, HERE / "ordinary_programs.py", name)
 
 
 PROGRAM = """

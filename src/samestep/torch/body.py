@@ -5,167 +5,161 @@ which is applied once the step has committed.
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
 from itertools import compress
 from typing import Any
 
 import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from samestep import Part, Step
 from samestep.core.errors import UsageError
-from samestep.torch.buckets import Bucket, Means, Sender, plan_buckets
+from samestep.torch.buckets import Means, Sender, plan_buckets
 from samestep.torch.buffers import Buffers, Values
-from samestep.torch.extras import SlotExtras, StepExtras, as_sparse, exchange_extras
-from samestep.torch.inventory import Inventory, Names
+from samestep.torch.extras import SlotExtras, StepExtras, exchange_extras
+from samestep.torch.inventory import Inventory
 from samestep.torch.leftovers import Leftovers
+from samestep.torch.outcome import Outcome
 from samestep.torch.unshared import UnsharedLeaves
 
 LossFunction = Callable[[Part], Tensor | tuple[Tensor, float | Tensor]]
 
-_TALLY = "torch.tally"  # A slot's weight, and its loss times that weight.
-_GRADIENT = "torch.grad."
-_USED = "torch.used"  # For each parameter of the model, 1 if the slot gave it a gradient.
-_HAS_EXTRAS = 1 << 32  # Added to the first of those. It is more than any number of slots.
-_BUFFERS = "torch.buffers"
+# These keys follow a prefix, which tells a step's second pass from its first.
+_TALLY = "tally"  # A slot's weight, and its loss times that weight.
+_USED = "used"  # For each parameter of the model, 1 if the slot gave it a gradient.
+_BUFFERS = "buffers"
+_HAS_EXTRAS = 1 << 32  # Added to the first flag of `_USED`. It is more than any number of slots.
 _LOSS = "loss"  # The mean itself, so that the ledger keeps it for `status` and `show`.
-
-
-@dataclass(frozen=True, kw_only=True)
-class Outcome:
-    """What a step will do to the model, if it commits."""
-
-    loss: Tensor
-    inventory: Inventory
-    means: Means
-    used: set[Tensor]
-    touched: dict[Tensor, Tensor]
-    buffers: Buffers
-    new_buffers: Values
-    unshared: UnsharedLeaves
-
-    def apply(self) -> Names:
-        """Sets the gradients and the buffers. Returns the parameters that got a gradient."""
-        self.buffers.load(self.new_buffers)
-        for parameter, mean in self.means.take().items():
-            if parameter in self.used:
-                gradient, touched = mean.to(parameter.dtype), self.touched.get(parameter)
-                parameter.grad = gradient if touched is None else as_sparse(gradient, touched)
-        self.unshared.set_placeholders()
-        # A scaler cannot step before it has scaled, and this rank may have computed no loss.
-        for scaler in self.inventory.scalers:
-            scaler.scale(torch.zeros(()))
-        return {each: name for each, name in self.inventory.trainable.items() if each in self.used}
 
 
 class Body:
     """The function that `job.steps` calls for each run of a step."""
 
     def __init__(self, model: nn.Module, loss: LossFunction, state: dict[Any, Any]) -> None:
-        self._model, self._loss, self._state = model, loss, state
-        self._leftovers = Leftovers()
-        self._unshared = UnsharedLeaves()
+        self.model, self.loss, self.state = model, loss, state
+        self.leftovers = Leftovers()
+        self.unshared = UnsharedLeaves()
 
     def __call__(self, step: Step) -> Outcome:
-        inventory = Inventory(self._model, self._state)
-        buckets, buffers = plan_buckets(inventory.inside, _GRADIENT), Buffers(inventory)
-        self._clear_gradients(inventory)
-        slots = {
-            part.slot: self._run_slot(step, part, inventory, buckets, buffers)
-            for part in step.parts
-        }
+        first = _Pass(self, step, "torch.", None)
+        first.contribute()
+        initialized = first.initialized_buffers()
+        if initialized is None:
+            return first.collect()
+        # In bare PyTorch the first micro-batch would have set these buffers up for all the others.
+        second = _Pass(self, step, "torch.again.", initialized)
+        second.contribute()
+        return second.collect()
 
-        total_weight, total_loss = step.result(_TALLY).tolist()
+
+class _Pass:
+    """One pass over this rank's slots. All but slot 0 begin with `initialized`, if it is given."""
+
+    def __init__(self, body: Body, step: Step, prefix: str, initialized: Values | None) -> None:
+        self._body, self._step, self._prefix, self._initialized = body, step, prefix, initialized
+        self._inventory = Inventory(body.model, body.state)
+        self._buffers = Buffers(self._inventory)
+        self._buckets = plan_buckets(self._inventory.inside, prefix + "grad.")
+        self._parameters = [each for bucket in self._buckets for each in bucket.offsets]
+        self._extras: dict[int, SlotExtras] = {}
+
+    def contribute(self) -> None:
+        self._clear_gradients()
+        for index, part in enumerate(self._step.parts):
+            start = self._initialized if part.slot else None
+            is_trial_due = self._body.leftovers.is_trial_due()
+            with (
+                self._body.leftovers.watching(self._inventory.modules),
+                self._buffers.restored_afterwards(start),
+            ):
+                loss = self._run_slot(part)
+            self._clear_gradients()
+            if is_trial_due and loss is not None:
+                with self._buffers.restored_afterwards(start):
+                    again = partial(self._compute_again, index)
+                    self._body.leftovers.refuse_influence(self._inventory.modules, loss, again)
+                self._clear_gradients()
+
+    def initialized_buffers(self) -> Values | None:
+        """Slot 0's buffers, if its forward pass has given one its first real shape."""
+        if not np.isnan(self._result(_TALLY)[0]):
+            return None
+        key = self._prefix + "initialized"
+        for part in self._step.parts:
+            part.broadcast(key, self._extras[part.slot].buffer_file, root=0)
+        return self._buffers.from_file(self._step.result(key))
+
+    def collect(self) -> Outcome:
+        step, buffers = self._step, self._buffers
+        total_weight, total_loss = self._result(_TALLY).tolist()
         mean_loss = total_loss / total_weight if total_weight else float("nan")
         for part in step.parts:
             part.broadcast(_LOSS, mean_loss, root=0)
         means = Means(total_weight or 1.0)
-        means.receive(step, buckets)
-        has_extras, counts = np.divmod(step.result(_USED), _HAS_EXTRAS)
-        extras = exchange_extras(step, inventory, slots, means) if has_extras[0] else StepExtras()
+        means.receive(step, self._buckets)
+        has_extras, counts = np.divmod(self._result(_USED), _HAS_EXTRAS)
+        extras = StepExtras()
+        if has_extras[0]:
+            prefix = self._prefix + "extra."
+            extras = exchange_extras(step, prefix, self._inventory, self._extras, means)
         if extras.buffer_file is not None:
             new_buffers = buffers.from_file(extras.buffer_file)
         elif buffers.has_vector:
-            new_buffers = buffers.from_vector(step.result(_BUFFERS))
+            new_buffers = buffers.from_vector(self._result(_BUFFERS))
         else:
             new_buffers = buffers.copy()
         return Outcome(
             loss=torch.tensor(mean_loss, dtype=torch.float64),
-            inventory=inventory,
+            inventory=self._inventory,
             means=means,
-            used=extras.used.union(compress(_parameters(buckets), counts)),
+            used=extras.used.union(compress(self._parameters, counts)),
             touched=extras.touched,
             buffers=buffers,
             new_buffers=new_buffers,
-            unshared=self._unshared,
+            unshared=self._body.unshared,
         )
 
-    def _run_slot(
-        self, step: Step, part: Part, inventory: Inventory, buckets: list[Bucket], buffers: Buffers
-    ) -> SlotExtras:
-        """Contributes all of the first round, and returns what is left for later ones."""
-        is_trial_due = self._leftovers.is_trial_due()
-        with self._leftovers.watching(inventory.modules), buffers.restored_afterwards():
-            mean, weight = _weighted_loss(self._loss, part)
-            # Sent first, so that early buckets can be divided while the last is being summed.
-            weighted = 0.0 if mean is None else weight * mean.item()
-            part.contribute(_TALLY, np.array([weight, weighted]))
-            buffer_file = _send_buffers(part, buffers)
-            if mean is not None:
-                self._unshared.find(mean, inventory.trainable)
-            sender = Sender(part, buckets, weight)
-            sender.run_backward(mean)
-        gradients = {each: each.grad for each in inventory.outside if each.grad is not None}
-        sparse = sender.sparse_indices
-        sparse |= {each: grad._indices() for each, grad in gradients.items() if grad.is_sparse}
-        wanted = inventory.wanted_sparse() if sparse else set()
-        extras = SlotExtras(
-            weight=weight,
-            used=sender.used.union(gradients),
-            gradients=gradients,
-            sparse_indices={each: sparse[each] for each in wanted.intersection(sparse)},
-            buffer_file=buffer_file,
-        )
-        flags = [each in sender.used for each in _parameters(buckets)] or [False]
-        part.contribute(_USED, np.array([flags[0] + _HAS_EXTRAS * bool(extras), *flags[1:]]))
-        self._clear_gradients(inventory)
+    def _run_slot(self, part: Part) -> float | None:
+        """Contributes all of the first round, and returns the slot's loss."""
+        mean, weight = _weighted_loss(self._body.loss, part)
+        loss = None if mean is None else mean.item()
+        tally = np.array([weight, 0.0 if loss is None else weight * loss])
+        vector = file = None
+        if part.slot == 0:
+            values = self._buffers.copy()
+            if self._buffers.fit_vector(values):
+                vector = self._buffers.to_vector(values)
+            else:
+                vector, file = np.zeros(1, np.int64), self._buffers.to_file(values)
+                if self._initialized is None and self._buffers.were_initialized(values):
+                    tally[0] = np.nan  # No real weight is NaN, so this calls for a second pass.
+        # Sent first, so that early buckets can be divided while the last is being summed.
+        part.contribute(self._prefix + _TALLY, tally)
+        if self._buffers.has_vector:
+            part.broadcast(self._prefix + _BUFFERS, vector, root=0)
 
-        if is_trial_due and mean is not None:
-            with buffers.restored_afterwards():
-                again = partial(self._compute_again, step, part)
-                self._leftovers.refuse_influence(inventory.modules, mean.item(), again)
-            self._clear_gradients(inventory)
-        return extras
+        if mean is not None:
+            self._body.unshared.find(mean, self._inventory.trainable)
+        sender = Sender(part, self._buckets, weight)
+        sender.run_backward(mean)
+        extras = self._extras[part.slot] = SlotExtras.after_backward(self._inventory, sender, file)
+        flags = np.array([each in sender.used for each in self._parameters] or [False], np.int64)
+        flags[0] += _HAS_EXTRAS if extras else 0
+        part.contribute(self._prefix + _USED, flags)
+        return loss
 
-    def _compute_again(self, step: Step, part: Part) -> float:
-        step.parts.seed_for(part.slot)
-        mean, _ = _weighted_loss(self._loss, part)
+    def _compute_again(self, index: int) -> float:
+        # Taking the part again seeds the random generators as they were.
+        mean, _ = _weighted_loss(self._body.loss, self._step.parts[index])
         return float("nan") if mean is None else mean.item()
 
-    def _clear_gradients(self, inventory: Inventory) -> None:
-        inventory.clear_gradients()
-        self._unshared.clear_gradients()
+    def _result(self, key: str) -> Any:
+        return self._step.result(self._prefix + key)
 
-
-def _parameters(buckets: list[Bucket]) -> list[Tensor]:
-    return [parameter for bucket in buckets for parameter in bucket.offsets]
-
-
-def _send_buffers(part: Part, buffers: Buffers) -> NDArray[np.uint8] | None:
-    """Broadcasts slot 0's buffers. If they do not fit the vector, returns them as a file."""
-    vector = file = None
-    if part.slot == 0:
-        values = buffers.copy()
-        if buffers.fit_vector(values):
-            vector = buffers.to_vector(values)
-        else:
-            vector, file = np.zeros(1, np.int64), buffers.to_file(values)
-    if buffers.has_vector:
-        part.broadcast(_BUFFERS, vector, root=0)
-    return file
+    def _clear_gradients(self) -> None:
+        self._inventory.clear_gradients()
+        self._body.unshared.clear_gradients()
 
 
 def _weighted_loss(loss: LossFunction, part: Part) -> tuple[Tensor | None, float]:

@@ -71,7 +71,7 @@ class Sender:
 
     def __init__(self, part: Part, buckets: list[Bucket], weight: float) -> None:
         self._part = part
-        self._weight = weight
+        self.weight = weight
         self._missing = {bucket: set(bucket.offsets) for bucket in buckets}
         self._vectors: dict[Bucket, NDArray[Any]] = {}
         self.used: set[Tensor] = set()
@@ -114,7 +114,7 @@ class Sender:
         if gradient is None:
             target.zero_()
         else:
-            torch.mul(gradient.to_dense().to(bucket.dtype), self._weight, out=target)
+            torch.mul(gradient.to_dense().to(bucket.dtype), self.weight, out=target)
             self.used.add(parameter)
             if gradient.is_sparse:
                 self.sparse_indices[parameter] = gradient._indices()

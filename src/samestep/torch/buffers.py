@@ -37,8 +37,11 @@ class Buffers:
         return [None if buffer is None else as_array(buffer).copy() for buffer in buffers]
 
     @contextmanager
-    def restored_afterwards(self) -> Iterator[None]:
-        """Undoes a slot's changes, for the next slot, a retry, or a copy of the state."""
+    def restored_afterwards(self, start: Values | None) -> Iterator[None]:
+        """Undoes a slot's changes, for the next slot, a retry, or a copy of the state.
+
+        The slot begins with the buffers in `start`, if that is given.
+        """
         tensors = [(buffer, buffer.data) for _, _, buffer in self._places if buffer is not None]
         for buffer, data in tensors:
             # Observers for quantization resize an empty or single value in their first forward
@@ -46,6 +49,8 @@ class Buffers:
             if data.untyped_storage().nbytes() <= data.itemsize:
                 buffer.data = data.clone()
         try:
+            if start is not None:
+                self.load(start)
             yield
         finally:
             for buffer, data in tensors:
@@ -61,6 +66,11 @@ class Buffers:
             else:
                 buffer.data = tensor_copy(value)
             module._buffers[name] = buffer
+
+    def were_initialized(self, values: Values) -> bool:
+        """Whether a buffer that was None, empty or a single value has got another shape."""
+        pairs = zip(self._old, values, strict=True)
+        return any(_size(old) <= 1 and _layout(old) != _layout(new) for old, new in pairs)
 
     def fit_vector(self, values: Values) -> bool:
         """Whether only the model's buffers have changed, and have kept their shapes and dtypes."""

@@ -6,6 +6,7 @@ extras says so in the first round, and then every slot takes part in the rounds 
 """
 
 from dataclasses import dataclass, field
+from typing import Self
 
 import numpy as np
 import torch
@@ -16,10 +17,6 @@ from samestep import Step
 from samestep.torch.buckets import Means, Sender, plan_buckets
 from samestep.torch.inventory import Inventory
 
-_KINDS = "torch.extra.kinds"
-_BUFFERS = "torch.extra.buffers"
-_GRADIENT = "torch.extra.grad."
-_TOUCHED = "torch.extra.touched."
 # A gradient's kind is one of these, or the number of its sparse dimensions. The largest wins.
 _UNUSED, _DENSE = 0, 255
 
@@ -35,6 +32,22 @@ class SlotExtras:
     """The indices of each gradient that must stay sparse."""
     buffer_file: NDArray[np.uint8] | None
     """Slot 0's buffers, if they do not fit the vector of the first round."""
+
+    @classmethod
+    def after_backward(
+        cls, inventory: Inventory, sender: Sender, buffer_file: NDArray[np.uint8] | None
+    ) -> Self:
+        gradients = {each: each.grad for each in inventory.outside if each.grad is not None}
+        sparse = {each: grad._indices() for each, grad in gradients.items() if grad.is_sparse}
+        sparse |= sender.sparse_indices
+        wanted = inventory.wanted_sparse() if sparse else set()
+        return cls(
+            weight=sender.weight,
+            used=sender.used.union(gradients),
+            gradients=gradients,
+            sparse_indices={each: sparse[each] for each in wanted.intersection(sparse)},
+            buffer_file=buffer_file,
+        )
 
     def __bool__(self) -> bool:
         return bool(self.gradients or self.sparse_indices or self.buffer_file is not None)
@@ -54,17 +67,21 @@ class StepExtras:
 
 
 def exchange_extras(
-    step: Step, inventory: Inventory, slots: dict[int, SlotExtras], means: Means
+    step: Step, prefix: str, inventory: Inventory, slots: dict[int, SlotExtras], means: Means
 ) -> StepExtras:
-    """Adds the gradients of the parameters outside the model to `means`, and returns the rest."""
+    """Adds the gradients of the parameters outside the model to `means`, and returns the rest.
+
+    Every key begins with `prefix`.
+    """
     for part in step.parts:
         own = slots[part.slot]
         row = [own.buffer_file is not None, *map(own.kind, inventory.trainable)]
-        part.contribute(_KINDS, np.array(row, np.uint8), op="max")
-    has_buffers, *listed = step.result(_KINDS).tolist()
+        part.contribute(prefix + "kinds", np.array(row, np.uint8), op="max")
+    has_buffers, *listed = step.result(prefix + "kinds").tolist()
     kinds = {each: kind for each, kind in zip(inventory.trainable, listed, strict=True) if kind}
-    buckets = plan_buckets({p: n for p, n in inventory.outside.items() if p in kinds}, _GRADIENT)
-    sparse = {p: f"{_TOUCHED}{index}" for index, p in enumerate(kinds) if kinds[p] != _DENSE}
+    used_outside = {each: name for each, name in inventory.outside.items() if each in kinds}
+    buckets = plan_buckets(used_outside, prefix + "grad.")
+    sparse = {p: f"{prefix}touched.{index}" for index, p in enumerate(kinds) if kinds[p] != _DENSE}
 
     for part in step.parts:
         own = slots[part.slot]
@@ -76,12 +93,12 @@ def exchange_extras(
                 mask[tuple(own.sparse_indices[parameter])] = True
             part.contribute(key, mask, op="max")
         if has_buffers:
-            part.broadcast(_BUFFERS, own.buffer_file, root=0)
+            part.broadcast(prefix + "buffers", own.buffer_file, root=0)
     means.receive(step, buckets)
     return StepExtras(
         used=set(kinds),
         touched={parameter: step.result(key) for parameter, key in sparse.items()},
-        buffer_file=step.result(_BUFFERS) if has_buffers else None,
+        buffer_file=step.result(prefix + "buffers") if has_buffers else None,
     )
 
 

@@ -8,95 +8,68 @@ with the values that a new worker would have, and the job stops if that gives an
 """
 
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from typing import Any, NamedTuple
+from contextlib import ExitStack, contextmanager
+from typing import Any
 
+import torch
 from torch import Tensor, nn
 
 from samestep.core.errors import UsageError
 
 _Place = tuple[nn.Module, str]
+_Seen = tuple[Any, object]  # A value, and a stamp that changes if it is changed in place.
 
 _WATCHED_TYPES = frozenset([Tensor, bool, int, float, tuple, type(None)])
 _ABSENT = object()
+_NOTHING: _Seen = _ABSENT, None
 _TRIAL_SLOTS = 16  # So many slots in a row are tried after a new change, and then one in so many.
-_COMPARED_ELEMENTS = 256  # Some kernels change a tensor and not its version counter.
+_COMPARED_ELEMENTS = 256  # Some kernels change a buffer and not its version counter.
 _COPIED_BYTES = 1 << 20  # A larger tensor that is not a buffer may be the whole data set.
-
-
-class _Seen(NamedTuple):
-    """A value, and enough about it to notice that it has since been changed in place."""
-
-    value: Any
-    stamp: object = None
-
-    @classmethod
-    def of(cls, value: Any) -> "_Seen":
-        if not isinstance(value, Tensor):
-            return cls(value)
-        small = value.numel() <= _COMPARED_ELEMENTS and value.is_cpu and not value.is_sparse
-        version = None if value.is_inference() else value._version
-        return cls(value, (version, value.tolist() if small else None))
-
-    def matches(self, other: "_Seen") -> bool:
-        return self.value is other.value and self.stamp == other.stamp
-
-
-_NOTHING = _Seen(_ABSENT)
 
 
 class Leftovers:
     def __init__(self) -> None:
         self._last: dict[_Place, _Seen] = {}
-        self._fresh: dict[_Place, Any] = {}  # Each value from before the loss function changed it.
-        self._changed: dict[_Place, int] = {}  # By the loss function, with its largest size yet.
-        self._slots_since_news = 0
+        # Each value from before the loss function changed it, and a copy of that.
+        self._fresh: dict[_Place, tuple[Any, Any]] = {}
+        # What the loss function has changed, with the most elements that each has had.
+        self._changed: dict[_Place, int] = {}
+        self._slots_since_growth = 0
 
     @contextmanager
     def watching(self, modules: dict[nn.Module, str]) -> Iterator[None]:
         """Notes what one slot's forward and backward passes change."""
         before = _look(modules)
-        # What the loop has set, a new worker's program may set too.
-        reset = {module for module, _ in _differences(self._last, before)}
-        for place in [place for place in self._changed if place[0] in reset]:
-            del self._changed[place]
-            self._fresh.pop(place, None)
-        for place, seen in before.items():
-            if place[0] in reset:
-                self._fresh[place] = _copy(place, seen.value)
-        self._slots_since_news += 1
+        # The program set these outside the loss function, and may do the same in a new worker.
+        for place in _differences(self._last, before):
+            value, _ = before.get(place, _NOTHING)
+            self._fresh[place] = value, _copy(place, value)
+        self._slots_since_growth += 1
         try:
             yield
         finally:
             self._last = _look(modules)
             for place in _differences(before, self._last):
-                value = self._last.get(place, _NOTHING).value
+                value, _ = self._last.get(place, _NOTHING)
                 size = value.numel() if isinstance(value, Tensor) else 0
                 if size > self._changed.get(place, -1):
-                    self._changed[place], self._slots_since_news = size, 0
+                    self._changed[place], self._slots_since_growth = size, 0
 
     def is_trial_due(self) -> bool:
-        slots = self._slots_since_news
+        slots = self._slots_since_growth
         return bool(self._changed) and (slots < _TRIAL_SLOTS or slots % _TRIAL_SLOTS == 0)
 
     def refuse_influence(
         self, modules: dict[nn.Module, str], loss: float, compute_again: Callable[[], float]
     ) -> None:
         """`compute_again` must repeat the forward pass that gave `loss`."""
-        saved = [(module, dict(vars(module)), dict(module._buffers.items())) for module in modules]
         try:
-            for place in self._changed:
-                _set(place, _copy(place, self._fresh.get(place, _ABSENT)))
-            fresh_loss = compute_again()
+            with self._as_in_a_new_worker(modules):
+                fresh_loss = compute_again()
         except Exception:
-            # Part of the cache lives where we cannot reset it, so the trial shows nothing.
-            return
+            return  # Part of a cache lives outside the modules, so the trial shows nothing.
         finally:
-            for module, attributes, buffers in saved:
-                vars(module).clear()
-                vars(module).update(attributes)
-                for name, buffer in buffers.items():
-                    module._buffers[name] = buffer
+            self._last = _look(modules)
         if repr(fresh_loss) != repr(loss):  # As text, one NaN equals another.
             places = sorted(self._changed, key=lambda place: not _is_buffer(place))
             names = [f"{modules.get(module, '')}.{key}".lstrip(".") for module, key in places[:4]]
@@ -108,22 +81,55 @@ class Leftovers:
                 "compute it afresh in each forward pass"
             )
 
+    @contextmanager
+    def _as_in_a_new_worker(self, modules: dict[nn.Module, str]) -> Iterator[None]:
+        with ExitStack() as undo:
+            for module in modules:
+                undo.callback(_restore, module, dict(vars(module)), dict(module._buffers.items()))
+            for place in self._changed:
+                module, key = place
+                holder = module._buffers if _is_buffer(place) else vars(module)
+                value, copy = self._fresh.get(place, (_ABSENT, _ABSENT))
+                if value is _ABSENT:
+                    holder.pop(key, None)
+                elif copy is not value and holder.get(key) is value and copy.shape == value.shape:
+                    # The program changes this tensor in place, and may reach it by other names.
+                    undo.callback(value.data.copy_, value.clone())
+                    value.data.copy_(copy)
+                else:
+                    holder[key] = _copy(place, copy)
+
 
 def _look(modules: dict[nn.Module, str]) -> dict[_Place, _Seen]:
-    found = {}
+    found: dict[_Place, _Seen] = {}
     for module in modules:
         for key, value in vars(module).items():
-            if type(value) in _WATCHED_TYPES:
-                found[module, key] = _Seen.of(value)
+            if (kind := type(value)) in _WATCHED_TYPES:
+                found[module, key] = value, _version(value) if kind is Tensor else None
         for key in module._non_persistent_buffers_set:
             if key in module._buffers:
-                found[module, key] = _Seen.of(module._buffers[key])
+                buffer = module._buffers[key]
+                found[module, key] = buffer, None if buffer is None else _buffer_stamp(buffer)
     return found
 
 
+def _version(tensor: Tensor) -> int | None:
+    return None if tensor.is_inference() else tensor._version
+
+
+def _buffer_stamp(buffer: Tensor) -> object:
+    is_readable = buffer.is_cpu and buffer.layout is torch.strided and not buffer.is_quantized
+    is_small = buffer.numel() <= _COMPARED_ELEMENTS
+    return _version(buffer), buffer.tolist() if is_readable and is_small else None
+
+
 def _differences(old: dict[_Place, _Seen], new: dict[_Place, _Seen]) -> list[_Place]:
-    gone = [place for place in old if place not in new]
-    return gone + [place for place in new if not new[place].matches(old.get(place, _NOTHING))]
+    changed = [place for place in old if place not in new]
+    for place, (value, stamp) in new.items():
+        old_value, old_stamp = old.get(place, _NOTHING)
+        if value is not old_value or stamp != old_stamp:
+            changed.append(place)
+    return changed
 
 
 def _is_buffer(place: _Place) -> bool:
@@ -139,10 +145,8 @@ def _copy(place: _Place, value: Any) -> Any:
     return value.clone() if is_small or _is_buffer(place) else value
 
 
-def _set(place: _Place, value: Any) -> None:
-    module, key = place
-    holder = module._buffers if _is_buffer(place) else vars(module)
-    if value is _ABSENT:
-        holder.pop(key, None)
-    else:
-        holder[key] = value
+def _restore(module: nn.Module, attributes: dict[str, Any], buffers: dict[str, Any]) -> None:
+    vars(module).clear()
+    vars(module).update(attributes)
+    for name, buffer in buffers.items():
+        module._buffers[name] = buffer

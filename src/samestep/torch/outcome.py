@@ -1,0 +1,37 @@
+"""The result of a run of a step, which reaches the model only after the step has committed."""
+
+from dataclasses import dataclass
+
+import torch
+from torch import Tensor
+
+from samestep.torch.buckets import Means
+from samestep.torch.buffers import Buffers, Values
+from samestep.torch.extras import as_sparse
+from samestep.torch.inventory import Inventory, Names
+from samestep.torch.unshared import UnsharedLeaves
+
+
+@dataclass(frozen=True, kw_only=True)
+class Outcome:
+    loss: Tensor
+    inventory: Inventory
+    means: Means
+    used: set[Tensor]
+    touched: dict[Tensor, Tensor]
+    buffers: Buffers
+    new_buffers: Values
+    unshared: UnsharedLeaves
+
+    def apply(self) -> Names:
+        """Sets the gradients and the buffers. Returns the parameters that got a gradient."""
+        self.buffers.load(self.new_buffers)
+        for parameter, mean in self.means.take().items():
+            if parameter in self.used:
+                gradient, touched = mean.to(parameter.dtype), self.touched.get(parameter)
+                parameter.grad = gradient if touched is None else as_sparse(gradient, touched)
+        self.unshared.set_placeholders()
+        # A scaler cannot step before it has scaled, and this rank may have computed no loss.
+        for scaler in self.inventory.scalers:
+            scaler.scale(torch.zeros(()))
+        return {each: name for each, name in self.inventory.trainable.items() if each in self.used}

@@ -1,0 +1,99 @@
+"""Programs that would end with a wrong or useless model are stopped, and the cause is named."""
+
+import pytest
+
+pytestmark = pytest.mark.slow
+pytest.importorskip("torch")
+
+PROGRAM = """
+import torch, samestep, samestep.torch
+from torch import nn
+
+torch.manual_seed(0)
+model = nn.Sequential(nn.Linear(1, 50), nn.Linear(50, 1))
+first = model[0]
+optimizer = torch.optim.SGD(model.parameters(), lr=0.001)
+state = dict(model=model, optimizer=optimizer)
+{before}
+
+def mean_loss(part):
+    x = torch.tensor(part.ids).float()[:, None] / 80
+    {forward}
+    return model(x).square().mean()
+
+manifest = samestep.Manifest.from_counts([80])
+with samestep.join(manifest, seed=0, global_batch=2, slots=2, state=state) as job:
+    for step, _ in samestep.torch.backward(job, model, mean_loss):
+        {update}
+print("exported")
+"""
+SOUND = {"before": "", "forward": "pass", "update": "optimizer.step()"}
+
+
+def stop_message(shell, changes, workers=2):
+    (shell.folder / "train.py").write_text(PROGRAM.format(**SOUND | changes))
+    job = shell.run("run", "--workers", workers, "--dir", "run", "train.py", code=2)
+    assert "exported" not in job.out + job.err
+    return " ".join(job.err.split())
+
+
+@pytest.mark.parametrize(
+    ("name", "index", "step"),
+    [("0.weight", (0, 0), 5), ("0.bias", 0, 6), ("0.bias", 1, 7), ("1.bias", 0, 39)],
+)
+def test_one_nan_is_named_with_its_step(shell, name, index, step):
+    """The three ranks' shares part after the first element of 0.bias, and step 39 is the last."""
+    spoil = f"model.get_parameter({name!r}).data[{index}] = torch.nan"
+    update = f"optimizer.step()\n        if step.number == {step}: {spoil}"
+    message = stop_message(shell, {"update": update}, workers=3)
+    assert f"parameter {name!r} turned NaN in the update of step {step}." in message
+
+
+@pytest.mark.parametrize(
+    ("before", "forward", "name"),
+    [
+        (
+            "first.register_buffer('most', torch.tensor(0.01), persistent=False)",
+            "first.most = first.most.maximum(x.max()); x = x / first.most",
+            "0.most",
+        ),
+        (
+            "first.register_buffer('queue', torch.zeros(1000), persistent=False)",
+            "first.queue[part.ids[0]] = 1; x = x + first.queue.mean()",
+            "0.queue",
+        ),
+        (
+            "first.register_buffer('bank', torch.zeros(1, 1), persistent=False)",
+            "first.bank = torch.cat([first.bank, x]); x = x - first.bank.mean()",
+            "0.bank",
+        ),
+        ("first.calls = 0", "first.calls += 1; x = x * (first.calls > 25)", "0.calls"),
+    ],
+    ids=["assigned", "in place", "only grows", "acts late"],
+)
+def test_an_unsaved_value_that_feeds_the_loss_is_named(shell, before, forward, name):
+    message = stop_message(shell, {"before": before, "forward": forward})
+    assert f"earlier forward passes left in {name!r}" in message
+
+
+@pytest.mark.parametrize(
+    ("before", "update"),
+    [
+        ("", "optimizer.step(); critic.weight.data -= 0.1 * critic.weight.grad.data"),
+        ("other = torch.optim.Adam(critic.parameters())", "optimizer.step(); other.step()"),
+    ],
+    ids=["by hand", "by an unsaved optimizer"],
+)
+def test_a_gradient_that_the_ranks_did_not_add_up_is_named(shell, before, update):
+    before = f"critic = state['critic'] = nn.Linear(1, 1); {before}"
+    message = stop_message(shell, {"before": before, "forward": "x = critic(x)", "update": update})
+    assert "uses the gradient of 'critic.weight'" in message
+
+
+def test_accumulation_is_refused_after_steps_that_overflowed(shell):
+    changes = {
+        "before": "state['next'] = 0",
+        "forward": "x = x * (torch.inf if state['next'] < 1 else 1)",
+        "update": "state['next'] += 1\n        if step.number % 4 == 3: optimizer.step()",
+    }
+    assert "do not add up across steps" in stop_message(shell, changes)
