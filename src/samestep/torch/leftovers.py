@@ -8,7 +8,7 @@ with the values that a new worker would have, and the job stops if that gives an
 """
 
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from typing import Any
 
 import torch
@@ -63,13 +63,11 @@ class Leftovers:
         self, modules: dict[nn.Module, str], loss: float, compute_again: Callable[[], float]
     ) -> None:
         """`compute_again` must repeat the forward pass that gave `loss`."""
-        try:
-            with self._as_in_a_new_worker(modules):
-                fresh_loss = compute_again()
-        except Exception:
-            return  # Part of a cache lives outside the modules, so the trial shows nothing.
-        finally:
-            self._last = _look(modules)
+        fresh_loss = loss
+        # If it raises, part of a cache lives outside the modules, and the trial shows nothing.
+        with self._as_in_a_new_worker(modules), suppress(Exception):
+            fresh_loss = compute_again()
+        self._last = _look(modules)
         if repr(fresh_loss) != repr(loss):  # As text, one NaN equals another.
             places = sorted(self._changed, key=lambda place: not _is_buffer(place))
             names = [f"{modules.get(module, '')}.{key}".lstrip(".") for module, key in places[:4]]
@@ -88,16 +86,18 @@ class Leftovers:
                 undo.callback(_restore, module, dict(vars(module)), dict(module._buffers.items()))
             for place in self._changed:
                 module, key = place
-                holder = module._buffers if _is_buffer(place) else vars(module)
+                holder: dict[str, Any] = module._buffers if _is_buffer(place) else vars(module)
                 value, copy = self._fresh.get(place, (_ABSENT, _ABSENT))
+                current: Any = holder.get(key)
                 if value is _ABSENT:
                     holder.pop(key, None)
-                elif copy is not value and holder.get(key) is value and copy.shape == value.shape:
+                elif copy is not value and current is value and copy.shape == value.shape:
                     # The program changes this tensor in place, and may reach it by other names.
                     undo.callback(value.data.copy_, value.clone())
                     value.data.copy_(copy)
                 else:
                     holder[key] = _copy(place, copy)
+            yield
 
 
 def _look(modules: dict[nn.Module, str]) -> dict[_Place, _Seen]:
