@@ -75,10 +75,13 @@ launch that made them, where a launch begins with a view in which every agent is
 would not do, since a killed job writes none.
 
 A worker cannot always tell that the program has left its loop. After a `break` from
-`bar = tqdm(job.map_reduce(...))` the generator stays open. So the last pass of a finished job is
-treated as outside the loop too.
+`bar = tqdm(job.map_reduce(...))` the generator stays open, so the code that follows counts as part
+of the last pass. At first the last pass of a finished job was therefore never trusted. That rule
+went, because it could not fire: a finished job that is run again makes no pass, and one that
+replays is not finished until the replay ends. What remains is a program that holds its iterator,
+breaks, evaluates, and replays that pass later under other variables.
 
-One hole is left on purpose. A pass that picks what to evaluate from something outside the state,
+One more hole is left on purpose. A pass that picks what to evaluate from something outside the state,
 such as which result files exist, gets the sums that the same line gave the first time. We weighed
 adding the plain values that the function is bound to to the key. That misses attributes and files
 all the same, and a counter of calls or a starting time in the closure would defeat the store, and
@@ -93,3 +96,9 @@ with it the promise that a timing replays.
 - **A function that changes the state** was caught after the answer came. By then its sums would be
   stored, and the next launch would replay past the mistake. Each worker now checks the state before
   it hands in its first sums.
+
+## Tests
+
+`tests/postmortem/test_farm.py` simulates the protocol with lost messages, dying workers and new
+leaders. We planted four bugs, one at a time, and it found each: answering before the ledger has the
+sums, ignoring the bitmap of ranks, ignoring the launch, and not looking up named sums.

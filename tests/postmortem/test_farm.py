@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from samestep.core import entries
-from samestep.core.entries import Commit, Evaluation, Finish, Fork, Machine, Source, Timing, View
+from samestep.core.entries import Commit, Evaluation, Fork, Machine, Source, Timing, View
 from samestep.core.evaluation import Answer, Ask, Call, Value, Wanted
 from samestep.protocol.crew import Seat
 from samestep.protocol.farm import Errands, Farm
@@ -240,9 +240,7 @@ def test_ranks_that_all_differ_cost_a_bounded_number_of_entries(key):
 
 
 @pytest.mark.parametrize("tasks", [None, 3])
-@pytest.mark.parametrize(
-    ("in_pass", "then"), [(False, None), (True, Finish(1)), (True, Fork("parent", 1, (), 0.0))]
-)
+@pytest.mark.parametrize(("in_pass", "then"), [(False, None), (True, Fork("parent", 1, (), 0.0))])
 def test_sums_that_are_no_part_of_the_history_last_for_one_launch(tasks, in_pass, then):
     cluster = Cluster(0, machines=1, workers=2)
     options = {"tasks": tasks, "in_pass": in_pass}

@@ -72,13 +72,10 @@ class StoredSums:
     def _outlives_its_agents(self, call: Call) -> bool:
         """Whether the call belongs to the job's history, which a later launch may replay.
 
-        Code outside the loop may evaluate something else each time that the job is launched. That
-        can include the last pass of a finished job, because a worker cannot always tell that the
-        program has left its loop.
+        Code outside the loop may evaluate something else each time that the job is launched, and
+        the steps before a fork were run by another program.
         """
-        history = self._history
-        last_pass = history.finished and call.step == history.cursor
-        return call.in_pass and call.step > history.origin and not last_pass
+        return call.in_pass and call.step > self._history.origin
 
     def add_shared(self, call: Call, sums: Sums) -> None:
         self._drafts[call.place] = _Draft([Result(sums)])

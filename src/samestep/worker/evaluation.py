@@ -8,7 +8,6 @@ So ranks share the work only if the program says so, by a name.
 See journal/stored-evaluations.md.
 """
 
-import os
 import sys
 import time
 import traceback
@@ -67,14 +66,14 @@ Function = Callable[[EvaluationPart], Mapping[str, Any]]
 
 
 class Evaluator:
-    def __init__(self, link: Session, state: State, seed: int, program: int = 0) -> None:
+    def __init__(self, link: Session, state: State, seed: int, program: int) -> None:
         """`program` is a digest of this worker's code and arguments."""
         self._session, self._state, self._seed, self._program = link, state, seed, program
         self._step, self._in_pass = 0, False
         self._calls: Counter[int] = Counter()
         self._advised = False
 
-    def reached(self, step: int, *, in_pass: bool = False) -> None:
+    def reached(self, step: int, *, in_pass: bool) -> None:
         """The state is that of entering `step`, or becomes it in the loop's pass that begins."""
         if step != self._step:
             self._calls.clear()
@@ -86,11 +85,10 @@ class Evaluator:
         function: Function,
         batch: int,
         name: str | None,
-        rank: int | None = None,
-        world_size: int | None = None,
+        *,
+        rank: int,
+        world_size: int,
     ) -> dict[str, Any]:
-        if rank is None or world_size is None:
-            rank, world_size = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
         if not manifest.records:
             raise UsageError("the manifest has no records, so there is nothing to evaluate")
         if not isinstance(name, str | None):
