@@ -67,7 +67,7 @@ def _contents(source: Source, files: Files) -> Iterator[str]:
 
 def _folders(source: Source, files: Files) -> Iterator[str]:
     """No rule can tell that `v1/` and `v2/` are two versions, but the user can at a glance."""
-    top = os.path.commonpath([os.path.dirname(path) for path in files.paths])
+    top = os.path.commonpath(list({os.path.dirname(path) for path in files.paths}))
     records = Counter[str]()
     for path, number in zip(files.paths, source.counts, strict=True):
         folder = os.path.dirname(path).removeprefix(top).strip("/").partition("/")[0]

@@ -9,6 +9,7 @@ import sys
 import zlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import lru_cache
 from typing import Any, BinaryIO
 
 from samestep.data.formats.base import Unsound
@@ -52,6 +53,7 @@ def without_suffix(path: str) -> str:
     return path[: -len(packed)] + (".tar" if packed == ".tgz" else "")
 
 
+@lru_cache(1 << 18)  # Discovery asks several times about each file.
 def inner_ending(path: str) -> str:
     """The ending that says what the file holds, in lower case: `.txt` for `a.TXT.gz`."""
     plain = without_suffix(path)

@@ -19,7 +19,7 @@ from samestep.data.discovery.selection import Selection, in_order
 from samestep.data.formats.base import Unsound
 from samestep.data.table import MAX_RECORD_BYTES
 
-SAMPLE_LINES, SAMPLE_BYTES = 8, 16 << 10
+SAMPLE_LINES, SAMPLE_BYTES = 4, 8 << 10
 BATCH_FILES = 256
 ARRAY_OF_OBJECTS = re.compile(rb"\[\s*\{")
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])

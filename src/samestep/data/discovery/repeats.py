@@ -49,12 +49,12 @@ def _sharing(paths: Iterable[str], key: Callable[[str], Hashable]) -> list[list[
 
 def _named_alike(paths: list[str]) -> set[str]:
     """The files whose names start alike, as `a.txt`, `old/a.txt` and `a (1).txt` do."""
-    pairs = pairwise(sorted(paths, key=_stem))
-    return {path for a, b in pairs if _stem(b).startswith(_stem(a)) for path in (a, b)}
+    pairs = pairwise(sorted((_stem(path), path) for path in paths))
+    return {path for (start, a), (stem, b) in pairs if stem.startswith(start) for path in (a, b)}
 
 
 def _stem(path: str) -> str:
-    return os.path.splitext(compression.without_suffix(os.path.basename(path)))[0]
+    return compression.without_suffix(path).rpartition(os.sep)[2].rpartition(".")[0]
 
 
 def _sample(path: str) -> Hashable:

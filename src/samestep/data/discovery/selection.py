@@ -65,7 +65,7 @@ class Selection:
             self.left_out.pop(path, None)
 
     def relative(self, path: str) -> str:
-        return path.removeprefix(os.path.join(self.root, ""))
+        return path.removeprefix(self.root).lstrip(os.sep)
 
     def status(self, path: str) -> os.stat_result | None:
         """None for a file that cannot be reached. If it is data, reading it reports why."""
