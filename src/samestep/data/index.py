@@ -7,9 +7,8 @@ same name stays usable until the new one replaces it.
 import os
 import re
 import shutil
-import stat
 from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple, cast
 
@@ -23,9 +22,10 @@ from samestep.data.block_plan import choose_blocks
 from samestep.data.discovery import Found, discover
 from samestep.data.discovery.selection import INDEX_SUFFIX
 from samestep.data.draft import Draft
-from samestep.data.formats.base import Format, NeedsCopy, Scan, Survey, Unsound
+from samestep.data.formats.base import Format, NeedsCopy, Scan, Unsound
 from samestep.data.manifest import Files, Layout, Manifest, Source, StrPath, check_replaceable
 from samestep.data.partitions import partitions_of
+from samestep.data.survey import Input, may_crash, naming, survey_all
 from samestep.data.table import read_entries
 
 if TYPE_CHECKING:
@@ -44,24 +44,13 @@ class Watcher:
     def advanced(self, size: int) -> None: ...
 
 
-class _Input(msgspec.Struct):
-    path: str
-    size: int
-    key: str
-    survey: Survey
-
-    def copy_in(self, folder: Path) -> Path:
-        """If a file has a copy, which its survey or its scan may call for, that is what is read."""
-        return folder / f"{self.key}.copy"
-
-
 class _Task(NamedTuple):
-    file: _Input
+    file: Input
     piece: int
 
     def key(self, folder: Path) -> str:
         """It changes when a copy is lost, so that a piece of that copy is not resumed."""
-        copied = self.file.copy_in(folder).exists()
+        copied = os.path.exists(self.file.copy_in(folder))
         return f"{self.file.key} {self.piece}/{self.file.survey.pieces} {copied}"
 
     @property
@@ -102,7 +91,7 @@ def build(
     surveyor = _checked(asked, lanes)
     if found.format in formats.COLUMNAR and (keys := partitions_of(found.root, found.paths)[0]):
         surveyor = formats.load(msgspec.structs.replace(asked, partitions=tuple(keys)))
-    inputs = _survey_all(found.paths, surveyor, jobs)
+    inputs = survey_all(found.paths, surveyor, jobs)
     scanner = surveyor.for_corpus(inputs)
     target = Path(os.path.realpath(output))
     folder = target.with_name(target.name + INDEX_SUFFIX)
@@ -129,77 +118,13 @@ def _checked(asked: Layout, lanes: int | None) -> Format:
     return format
 
 
-@contextmanager
-def _naming(path: str) -> Iterator[None]:
-    try:
-        yield
-    except Unsound as error:
-        raise DataError(f"cannot index {path}: {error}") from None
-    except OSError as error:
-        raise DataError(f"cannot index {path}: {error.strerror or error}") from None
-
-
-def _may_crash(format: Format) -> bool:
-    """Whether pyarrow parses the files. A damaged one can make it crash its process."""
-    return format.layout.format in formats.COLUMNAR
-
-
-def _batch_files(format: Format) -> int:
-    """A file that may crash its process goes there alone, so that the crash names it."""
-    return 1 if _may_crash(format) else BATCH_FILES
-
-
-def _survey_all(paths: Sequence[str], format: Format, jobs: int) -> list[_Input]:
-    most = _batch_files(format)
-    batches = [paths[at : at + most] for at in range(0, len(paths), most)]
-    surveyed = pool.in_order(
-        lambda number: [_survey(path, format) for path in batches[number]],
-        len(batches),
-        list[_Input],
-        jobs,
-        lambda number: batches[number][0] + (" or a file after it" if most > 1 else ""),
-        _may_crash(format),
-    )
-    first, *others = inputs = [file for batch in surveyed for file in batch]
-    for other in others:
-        for option in ("dtype", "window", "columns"):
-            ours, theirs = (getattr(file.survey.layout, option) for file in (first, other))
-            if ours != theirs:
-                raise DataError(
-                    f"{first.path} has {option} {ours} but {other.path} has {theirs}. Index them "
-                    "apart" + ("" if option == "dtype" else f", or pass --{option}")
-                )
-    return inputs
-
-
-def _survey(path: str, format: Format) -> _Input:
-    with _naming(path):
-        status = os.stat(path)
-        if not stat.S_ISREG(status.st_mode):
-            raise Unsound("it is not a regular file, so it cannot be read at random")
-        if not compression.suffix(path) or _is_parquet(path, format):
-            survey = format.survey(path, status.st_size)
-        elif format.compressible:
-            size = compression.estimate(path, status.st_size)
-            survey = Survey(layout=format.layout, copy_bytes=size)
-        else:
-            raise Unsound(f"{format.layout.format} files are read in place. Decompress it first")
-    facts = (path, status.st_size, status.st_mtime_ns, status.st_ctime_ns, survey.layout)
-    key = xxhash.xxh3_128_hexdigest(msgspec.json.encode(facts))
-    return _Input(path, status.st_size, key, survey)
-
-
-def _is_parquet(path: str, format: Format) -> bool:
-    """Names such as `a.parquet.gz` often tell of the codec inside an ordinary Parquet file."""
-    with open(path, "rb") as stream:
-        return format.layout.format == "parquet" and stream.read(4) == b"PAR1"
-
-
-def _announce_copies(inputs: Sequence[_Input], folder: Path, watcher: Watcher) -> None:
+def _announce_copies(inputs: Sequence[Input], folder: Path, watcher: Watcher) -> None:
     for abandoned in folder.glob("*.copy.*"):
         abandoned.unlink()
     missing = [
-        f for f in inputs if f.survey.copy_bytes is not None and not f.copy_in(folder).exists()
+        f
+        for f in inputs
+        if f.survey.copy_bytes is not None and not os.path.exists(f.copy_in(folder))
     ]
     if not missing:
         return
@@ -213,7 +138,7 @@ def _announce_copies(inputs: Sequence[_Input], folder: Path, watcher: Watcher) -
 
 
 def _scan_all(
-    inputs: Sequence[_Input],
+    inputs: Sequence[Input],
     format: Format,
     folder: Path,
     draft: Draft,
@@ -229,14 +154,14 @@ def _scan_all(
     draft.resume(task.key(folder) for task in tasks)
     kept = len(draft.pieces)
     watcher.started(sum(task.size for task in tasks), sum(task.size for task in tasks[:kept]))
-    batches = list(_batches(tasks[kept:], _batch_files(format)))
+    batches = list(_batches(tasks[kept:], 1 if may_crash(format) else BATCH_FILES))
     scanned = pool.in_order(
         lambda number: [_scan(task, format, folder) for task in batches[number]],
         len(batches),
         list[Scan],
         jobs,
         lambda number: batches[number][0].file.path,
-        _may_crash(format),
+        may_crash(format),
     )
     with closing(scanned):
         for batch, scans in zip(batches, scanned, strict=True):
@@ -257,11 +182,11 @@ def _batches(tasks: Sequence[_Task], most: int) -> Iterator[Sequence[_Task]]:
 
 def _scan(task: _Task, format: Format, folder: Path) -> Scan:
     path, copy, scan = task.file.path, task.file.copy_in(folder), None
-    with _naming(path):
-        if task.file.survey.copy_bytes is None and not copy.exists():
+    with naming(path):
+        if task.file.survey.copy_bytes is None and not os.path.exists(copy):
             with suppress(NeedsCopy):
                 scan = format.scan(path, task.piece, task.file.survey.pieces)
-        scan = scan or format.scan(_copied(path, copy, format), 0, 1)
+        scan = scan or format.scan(_copied(path, Path(copy), format), 0, 1)
         if os.path.getsize(task.file.path) != task.file.size:
             raise Unsound("it is still being written. Wait for that to end")
     return scan
@@ -276,7 +201,7 @@ def _copied(path: str, copy: Path, format: Format) -> str:
 
 
 def _source(
-    name: str, root: str, inputs: Sequence[_Input], draft: Draft, lanes: int | None
+    name: str, root: str, inputs: Sequence[Input], draft: Draft, lanes: int | None
 ) -> Source:
     pieces = iter(draft.pieces)
     entries = [sum(next(pieces).entries for _ in range(file.survey.pieces)) for file in inputs]
@@ -289,9 +214,8 @@ def _source(
         )
         raise DataError(f"found no records in {inputs[0].path if not inputs[1:] else root}: {why}")
     table, digest = draft.finish()
-    copies = {
-        n: copy for n, f in enumerate(inputs) if (copy := f.copy_in(Path(table).parent)).exists()
-    }
+    folder = Path(table).parent
+    copies = {n: Path(c) for n, f in enumerate(inputs) if os.path.exists(c := f.copy_in(folder))}
     partitions = partitions_of(root, [file.path for file in inputs]) if layout.partitions else []
     files = Files(
         root=root,
@@ -299,7 +223,7 @@ def _source(
         layout=layout,
         digest=digest,
         record_bytes=sum(piece.decoded_bytes for piece in draft.pieces),
-        paths=[file.path.removeprefix(os.path.join(root, "")) for file in inputs],
+        paths=[file.path.removeprefix(root).lstrip(os.sep) for file in inputs],
         sizes=[copies[n].stat().st_size if n in copies else f.size for n, f in enumerate(inputs)],
         entries=entries,
         copies={number: copy.name for number, copy in copies.items()},

@@ -9,9 +9,10 @@ import selectors
 import signal
 import socket
 import traceback
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import suppress
-from typing import TypeVar
+from types import GenericAlias
+from typing import TypeVar, cast
 
 import msgspec
 
@@ -20,6 +21,7 @@ from samestep.core.errors import DataError, UsageError
 T = TypeVar("T")
 BACKLOG = 16
 """Results for each process that may wait behind a slow task."""
+BATCH_FILES = 128
 _ERRORS = (DataError, UsageError)
 
 
@@ -60,6 +62,27 @@ def in_order(
             os.waitpid(child, 0)
         for pipe in pipes:
             pipe.close()
+
+
+def for_files(
+    task: Callable[[str], T],
+    paths: Sequence[str],
+    result: type[T],
+    jobs: int,
+    may_crash: bool = False,
+) -> list[T]:
+    """A quick task's result for each file. If it may crash, files go singly so as to be named."""
+    most = 1 if may_crash else BATCH_FILES
+    batches = [paths[at : at + most] for at in range(0, len(paths), most)]
+    results = in_order(
+        lambda number: [task(path) for path in batches[number]],
+        len(batches),
+        cast(type[list[T]], GenericAlias(list, result)),
+        jobs,
+        lambda number: batches[number][0] + ("" if may_crash else " or a file after it"),
+        may_crash,
+    )
+    return [one for batch in results for one in batch]
 
 
 class _Pipe:

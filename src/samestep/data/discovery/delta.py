@@ -100,14 +100,13 @@ def _checkpoint(path: Path) -> list[_Action]:
     import pyarrow as pa
     import pyarrow.parquet as pq
 
-    def read(_: int) -> list[_Action]:
+    def read(name: str) -> list[_Action]:
         columns = ["add.path", "add.partitionValues", "add.deletionVector", "metaData", "protocol"]
         try:
-            with pa.OSFile(str(path)) as stream:
+            with pa.OSFile(name) as stream:
                 rows = pq.ParquetFile(stream).read(columns, use_threads=False).to_pylist()
             return msgspec.convert(rows, list[_Action])
         except (pa.ArrowException, OSError, ValueError) as error:
             raise damaged(path, error) from None
 
-    [actions] = pool.in_order(read, 1, list[_Action], 1, lambda _: str(path), may_crash=True)
-    return actions
+    return pool.for_files(read, [str(path)], list[_Action], jobs=1, may_crash=True)[0]

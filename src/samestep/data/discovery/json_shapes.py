@@ -20,7 +20,6 @@ from samestep.data.formats.base import Unsound
 from samestep.data.table import MAX_RECORD_BYTES
 
 SAMPLE_LINES, SAMPLE_BYTES = 4, 8 << 10
-BATCH_FILES = 256
 ARRAY_OF_OBJECTS = re.compile(rb"\[\s*\{")
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
@@ -44,15 +43,7 @@ def holds_records(path: str) -> bool:
 
 def check(selection: Selection, jobs: int) -> None:
     paths = in_order(selection.files)
-    batches = [paths[at : at + BATCH_FILES] for at in range(0, len(paths), BATCH_FILES)]
-    found = pool.in_order(
-        lambda number: [_shape(path) for path in batches[number]],
-        len(batches),
-        list[_Shape],
-        jobs,
-        lambda number: f"{batches[number][0]} or a file after it",
-    )
-    shapes = dict(zip(paths, (shape for batch in found for shape in batch), strict=True))
+    shapes = dict(zip(paths, pool.for_files(_shape, paths, _Shape, jobs), strict=True))
     # A shard may hold a single record. Then other shards show what a record looks like.
     of_records = {shape.main_field for shape in shapes.values() if shape.has_more_lines}
     for path, shape in shapes.items():
