@@ -202,16 +202,24 @@ def test_a_json_file_may_hold_one_record(put, indexed):
 
 def test_a_json_file_beside_other_data_counts_if_it_holds_records(put, indexed):
     put({"a.jsonl": lines("x"), "b.json": lines("y", "z"), "stats.json": '{\n"rows": 3\n}'})
+    put({"shards.json": json.dumps([{"file": "a.jsonl", "rows": 1}])})
     assert paths(indexed()) == ["a.jsonl", "b.json"]
     put({"b.json": json.dumps([{"text": "y"}], indent=1)})
     with pytest.raises(DataError, match=r"b\.json: line 1 starts a JSON array"):
         indexed()
 
 
+def test_notes_beside_json_data_are_not_the_corpus(put, indexed):
+    put({"a.json": lines("one", "two"), "about.txt": "Hello"})
+    with pytest.raises(UsageError, match=r"such as a\.json, so about\.txt may only describe"):
+        indexed()
+    assert indexed(format="jsonl").records == 2
+
+
 @pytest.mark.parametrize("name", ["a.csv", "A.TSV"])
 def test_delimited_text_is_not_lines_unless_the_user_says_so(put, corpus, indexed, name):
     put({name: 'text\n"two\nlines"\n', "about.txt": "Hello"})
-    with pytest.raises(UsageError, match=rf"does not read, such as {name}, so about\.txt"):
+    with pytest.raises(UsageError, match=rf"other files, such as {name}, so about\.txt"):
         indexed()
     for arguments, include in (([corpus / name], []), ([], [name])):
         with pytest.raises(UsageError, match="header and quoted line breaks"):

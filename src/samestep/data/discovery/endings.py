@@ -58,19 +58,17 @@ def choose(selection: Selection, format: str | None) -> None:
     selection.leave_out(_unfinished(selection), "for a name that starts with _")
     if selection.has_patterns:
         return
-    paperwork = _named_like(PAPERWORK, selection.listed)
-    selection.leave_out({path for path in paperwork if not _is_json_data(path)}, NOT_DATA)
+    selection.leave_out(_named_like(PAPERWORK, selection.listed), NOT_DATA)
     unknown = {path for path in selection.listed if not _is_data(path)}
     selection.leave_out(unknown, NOT_DATA)
     if any(format_of(path) == "megatron" for path in selection.listed):
         selection.leave_out(_named_like(BESIDE_MEGATRON, selection.listed), NOT_DATA)
     if format:
         selection.leave_out(_of_other_formats(selection.listed, format), "by --format")
-    plain_json = {path for path in selection.listed if path.lower().endswith(".json")}
-    if selection.listed - plain_json:  # One JSON document beside data describes it.
-        selection.leave_out({path for path in plain_json if not _is_json_data(path)}, NOT_DATA)
+    descriptions = _descriptions(selection.listed)
+    selection.leave_out(descriptions, NOT_DATA)
     if not format:
-        _refuse_notes_as_corpus(selection, unknown)
+        _refuse_notes_as_corpus(selection, unknown | descriptions)
 
 
 def one_format(paths: Sequence[str]) -> str:
@@ -116,8 +114,14 @@ def _is_data(path: str) -> bool:
     return bool(format_of(path))
 
 
-def _is_json_data(path: str) -> bool:
-    return path.lower().endswith(".json") and json_shapes.holds_records(path)
+def _descriptions(paths: set[str]) -> set[str]:
+    """Beside other data, a plain `.json` file describes it, unless it holds more such records."""
+    plain = {path for path in paths if path.lower().endswith(".json")}
+    if not plain or plain == paths:
+        return set()
+    shards = sorted(path for path in paths - plain if format_of(path) == "jsonl")
+    field = json_shapes.main_field(shards)
+    return {path for path in plain if not (field and json_shapes.holds_records(path, field))}
 
 
 def _of_other_formats(paths: set[str], format: str) -> set[str]:
@@ -154,22 +158,20 @@ def _unfinished(selection: Selection) -> set[str]:
     return ignored
 
 
-def _refuse_notes_as_corpus(selection: Selection, unknown: set[str]) -> None:
+def _refuse_notes_as_corpus(selection: Selection, others: set[str]) -> None:
     """Notes have the endings `.txt` and `.json` too. They are far smaller than their data."""
-    files = selection.files
-    if (
-        selection.named
-        or not files
-        or not all(p.lower().endswith((".txt", ".json")) for p in files)
-    ):
+    files = selection.listed
+    if not files or not all(path.lower().endswith((".txt", ".json")) for path in files):
         return
-    unknown_bytes = sum(map(selection.size, unknown))
-    if not unknown_bytes or unknown_bytes <= sum(map(selection.size, files)):
+    other_bytes = sum(map(selection.size, others))
+    if selection.named or other_bytes <= sum(map(selection.size, files)):
         return
-    largest = max(sorted(unknown), key=selection.size)
-    if unknown_bytes >= MUCH_BYTES or compression.inner_ending(largest) in UNREAD_DATA:
+    largest = max(sorted(others), key=selection.size)
+    ending = compression.inner_ending(largest)
+    is_data = json_shapes.holds_records(largest) if ending == ".json" else ending in UNREAD_DATA
+    if is_data or other_bytes >= MUCH_BYTES:
         raise UsageError(
-            f"most of {selection.root} is in files that samestep does not read, such as "
-            f"{selection.relative(largest)}, so {selection.relative(min(files))} may only describe "
-            "them. Convert them to Parquet or JSON Lines, or choose the data with --include"
+            f"most of {selection.root} is in other files, such as {selection.relative(largest)}, "
+            f"so {selection.relative(min(files))} may only describe them. Choose the data with "
+            "--include, after converting it to Parquet or JSON Lines if need be"
         )

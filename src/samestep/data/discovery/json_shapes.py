@@ -8,6 +8,7 @@ import json
 import os
 import re
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from contextlib import suppress
 from itertools import combinations
 
@@ -20,6 +21,7 @@ from samestep.data.formats.base import Unsound
 from samestep.data.table import MAX_RECORD_BYTES
 
 SAMPLE_LINES, SAMPLE_BYTES = 4, 8 << 10
+FIELD_SEARCH_BYTES = 1 << 20
 ARRAY_OF_OBJECTS = re.compile(rb"\[\s*\{")
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
@@ -33,12 +35,20 @@ class _Shape(msgspec.Struct, array_like=True):
     """What the first line is, if the file is just that line and it may hold many records."""
 
 
-def holds_records(path: str) -> bool:
-    """Whether a file holds lines or an array of objects, and so is not just a description."""
-    lines = _first_lines(path)
-    if ARRAY_OF_OBJECTS.match(b"".join(line[:64] for line in lines)):
-        return True
-    return len(lines) > 1 and bool(_fields(lines[0]))
+def main_field(paths: Iterable[str]) -> str | None:
+    """The field that takes the most bytes in the first of these files that has lines."""
+    return next((_shape(path).main_field for path in paths if _first_lines(path)), None)
+
+
+def holds_records(path: str, field: str | None = None) -> bool:
+    """Whether a plain file holds lines or an array of objects, with this field if one is given."""
+    if not (lines := _first_lines(path)):
+        return False
+    is_array = ARRAY_OF_OBJECTS.match(b"".join(line[:64] for line in lines))
+    if not is_array and not (lines[1:] and _fields(lines[0])):
+        return False
+    with open(path, "rb") as stream:
+        return not field or f'"{field}":'.encode() in stream.read(FIELD_SEARCH_BYTES)
 
 
 def check(selection: Selection, jobs: int) -> None:
@@ -77,15 +87,15 @@ def _shape(path: str) -> _Shape:
             sizes[field] += 0 if field == "id" else len(value)
             if len(lines) == 1 and memoryview(value)[0] in b"[{":
                 nested.add(field)
-    main_field = max(sizes, key=sizes.__getitem__, default=None)
+    main = max(sizes, key=sizes.__getitem__, default=None)
     collection = None
     if len(lines) == 1:
         is_document = compression.inner_ending(path) == ".json"
         if ARRAY_OF_OBJECTS.match(lines[0]) or (is_document and lines[0].startswith(b"[")):
             collection = "one JSON array"
-        elif is_document and main_field in nested:
-            collection = f"one JSON document, with most of its content in {main_field!r}"
-    return _Shape(set(sizes), main_field, len(lines) > 1, collection)
+        elif is_document and main in nested:
+            collection = f"one JSON document, with most of its content in {main!r}"
+    return _Shape(set(sizes), main, len(lines) > 1, collection)
 
 
 def _fields(line: bytes) -> dict[str, msgspec.Raw]:
