@@ -1,11 +1,23 @@
 """The checks of `samestep verify`. Each returns what it has shown, or raises `DataError`."""
 
+from collections.abc import Iterator
 from itertools import groupby
 
 import numpy as np
 
 from samestep.cli.past import Past
-from samestep.core.entries import Checkpoint, Commit, Finish, Fork, Start, View, chained, digest_of
+from samestep.core.entries import (
+    Break,
+    Checkpoint,
+    Commit,
+    Finish,
+    Fork,
+    Start,
+    Trial,
+    View,
+    chained,
+    digest_of,
+)
 from samestep.core.errors import DataError
 from samestep.core.order import Order
 from samestep.core.spec import spell
@@ -51,7 +63,9 @@ def _flaw(history: History, entry: object) -> str:
             return f"view {entry.number} follows view {history.view.number}"
         case View(start=step) | Checkpoint(step=step) if step > cursor:
             return f"it names step {step}, which lies ahead"
-        case Fork(step=step) | Finish(step=step) if step != cursor:
+        case Fork(step=step) | Finish(step=step) | Break(step=step) | Trial(Commit(step=step)) if (
+            step != cursor
+        ):
             return f"it claims step {step}"
     return ""
 
@@ -79,12 +93,17 @@ def check_checkpoints(
             sound.append(step)
     found = f"every file of steps [{spell(sound)}] has the digest that the ledger names"
     found = found if sound else "no file was found"
-    newest = max(history.checkpoints, default=None)
-    if newest is None or newest in sound:
-        return found
-    if complete:
-        raise DataError(f"the newest, of step {newest}, is missing; {found}")
-    return f"{found}; the newest, of step {newest}, is not here"
+    absent = [f"{what}, of step {at}," for at, what in _promised(history) if at not in sound]
+    if absent and complete:
+        raise DataError(f"{' and '.join(absent)} is missing; {found}")
+    return "; ".join([found, *(f"{each} is not here" for each in absent)])
+
+
+def _promised(history: History) -> Iterator[tuple[int, str]]:
+    """The steps of the checkpoints that a user may count on, and what each one is."""
+    if history.checkpoints:
+        yield max(history.checkpoints), "the newest"
+    yield from ((step, f"the one named {name!r}") for name, step in history.named.items())
 
 
 def check_coverage(past: Past, order: Order) -> str:

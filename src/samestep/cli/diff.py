@@ -8,7 +8,7 @@ import typer
 
 from samestep.cli.options import Json
 from samestep.cli.past import Past
-from samestep.core.entries import Settings, Start
+from samestep.core.entries import Commit, Settings, Start
 from samestep.protocol.commits import differing_keys
 
 _DIFFERENT = 1  # As diff(1) exits.
@@ -19,7 +19,7 @@ class Parting(msgspec.Struct):
 
     committed_steps: tuple[int, int]
     step: int | None = None  # None if they agree on every step that both have.
-    state_differs: bool = False  # On entering that step, in the slice that was sampled.
+    state_differs: bool = False  # On entering that step, as far as both jobs checked it.
     keys: list[str] = []
     differences: dict[str, tuple[str, str]] = {}
 
@@ -39,7 +39,7 @@ def _compare(a: Past, b: Past) -> Parting:
     cursors = a.history.cursor, b.history.cursor
     for step in range(min(cursors)):
         ours, theirs = a.commit(step), b.commit(step)
-        state_differs = ours.state_sample != theirs.state_sample
+        state_differs = _states_differ(ours, theirs)
         if state_differs or ours.digest != theirs.digest:
             keys = differing_keys(ours, a.history.keys_at(step), theirs, b.history.keys_at(step))
             facts = _facts(a, step), _facts(b, step)
@@ -47,6 +47,13 @@ def _compare(a: Past, b: Past) -> Parting:
             differences = {name: pair for name, pair in pairs.items() if pair[0] != pair[1]}
             return Parting(cursors, step, state_differs, keys, differences)
     return Parting(cursors)
+
+
+def _states_differ(ours: Commit, theirs: Commit) -> bool:
+    if ours.state and theirs.state:
+        return ours.state.digest != theirs.state.digest
+    samples = ours.state_sample, theirs.state_sample  # Version 0.2 recorded these instead.
+    return all(samples) and samples[0] != samples[1]
 
 
 def _facts(past: Past, step: int) -> dict[str, str]:
@@ -57,6 +64,7 @@ def _facts(past: Past, step: int) -> dict[str, str]:
         "slots": past.slots(step),
         "skipped": past.history.skips(step),
         "command": " ".join(start.command),
+        **{f"file {name}": f"{digest:016x}" for name, digest in start.code.items()},
         **start.environment,
     }
     return {name: str(value) for name, value in facts.items()}

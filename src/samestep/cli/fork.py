@@ -10,11 +10,12 @@ from pathlib import Path
 from typing import Annotated
 
 import numpy as np
+from msgspec.structs import replace
 from typer import Argument, Option
 
 from samestep.cli.past import Past, spell_runs
 from samestep.cli.rerun import Script, Workers, refuse_parents_steps, rerun_to, write_history
-from samestep.core.entries import Checkpoint, Entry, Fork
+from samestep.core.entries import Checkpoint, Entry, Evaluation, Fork
 from samestep.core.errors import UsageError
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import Claim
@@ -42,8 +43,9 @@ def fork(
     refuse_parents_steps(past, at)
     entry = Fork(str(files.path), at, skips, time.time())
     added: list[Entry] = [entry]
-    # The fork's id follows from its parent's as of that step, which is all that it copies.
-    job = Past([*past.before(at), entry]).history.job
+    # From its first step on, the fork's program may evaluate something else.
+    kept = [e for e in past.before(at) if not (isinstance(e, Evaluation) and e.step >= at)]
+    job = Past([*kept, entry]).history.job
     if not past.start.settings.stateless:
         checkpoint = _copy_checkpoint(files, at, folder, job)
         if checkpoint is None:
@@ -53,7 +55,7 @@ def fork(
                 checkpoint = _copy_checkpoint(rebuilt, at, folder, job)
         assert checkpoint is not None
         added.append(checkpoint)
-    write_history(folder, past.before(at), added, f"forked from {files.path} at step {at}")
+    write_history(folder, kept, added, f"forked from {files.path} at step {at}")
     Claim(folder).make(job)
     skipping = f", to skip steps {spell_runs(skips)}" if skips else ""
     print(f"forked at step {at}{skipping}. Continue with: samestep run --dir {folder} SCRIPT")
@@ -74,4 +76,4 @@ def _copy_checkpoint(source: RunFiles, step: int, folder: Path, job: int) -> Che
         return None
     state = store.load(step, named.digest, lambda size: np.empty(size, np.uint8))
     Checkpoints([folder]).save(step, state, job=job)
-    return Checkpoint(step, named.digest, time.time(), named.state)
+    return replace(named, time=time.time())

@@ -20,7 +20,17 @@ from samestep.cli.past import Past
 from samestep.cli.run import run_job
 from samestep.cli.supervisor import End
 from samestep.core import entries
-from samestep.core.entries import Checkpoint, Entry, Evaluation, Finish, Halt, Start, View
+from samestep.core.entries import (
+    Break,
+    Checkpoint,
+    Entry,
+    Evaluation,
+    Finish,
+    Halt,
+    Start,
+    Trial,
+    View,
+)
 from samestep.core.errors import Exit, UsageError
 from samestep.storage.archive import Archive
 from samestep.storage.run_files import RunFiles
@@ -40,8 +50,11 @@ Workers = Annotated[
 
 
 def write_history(folder: Path, kept: Iterable[Entry], added: Iterable[Entry], why: str) -> None:
-    """Makes `folder` a stopped job's. It has no checkpoints but those that `added` names."""
-    steps = (entry for entry in kept if not isinstance(entry, Checkpoint | Finish))
+    """Makes `folder` that of a stopped job, whose loop has not ended and which is on no trial.
+
+    It has no checkpoints but those that `added` names.
+    """
+    steps = (entry for entry in kept if not isinstance(entry, Checkpoint | Finish | Break | Trial))
     halt = Halt(Exit.STOPPED, why, (), time.time())
     Archive(folder).create([entries.encode(entry) for entry in (*steps, *added, halt)])
 

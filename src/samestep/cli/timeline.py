@@ -14,12 +14,17 @@ from typer import Option
 
 from samestep.cli.options import Folder
 from samestep.cli.past import Past
-from samestep.core.entries import Checkpoint, Commit, Fork, Halt, View
+from samestep.core.entries import Break, Checkpoint, Commit, Evaluation, Fork, Halt, Trial, View
 from samestep.core.errors import UsageError
 
 Event = dict[str, Any]
-_STEPS, _VIEWS, _CHECKPOINTS = 1, 2, 3
-_TRACKS = {_STEPS: "steps", _VIEWS: "views", _CHECKPOINTS: "checkpoints"}
+_STEPS, _VIEWS, _CHECKPOINTS, _EVALUATIONS = 1, 2, 3, 4
+_TRACKS = {
+    _STEPS: "steps",
+    _VIEWS: "views",
+    _CHECKPOINTS: "checkpoints",
+    _EVALUATIONS: "evaluations",
+}
 _OPENING = b'{"traceEvents":['
 
 
@@ -51,10 +56,10 @@ def timeline(
 def _events(past: Past, steps: range) -> Iterator[Event]:
     for track, name in _TRACKS.items():
         yield _event("M", "thread_name", 0, track, name=name)
-    dated = (e for e in past.entries if isinstance(e, Commit | View | Checkpoint | Halt | Fork))
     cursor = now_us = began_us = 0
-    for entry in dated:
-        now_us = max(now_us, round(entry.time * 1e6))  # A new leader's clock may be behind.
+    for entry in past.entries:
+        date = entry.commit.time if isinstance(entry, Trial) else getattr(entry, "time", 0.0)
+        now_us = max(now_us, round(date * 1e6))  # A new leader's clock may be behind.
         if cursor in steps:
             yield from _drawn(past, entry, began_us, now_us)
         if isinstance(entry, Commit | View):
@@ -71,7 +76,14 @@ def _drawn(past: Past, entry: object, began_us: int, now_us: int) -> Iterator[Ev
             yield _event("I", f"view {entry.number}: {entry.reason}", now_us, _VIEWS, **facts)
             yield _event("C", "world size", now_us, value=entry.world_size)
         case Checkpoint():
-            yield _event("I", f"checkpoint of step {entry.step}", now_us, _CHECKPOINTS)
+            name = " ".join([f"checkpoint of step {entry.step}", *map(repr, entry.names)])
+            yield _event("I", name, now_us, _CHECKPOINTS)
+        case Evaluation():
+            yield _event("I", f"evaluation before step {entry.step}", now_us, _EVALUATIONS)
+        case Trial():
+            yield _event("I", f"step {entry.commit.step} awaits a restored worker", now_us, _VIEWS)
+        case Break():
+            yield _event("I", f"the program left its loop before step {entry.step}", now_us, _VIEWS)
         case Halt():
             yield _event("I", "halt", now_us, _VIEWS, reason=entry.reason, code=entry.code)
         case Fork():
