@@ -9,7 +9,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-RUN = "run", "--dir", "run", "--coordinators", 1
+RUN = "run", "--dir", "run", "--coordinators", 1, "--no-self-test"  # These tests count starts.
 LOOP = """
 with samestep.join(
     samestep.Manifest.from_counts([100]), seed=1, global_batch=4, steps=STEPS, state=None

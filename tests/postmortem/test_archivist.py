@@ -12,7 +12,9 @@ LEDGER = [b"entry %d" % index for index in range(3 * _VOLUME + 700)]
 
 
 def saved(folder, ledger, *stops):
-    archivist = Archivist(folder, lambda start, stop: list(enumerate(ledger[start:stop], start)))
+    archivist = Archivist(
+        folder, lambda start, stop: list(enumerate(ledger[start:stop], start)), job=lambda: 1
+    )
 
     async def main():
         for stop in stops:

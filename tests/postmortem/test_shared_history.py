@@ -8,6 +8,7 @@ import samestep
 from samestep.coordinator.archivist import Archivist
 from samestep.core.errors import DataError, UsageError
 from samestep.storage.archive import Archive
+from samestep.storage.claims import Claim
 
 slow = pytest.mark.slow
 
@@ -17,7 +18,9 @@ def payloads(count, salt=""):
 
 
 def archivist(folder, ledger):
-    made = Archivist(folder, lambda start, stop: list(enumerate(ledger[start:stop], start)))
+    made = Archivist(
+        folder, lambda start, stop: list(enumerate(ledger[start:stop], start)), job=lambda: 1
+    )
     for payload in ledger:
         made.add(payload)
     return made
@@ -39,6 +42,12 @@ def test_another_history_is_neither_taken_up_nor_overwritten(tmp_path, count):
         asyncio.run(other.missing())
     asyncio.run(other.save())
     assert Archive(tmp_path).read() == payloads(20)
+
+
+def test_no_history_is_written_to_a_folder_that_another_job_has_claimed(tmp_path):
+    Claim(tmp_path).make(2)
+    asyncio.run(archivist(tmp_path, payloads(5)).save())
+    assert list(tmp_path.iterdir()) == [Claim(tmp_path).path]
 
 
 @pytest.mark.parametrize("damage", [lambda old: old[:-3], lambda old: old[:-1] + b"!", None])
@@ -88,7 +97,7 @@ def test_old_machines_catch_up_and_a_stranger_is_refused(shell, train, digest):
     train("old", *shared, "--until", 3, code=75)
     train("new", *shared, "--until", 7, code=75)
     resumed = train("old")  # It remembers the folder.
-    assert "ran 7" in resumed.out and "ran 6" not in resumed.out
+    assert "ran 6" in resumed.out and "ran 5" not in resumed.out  # It replays one step, as proof.
     train("stranger")
     assert "have diverged" in train("stranger", *shared, code=2).err
     train("stranger")  # And does not remember a refused one.

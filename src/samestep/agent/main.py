@@ -100,7 +100,7 @@ class Agent:
         farewell = Farewell(Exit.INTERRUPTED, "")
         try:
             while not self._farewell.done():
-                await asyncio.wait([self._farewell], timeout=min(policy.beat_s / 2, 0.1))
+                await asyncio.wait([self._farewell], timeout=min(member.policy.beat_s / 2, 0.1))
                 self.now()
                 member.tick()
                 self.workers.tend()

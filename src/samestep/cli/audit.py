@@ -41,9 +41,9 @@ def check_chain(past: Past) -> str:
 
 
 def _flaw(history: History, entry: object) -> str:
-    start, cursor = history.start, history.cursor
+    limit, cursor = history.limit, history.cursor
     match entry:
-        case Commit() if start is None or history.view is None or cursor >= start.limit:
+        case Commit() if limit is None or history.view is None or cursor >= limit:
             return "a commit lies outside the job's steps"
         case Commit() if entry.step != cursor:
             return f"step {entry.step} is committed out of turn"

@@ -101,6 +101,7 @@ def rerun_to(
                 threads=int(threads) if threads.isdecimal() else 1,
                 deadline=_PATIENCE_S,
                 checkpoint_every=_NEVER_S,
+                no_self_test=True,
                 until=stop,
                 replay_from=step,
             )

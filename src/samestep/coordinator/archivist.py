@@ -27,7 +27,7 @@ class Archivist:
         checkpoint_dir: Path,
         read_range: Callable[[int, int], list[tuple[int, bytes]]],
         *,
-        job: Callable[[], int] = lambda: 0,
+        job: Callable[[], int],
     ) -> None:
         """`job` gives the id of the ledger's job, which is 0 until it has a view."""
         self.checkpoint_dir, self._job = checkpoint_dir, job
@@ -67,8 +67,9 @@ class Archivist:
         start, stop = max((each.stop for each in segments), default=0), self.learned
         if start > stop:
             return  # A later leader wrote it.
-        if job := self._job():
-            await asyncio.to_thread(claim_shared, self.checkpoint_dir, job)
+        if not self._job():
+            return  # No job has begun, so there is nothing to continue elsewhere.
+        await asyncio.to_thread(claim_shared, self.checkpoint_dir, self._job())
         if not await self._sound():
             start = 0
         volume_start = start - start % _VOLUME

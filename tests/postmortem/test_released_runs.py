@@ -1,0 +1,68 @@
+"""Runs that version 0.2.0 wrote (see `released/make.py`) end in the bits that it would give."""
+
+import json
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+
+import samestep
+
+RELEASED = Path(__file__).with_name("released")
+EXPECTED = json.loads((RELEASED / "expected.json").read_text())
+slow = pytest.mark.slow
+
+
+@pytest.fixture(autouse=True)
+def runs(shell):
+    with tarfile.open(RELEASED / "runs.tar.xz") as archive:
+        archive.extractall(shell.folder, filter="data")
+    for script in RELEASED.glob("*_job.py"):
+        shutil.copy(script, shell.folder)
+
+
+def ends_as_expected(shell, kind, *words):
+    out = shell.run("run", "--workers", 2, *words).out
+    assert EXPECTED[kind]["model"] in out and out.split()[-1] == EXPECTED[kind]["digest"]
+
+
+@pytest.mark.parametrize(
+    "name", ["stopped", *(pytest.param(n, marks=slow) for n in ("finished", "killed", "fork"))]
+)
+def test_a_run_resumes(shell, name):
+    shell.run("verify", "--dir", name)
+    ends_as_expected(shell, "numpy", "--dir", name, "numpy_job.py")
+    shell.run("verify", "--dir", name)
+    assert samestep.load_state(shell.folder / name)["seen"] == 96
+
+
+@slow
+def test_new_machines_take_up_a_shared_folder(shell):
+    ends_as_expected(shell, "numpy", "--dir", "new", "--checkpoint-dir", "shared", "numpy_job.py")
+    assert "agree on their first 12" in shell.run("diff", "shared", "finished").out
+
+
+@slow
+def test_a_run_that_ended_by_break_gets_its_final_checkpoint(shell):
+    with pytest.raises(samestep.DataError, match="no checkpoint of step 7"):
+        samestep.load_state(shell.folder / "broke")
+    ends_as_expected(shell, "break", "--dir", "broke", "numpy_job.py", "--break")
+    assert samestep.load_state(shell.folder / "broke")["seen"] == 56
+
+
+@slow
+def test_a_torch_run_with_tied_weights_resumes(shell):
+    pytest.importorskip("torch")
+    model = samestep.load_state(shell.folder / "torch")["model"]
+    assert model["0.weight"].tolist() == model["1.weight"].tolist() != [[1.0] * 4]
+    ends_as_expected(shell, "torch", "--dir", "torch", "torch_job.py")
+    shell.run("replay", "--dir", "torch", "--step", 4, "torch_job.py")
+
+
+@slow
+@pytest.mark.parametrize(("name", "step"), [("finished", 11), ("stopped", 4), ("killed", 2)])
+def test_a_run_is_replayed_and_forked(shell, name, step):
+    shell.run("replay", "--dir", name, "--step", step, "numpy_job.py")
+    shell.run("fork", name, "--at", step, "--dir", "new", "--", "numpy_job.py")
+    ends_as_expected(shell, "numpy", "--dir", "new", "numpy_job.py")
