@@ -7,11 +7,12 @@ import pytest
 
 PROGRAMS = Path(__file__).with_name("programs")
 ROOT = Path(__file__).parents[2]
+ONE_PROCESS_EACH = ("--no-self-test",)  # For programs that watch their own process across steps.
 
 
-def digest_of_run(shell, machines, workers, program, *arguments):
+def digest_of_run(shell, machines, workers, program, *arguments, options=()):
     folder = f"run-{len(shell.commands)}"
-    layout = "--machines", machines, "--workers", workers, "--coordinators", 1
+    layout = "--machines", machines, "--workers", workers, "--coordinators", 1, *options
     shell.run("run", *layout, "--dir", folder, PROGRAMS / program, *arguments)
     return shell.run("status", "--dir", folder, "--json").json["digest"]
 
@@ -67,18 +68,19 @@ def test_slots_that_call_in_another_order_give_the_same_digest(shell):
 @pytest.mark.parametrize("size", [600_000, 30_000], ids=["alone", "packed"])
 def test_nothing_that_a_program_does_to_its_arrays_reaches_a_result(shell, size):
     program = "meddling.py", size
-    assert digest_of_run(shell, 2, 2, *program) == digest_of_run(shell, 1, 1, *program)
+    spread = digest_of_run(shell, 2, 2, *program, options=ONE_PROCESS_EACH)
+    assert spread == digest_of_run(shell, 1, 1, *program, options=ONE_PROCESS_EACH)
 
 
 def test_many_slots_on_one_worker_need_few_buffers(shell):
-    out = shell.run("run", "--workers", 1, "--dir", "run", PROGRAMS / "accumulating.py").out
+    out = shell.run("run", *ONE_PROCESS_EACH, "--dir", "run", PROGRAMS / "accumulating.py").out
     assert 1 <= int(re.search(r"buffers: (\d+)", out)[1]) <= 8 + 2  # log2(256), and the result.
 
 
 @pytest.mark.parametrize("calls", ["in order", "rotated"])
 def test_packs_do_not_pile_up(shell, calls):
     """A pack for each of the 40 steps would be 140 MiB, and one for each of the 64 slots 220."""
-    out = shell.run("run", "--workers", 1, "--dir", "run", PROGRAMS / "hoarding.py", calls).out
+    out = shell.run("run", *ONE_PROCESS_EACH, "--dir", "run", PROGRAMS / "hoarding.py", calls).out
     assert 1 <= int(re.search(r"MiB: (\d+)", out)[1]) <= 70
 
 

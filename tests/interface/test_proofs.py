@@ -1,0 +1,121 @@
+"""A restored worker that computes other bits stops the job, and one that does not goes on."""
+
+import pytest
+
+from .small_jobs import result, run, status, write
+
+slow = pytest.mark.slow
+HIDDEN = {
+    "in the compute": {
+        "before": """
+            rng = np.random.default_rng(0)
+            gradient = lambda part: {"g": np.ones(2) * rng.random()}
+        """,
+        "loop": "",
+    },
+    "in the update": {"before": "rate = 1.0", "loop": "rate /= 2; state['w'] += rate"},
+}
+
+
+@pytest.mark.parametrize("workers", [1, 3])
+@pytest.mark.parametrize("hidden", HIDDEN)
+def test_hidden_state_fails_the_self_test_every_time(shell, hidden, workers):
+    write(shell, **HIDDEN[hidden])
+    for _ in range(2):
+        assert "`state`" in run(shell, workers=workers, code=4).err
+        assert status(shell)["committed_steps"] <= 3
+
+
+@pytest.mark.parametrize("hidden", HIDDEN)
+def test_hidden_state_fails_a_resume(shell, hidden):
+    write(shell, **HIDDEN[hidden])
+    run(shell, "--no-self-test", "--until", 6, code=75)
+    run(shell, "--no-self-test", code=4)
+    assert status(shell)["committed_steps"] == 6
+
+
+@pytest.mark.parametrize("machines", [1, pytest.param(3, marks=slow)])
+@pytest.mark.parametrize(("hidden", "commits"), [("in the compute", 6), ("in the update", 7)])
+def test_hidden_state_fails_a_live_replacement(shell, hidden, commits, machines):
+    loop = HIDDEN[hidden]["loop"] + "\nif (n, job.rank) == (5, 1): die_once()"
+    write(shell, before=HIDDEN[hidden]["before"], loop=loop)
+    run(shell, "--no-self-test", "--machines", machines, workers=3 // machines, code=4)
+    assert status(shell)["committed_steps"] == commits
+
+
+@pytest.mark.parametrize("use", ["np.ones(2) * (rank + 1)", "own[part.slot]"])
+def test_a_program_that_knows_only_its_own_rank_survives_a_kill(shell, use):
+    before = f"""
+        rank = int(os.environ["RANK"])
+        own = dict.fromkeys([2 * rank, 2 * rank + 1], np.ones(2) * (rank + 1))
+        gradient = lambda part: {{"g": {use}}}
+    """
+    write(shell, before=before, loop="if (n, job.rank) == (5, 1): die_once()")
+    done = run(shell)
+    assert result(done) == 12 * 6 / 4
+    assert "replays from a checkpoint to settle it" in done.err
+
+
+def test_the_self_test_restarts_one_worker_and_is_no_fault(shell):
+    write(shell, before="print('started')", loop="print('pass', n)")
+    done = run(shell, workers=3)
+    assert (result(done), done.out.count("started"), done.out.count("pass")) == (12, 4, 3 * 12)
+    assert (done.err, status(shell)["faults"]) == ("", [])
+
+
+def test_a_resume_after_a_stop_replays_one_step(shell):
+    write(shell, loop="if job.rank == 0: print('pass', n, step.replayed)")
+    run(shell, "--until", 6, code=75)
+    passes = [line.split()[3:] for line in run(shell).out.splitlines() if "pass" in line]
+    assert passes == [["5", "True"], *([str(n), "False"] for n in range(6, 12))]
+
+
+LARGE = "state['large'] = np.zeros(8 << 20)"
+DRIFT = "if (n, job.rank) == (10, 1): state['large'][-1] = 1\n"
+
+
+def test_drift_in_a_large_state_is_found_within_64_steps(shell):
+    write(shell, before=LARGE, loop=DRIFT, steps=200)
+    assert "step 64: the state's key 'large' differs" in run(shell, code=4).err
+
+
+@pytest.mark.parametrize("workers", [2, pytest.param(4, marks=slow)])
+def test_drift_is_not_lost_by_a_copy(shell, workers):
+    write(shell, before=LARGE, loop=DRIFT + "if (n, job.rank) == (12, 0): die_once()", steps=40)
+    assert "the state's key 'large' differs" in run(shell, workers=workers, code=4).err
+
+
+def test_a_replay_names_the_key_that_it_missed(shell):
+    loop = "if n == 5 and not step.replayed: state['best'] = 1\nif n == 8: die_once()"
+    write(shell, before="state['best'] = 0", loop=loop)
+    error = run(shell, workers=1, code=4).err
+    assert "step 6: the state's key 'best' is not what it was" in error
+    assert "step.replayed" in error
+
+
+RATE = "state['rate'] = float(sys.argv[1])"
+
+
+def test_a_resume_names_other_arguments_and_the_value_that_it_overrides(shell):
+    write(shell, before=RATE)
+    run(shell, "--until", 6, arguments=[0.5], code=75)
+    done = run(shell, arguments=[0.25])
+    assert "the arguments were `train.py 0.5`, and are now `train.py 0.25`" in done.err
+    assert "'rate' began as 0.5 and is now given as 0.25" in done.err
+    assert result(done) == 12
+
+
+@pytest.mark.parametrize("until", [6, 100])
+def test_an_edit_goes_on_only_if_it_reproduces_the_last_steps(shell, until):
+    write(shell)
+    run(shell, "--until", until, code=75 * (until < 12))
+    write(shell, loop="state['w'] += 1")
+    assert "Likely cause: train.py has been edited" in run(shell, code=4).err
+    write(shell, loop="print('harmless')")
+    done = run(shell)
+    assert (result(done), "train.py has been edited" in done.err) == (12, True)
+
+
+def test_too_many_keys_are_refused(shell):
+    write(shell, before="gradient = lambda part: dict.fromkeys(map(str, range(100_001)), 1)")
+    assert "at most 100,000 keys" in run(shell, workers=1, code=2).err

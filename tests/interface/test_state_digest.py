@@ -1,0 +1,31 @@
+"""The survey of a state: how often it is due, and where it has NaNs."""
+
+import ml_dtypes
+import numpy as np
+import pytest
+
+from samestep.worker.state_digest import plain_values, survey
+
+
+@pytest.mark.parametrize("dtype", ["f2", "f4", "f8", "c8", ml_dtypes.bfloat16])
+@pytest.mark.parametrize("nan", [np.nan, -np.nan])
+def test_a_nan_is_found_and_an_infinity_is_not_one(dtype, nan):
+    sound = np.array([1, np.inf, -np.inf, -2], dtype)
+    broken = np.array([1, nan, np.inf], dtype)
+    state = {"sound": [sound, float("inf"), '["float", "000000000000f87f"]'], "m": {"w": broken}}
+    assert survey(state).nans == ("m.w",)
+
+
+@pytest.mark.parametrize("nan", [float("nan"), np.float32("nan"), np.float64("nan")])
+def test_a_plain_nan_is_named_by_its_key(nan):
+    assert survey({"ids": np.arange(3), "best": [1, nan]}).nans == ("best",)
+
+
+@pytest.mark.parametrize(("mib", "period"), [(0, 1), (3, 4), (20, 32), (200, 64)])
+def test_a_larger_state_is_checked_less_often(mib, period):
+    assert survey({"w": np.zeros(mib << 20, np.uint8)}).period == period
+
+
+def test_plain_values_leave_out_arrays_and_long_lists():
+    state = {"w": np.zeros(3), "groups": [{"lr": 0.1, "params": [0, 1]}], "name": "a"}
+    assert plain_values(state) == {"groups.0.lr": "0.1", "name": "a"}
