@@ -88,8 +88,17 @@ def misbehave(step):
         np.empty(1 << 50, np.uint8)
 
 
+committed_earlier = {}  # By step. Only a body's `replayed` says exactly that.
+
+
 def body(step):
-    at("computing", step.number)
+    committed_earlier[step.number] = step.replayed
+    own = step.rank == int(os.environ["RANK"])
+
+    def reach(point):
+        at(point if own else f"{point}-for-another", step.number)
+
+    reach("computing")
     groups = [samestep.Group("even", range(0, step.slots, 2))]
     groups.append(samestep.Group("upper", range(step.slots // 2, step.slots)))
     values = {}
@@ -108,14 +117,14 @@ def body(step):
         for group in groups:
             if slot in group:
                 value["grad"] = value["grad"] + step.result("mean", group=group)
-    at("between", step.number)
+    reach("between")
     for part in step.parts:
         part.contribute("grad", values[part.slot]["grad"])
-    at("contributed", step.number)
+    reach("contributed")
     total = {"grad": step.result("grad"), "seen": seen_now}
     if flawed("impure", step.number):
         weights[0] += 1
-    at("returning", step.number)
+    reach("returning")
     return total
 
 
@@ -129,7 +138,8 @@ with samestep.join(
     state=None if args.stateless else state,
 ) as job:
     for step, total in job.map_reduce(gradient) if args.map_reduce else job.steps(body):
-        at("replayed" if step.replayed else "committed", step.number)
+        replayed = committed_earlier.get(step.number, step.replayed)
+        at("replayed" if replayed else "committed", step.number)
         if not args.stateless:
             optimizer.update(weights, total["grad"] / step.slots)
             seen += total["seen"]

@@ -35,16 +35,14 @@ def test_a_replay_that_gives_other_bits(make):
 def test_a_state_that_drifts(make, machines):
     program = {"flaw": "drift", "steps": 100}
     job = make(machines=machines, workers=2 // machines, program=program)
-    status = job.start().ends(
-        Exit.NOT_REPRODUCIBLE, "'weights[0]' differs between rank 0 and rank 1"
-    )
-    assert 6 <= status.committed_steps <= 9
+    status = job.start().ends(Exit.NOT_REPRODUCIBLE, "'weights' differs between rank 0 and rank 1")
+    assert status.committed_steps == 6
 
 
 @slow
 def test_a_state_that_drifts_in_the_last_step(make):
     job = make(machines=2, program={"flaw": "drift", "flaw_step": 11})
-    job.start().ends(Exit.NOT_REPRODUCIBLE, "step 12: the state's key 'weights[0]' differs")
+    job.start().ends(Exit.NOT_REPRODUCIBLE, "step 12: the state's key 'weights' differs")
     assert not job.passed("finished")
 
 

@@ -15,7 +15,7 @@ pytestmark = pytest.mark.slow
 
 
 @pytest.mark.parametrize("how", ["stop", "SIGTERM to one agent", "SIGTERM to all processes"])
-def test_a_stop_saves_a_checkpoint_so_that_resuming_replays_nothing(make, fault_free, how):
+def test_a_stop_saves_a_checkpoint_so_that_resuming_replays_one_step(make, fault_free, how):
     job = make(machines=2, workers=2)
     trap = job.hold("between", 5, 0)
     if how == "stop":
@@ -32,7 +32,7 @@ def test_a_stop_saves_a_checkpoint_so_that_resuming_replays_nothing(make, fault_
     assert job.checkpoints(6)
     assert not job.passed("finished")
     assert job.start().result() == fault_free(job)
-    assert not job.passed("replayed")
+    assert len(job.passed("replayed")) == len(job.passed("replayed", 5)) == 4
 
 
 @pytest.mark.parametrize("victim", ["worker", "machine", "leader"])
@@ -83,7 +83,7 @@ def test_resuming_twice_in_one_epoch_on_other_machines(make, fault_free):
     job.machines, job.options = 4, {"workers": 2}
     assert job.start().result() == fault_free(job)
     assert len(job.passed("committed", who=0)) == 12
-    assert not job.passed("replayed")
+    assert [len(job.passed("replayed", step)) for step in range(12)] == [0, 0, 4, 0, 0, 8] + [0] * 6
 
 
 def test_samestep_run_heals_itself_and_resumes_after_its_own_death(make, fault_free):

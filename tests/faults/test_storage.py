@@ -121,7 +121,7 @@ DAMAGES = {
 
 @pytest.mark.parametrize("damage", DAMAGES)
 @pytest.mark.parametrize(
-    ("shared", "spoiled", "replayed"), [(False, 1, 0), (False, 2, 4), (True, 1, 4), (False, 6, 8)]
+    ("shared", "spoiled", "replayed"), [(False, 1, 1), (False, 2, 4), (True, 1, 4), (False, 6, 8)]
 )
 def test_a_bad_checkpoint_falls_back(make, fault_free, damage, shared, spoiled, replayed):
     """To another copy, then to an older checkpoint, then to the program's own initial state."""
@@ -130,13 +130,14 @@ def test_a_bad_checkpoint_falls_back(make, fault_free, damage, shared, spoiled, 
     for until in 4, 8:
         job.options["until"] = until
         job.start().ends(Exit.STOPPED)
-    paths = job.checkpoints(8) + job.checkpoints(4) + job.checkpoints(0)
+    paths = job.checkpoints(7) + job.checkpoints(4) + job.checkpoints(0)
     assert len(paths) == (3 if shared else 6)
     for path in paths[:spoiled]:
         DAMAGES[damage](path)
     del job.options["until"]
+    before = len(job.passed("replayed", who=0))
     assert job.start().result() == fault_free(job)
-    assert len(job.passed("replayed", who=0)) == replayed
+    assert len(job.passed("replayed", who=0)) - before == replayed
 
 
 def test_the_final_checkpoint_is_rebuilt_if_it_is_lost(make, fault_free):

@@ -11,14 +11,15 @@ slow = pytest.mark.slow
 
 
 @slow
-def test_survivors_keep_running_and_compute_nothing_twice(make, fault_free):
+def test_survivors_keep_running_and_only_the_witness_computes_twice(make, fault_free):
     job = make(machines=2, workers=2)
     trap = job.hold("between", 5, 3)
     job.kill(trap.pid)
     assert "rank 3 was killed" in job.recovers_from("at step 5").faults[0].reason
     assert job.result() == fault_free(job)
-    for rank in 0, 1, 2:
-        assert job.passed("computing", who=rank) == [job.passed("starting", who=rank)[0]] * 12
+    for rank, bodies in enumerate([13, 12, 12]):
+        assert job.passed("computing", who=rank) == [job.passed("starting", who=rank)[0]] * bodies
+    assert job.passed("computing-for-another") == job.passed("starting", who=0)
     assert len(job.passed("computing", 5, 3)) == 2
     assert len(job.passed("committed")) == 4 * 12
 
@@ -100,12 +101,12 @@ def test_ids_past_32_bits_survive_a_replay(make, fault_free, records):
 
 
 @slow
-def test_a_stateless_job_needs_no_replay(make, fault_free):
+def test_a_stateless_job_replays_only_its_last_step(make, fault_free):
     job = make(machines=2, program={"stateless": True})
     job.hold("computing", 5, 0)
     job.restart(*job.agents)
     assert job.result() == fault_free(job)
-    assert not job.passed("replayed")
+    assert len(job.passed("replayed")) == len(job.passed("replayed", 4)) == 2
 
 
 @slow

@@ -19,11 +19,17 @@ HIDDEN = {
 
 @pytest.mark.parametrize("workers", [1, 3])
 @pytest.mark.parametrize("hidden", HIDDEN)
-def test_hidden_state_fails_the_self_test_every_time(shell, hidden, workers):
+def test_hidden_state_fails_the_self_test(shell, hidden, workers):
     write(shell, **HIDDEN[hidden])
+    assert "`state`" in run(shell, workers=workers, code=4).err
+    assert status(shell)["committed_steps"] <= 3
+
+
+def test_a_failed_self_test_is_not_forgotten(shell):
+    write(shell, **HIDDEN["in the compute"])
     for _ in range(2):
-        assert "`state`" in run(shell, workers=workers, code=4).err
-        assert status(shell)["committed_steps"] <= 3
+        run(shell, code=4)
+        assert status(shell)["committed_steps"] == 2
 
 
 @pytest.mark.parametrize("hidden", HIDDEN)

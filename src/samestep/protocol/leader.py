@@ -151,8 +151,7 @@ class Leader:
         for text in notices(self._history, entry, self._nans_told):
             self._port.warn(text)
         self._nans_told = len(self._history.nans)
-        if isinstance(entry, Checkpoint | View):
-            self._saving.reconsider()
+        self._saving.reconsider(entry)
         match entry:
             case Commit():
                 self._pass(entry.step)

@@ -216,12 +216,12 @@ class Member:
         self.place = view.machines.index(self._me) if self._me in view.machines else None
         self._trouble, self._unreachable = "", set()
         self._port.network.enter(view)
-        self._port.disk.claim(view.job)
         self._begin(view.start)
         if self.place is None:
             self.crew.dismiss()
             self._failure = None
         elif self._failure is None:
+            self._port.disk.claim(view.job)
             self.crew.arrange(view, ranks_by_place(view)[self.place], continuous=continuous)
 
     def _commit(self, attempt: Attempt, *, replayed: bool) -> None:

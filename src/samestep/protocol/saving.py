@@ -4,9 +4,10 @@ One counts once a machine has synced it and the ranks' votes have shown that the
 state. The initial one is rank 0's by definition, so it needs no votes.
 """
 
+from bisect import bisect_right
 from collections.abc import Mapping
 
-from samestep.core.entries import Checkpoint, Policy, StateCheck, View
+from samestep.core.entries import Checkpoint, Commit, Entry, Policy, StateCheck, View
 from samestep.core.errors import Exit
 from samestep.core.messages import Beat
 from samestep.protocol.history import History
@@ -25,6 +26,7 @@ class Saving:
         self._tried_at = 0.0
         self._synced_at: float | None = None  # When the first copy was.
         self._kept: set[int] | None = None
+        self._provable_then = 0
 
     def due(self, policy: Policy, date: float) -> bool:
         newest = self._history.checkpoints.get(max(self._history.checkpoints, default=0))
@@ -62,15 +64,18 @@ class Saving:
         if step == self.step:
             self._agreed, self._state, self._names, self._lasting = True, state, names, lasting
 
-    def reconsider(self) -> None:
-        """Call when the ledger has gained an entry that may change which checkpoints are kept."""
-        self._kept = None
+    def reconsider(self, entry: Entry) -> None:
+        """Call with each new entry, since it may change which checkpoints are kept."""
+        usable_already = max(self._kept or (), default=0) <= self._provable_then
+        if not (isinstance(entry, Commit) and usable_already):
+            self._kept = None
 
     def unwanted(self, beat: Beat, step: int, policy: Policy) -> tuple[tuple[int, int], ...]:
         """Those of an agent's files that may go, now that the job has come to `step`."""
         known = self._history.checkpoints
         if self._kept is None:
             self._kept = kept_steps(self._history, policy)
+            self._provable_then = self._history.provable
         return tuple(
             (at, digest)
             for at, digest in beat.files
@@ -99,7 +104,8 @@ class Saving:
         if len(digests) > 1:
             raise Verdict(
                 Exit.NOT_REPRODUCIBLE,
-                f"step {step}: the ranks that saved a checkpoint had different states",
+                f"step {step}: the ranks that saved a checkpoint had different states. If only "
+                "some ranks call eval(), call train() in the same pass of the loop",
             )
         if not digests and self.essential:
             raise Verdict(
@@ -121,7 +127,11 @@ def kept_steps(history: History, policy: Policy) -> set[int]:
     def newest_up_to(bound: int) -> list[int]:
         return [step for step in steps if step <= bound][-1:]
 
-    kept = {history.origin, *steps[-policy.keep_checkpoints :], *history.named.values()}
+    # Those from which no resume could prove itself yet do not count towards the number.
+    usable = history.cursor if history.cursor == history.limit else history.provable
+    first_unusable = bisect_right(steps, usable)
+    kept = {history.origin, *history.named.values()}
+    kept.update(steps[max(first_unusable - policy.keep_checkpoints, 0) :])
     kept.update(step for step in steps if history.checkpoints[step].lasting)
     kept.update(step for nan in history.nans for step in newest_up_to(nan.sound))
     return kept.union(newest_up_to(history.provable)).intersection(steps)

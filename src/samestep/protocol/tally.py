@@ -49,7 +49,7 @@ class Tally:
 
     def add_rank(self, findings: Findings, timing: Timing) -> None:
         """Adds what one worker found. Its rank is in `timing`."""
-        filled = [name for name in ("state", "work") if getattr(findings, name)]
+        filled = [name for name in ("state", "work", "modes") if getattr(findings, name)]
         filled += ["names"] * (findings.names is not None)
         ranks, checked = dict.fromkeys(filled, timing.slowest_rank), bool(findings.state)
         self.add(Vote(self.view, self.step, (), (), findings, ranks, timing, checked))
@@ -80,6 +80,12 @@ class Tally:
                 "must be the same on all ranks and change only in the loop, after a commit. Is "
                 "something that the update depends on, such as an optimizer, missing from `state`?",
             )
+        if key := _differing(ours.modes, theirs.modes):
+            raise Verdict(
+                Exit.NOT_REPRODUCIBLE,
+                f"step {self.step}: {key} differs {between('modes')}. If only some ranks call "
+                "eval(), call train() in the same pass of the loop.",
+            )
         if None not in (ours.names, theirs.names) and ours.names != theirs.names:
             raise Verdict(
                 Exit.USAGE,
@@ -94,6 +100,7 @@ class Tally:
             ours.nans or theirs.nans,
             theirs.names if ours.names is None else ours.names,
             ours.work | theirs.work,
+            ours.modes or theirs.modes,
         )
 
 
