@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 from contextlib import closing
 from pathlib import Path
 
@@ -58,13 +59,13 @@ def fail_reads(monkeypatch, clock, code, seconds):
 @pytest.mark.parametrize("code", [errno.EIO, errno.ESTALE, errno.ETIMEDOUT, errno.ENOTCONN])
 @pytest.mark.usefixtures("either_table")
 def test_an_outage_changes_no_step(lines, clock, monkeypatch, capsys, code):
-    fail_reads(monkeypatch, clock, code, 15)
+    fail_reads(monkeypatch, clock, code, 10)
     order = Order(lines, seed=1, global_batch=4)
     with closing(Feed(lines, order)) as feed:
         for step in range(10):
             feed.expect(step, range(1), 1)
             assert list(map(int, feed.records(step, 0, 1))) == order.ids(step, 0, 1).tolist()
-    assert 15 <= clock.now < 17
+    assert 10 <= clock.now < 12
     assert capsys.readouterr().err.count(os.strerror(code)) == 1
 
 
@@ -144,4 +145,4 @@ def test_a_job_outlasts_a_brief_outage_and_stops_for_a_lasting_one(shell):
     brief = shell.run("run", "--workers", 2, "--dir", "brief", "job.py", 60, 0.5)
     assert f"sum {IDS.sum()}" in brief.out
     lasting = shell.run("run", "--workers", 2, "--dir", "lasting", "job.py", 0.1, "inf", code=1)
-    assert "a.txt: Input/output error" in "".join(lasting.err.splitlines()[-2:])
+    assert re.search(r"DataError: .*a\.txt: Input/output error", lasting.err.splitlines()[-2])

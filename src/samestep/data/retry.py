@@ -12,7 +12,7 @@ from typing import TypeVar
 
 from samestep.core.errors import DataError
 
-PATIENCE_S = 20.0
+PATIENCE_S = 15.0
 """Well below the default deadline, so that a rank reports the file before it is taken for hung."""
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 1.0
 WRONG_PATH = {errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.EACCES, errno.EPERM, errno.ELOOP}
@@ -36,7 +36,7 @@ def retrying(read: Callable[[], T], *, worked_before: bool = False) -> T:
             return read()
         except ReadFailed as error:
             if (error.errno in WRONG_PATH and not worked_before) or time.monotonic() >= give_up:
-                raise
+                raise DataError(str(error)) from None
             if pause_s == FIRST_PAUSE_S:
                 print(f"samestep: retrying for up to {PATIENCE_S:g} s: {error}", file=sys.stderr)
         time.sleep(pause_s)
