@@ -45,8 +45,9 @@ def test_one_nan_is_named_with_its_step(shell, name, index, step):
     """The three ranks' shares part after the first element of 0.bias, and step 39 is the last."""
     spoil = f"model.get_parameter({name!r}).data[{index}] = torch.nan"
     update = f"optimizer.step()\n        if step.number == {step}: {spoil}"
-    message = stop_message(shell, {"update": update}, workers=3)
-    assert f"parameter {name!r} turned NaN in the update of step {step}." in message
+    for _ in range(2):  # Running the job again must not get past it.
+        message = stop_message(shell, {"update": update}, workers=3)
+        assert f"parameter {name!r} turned NaN in the update of step {step}." in message
 
 
 @pytest.mark.parametrize(
