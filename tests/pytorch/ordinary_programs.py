@@ -82,9 +82,8 @@ class HandWrittenUpdate(Program):
         return (self.extra["head"](self.model(X[ids])) - Y[ids]).square().mean()
 
     def update(self, number):
-        with torch.no_grad():
-            for each in self.tensors():
-                each -= 0.1 * each.grad
+        for each in self.tensors():
+            each.data -= 0.1 * each.grad
 
 
 class UndetachedTeachers(Program):
@@ -101,6 +100,7 @@ class UndetachedTeachers(Program):
     def update(self, number):
         self.optimizer.step()
         self.state["teacher"].weight.data.lerp_(self.model[0].weight.data[:1], 0.1)
+        self.unsaved(X).sum().backward()
         self.unsaved.zero_grad(set_to_none=False)
 
 

@@ -7,11 +7,13 @@ from typing import Any
 import torch
 from torch import Tensor
 from torch.optim.optimizer import register_optimizer_step_pre_hook
+from xxhash import xxh3_64_intdigest
 
 from samestep import Step
 from samestep.core.errors import UsageError
 from samestep.core.tree import cut
 from samestep.torch.inventory import Names, parameters_of
+from samestep.worker.tensors import as_array
 
 _CHECKED_STEPS = 2
 
@@ -35,7 +37,7 @@ class LostGradientCheck:
             yield
             return
         self._steps_left -= 1
-        versions = [each._version for each in trained]  # These reveal a hand-written update.
+        stamps = list(map(_stamp, trained))
         nonzero = {each for each in trained if _gradient(each).any()}
         stepped: list[object] = []
 
@@ -51,7 +53,7 @@ class LostGradientCheck:
 
         with register_optimizer_step_pre_hook(before_update):
             yield
-        if stepped or versions != [each._version for each in trained]:
+        if stepped or stamps != list(map(_stamp, trained)):
             return
         if any(_gradient(each).any() for each in trained):
             raise UsageError(
@@ -60,6 +62,11 @@ class LostGradientCheck:
                 "every step. If they were applied or skipped on purpose, call model.zero_grad() "
                 "afterwards"
             )
+
+
+def _stamp(parameter: Tensor) -> tuple[int, int]:
+    """Reveals a hand-written update, even one through `.data` or with a learning rate of 0."""
+    return parameter._version, xxh3_64_intdigest(as_array(parameter).tobytes())
 
 
 def _gradient(parameter: Tensor) -> Tensor:

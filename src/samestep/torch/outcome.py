@@ -30,7 +30,7 @@ class Outcome:
             if parameter in self.used:
                 gradient, touched = mean.to(parameter.dtype), self.touched.get(parameter)
                 parameter.grad = gradient if touched is None else as_sparse(gradient, touched)
-        self.unshared.set_placeholders()
+        self.unshared.set_placeholders(self.inventory.trainable)
         # A scaler cannot step before it has scaled, and this rank may have computed no loss.
         for scaler in self.inventory.scalers:
             scaler.scale(torch.zeros(()))

@@ -41,11 +41,10 @@ class UnsharedLeaves:
         for leaf in self._leaves.values():
             leaf.grad = None
 
-    def set_placeholders(self) -> None:
+    def set_placeholders(self, trainable: Container[Tensor]) -> None:
         for leaf in self._leaves.values():
-            if leaf.grad is None:  # Otherwise the job has since begun to train it.
-                zeros = torch.zeros((), dtype=leaf.dtype).expand(leaf.shape)
-                leaf.grad = placeholder = zeros.as_subclass(_Placeholder)
+            if leaf not in trainable:  # An optimizer may have been given it since it was found.
+                leaf.grad = placeholder = torch.empty_like(leaf).as_subclass(_Placeholder)
                 placeholder.leaf = weakref.ref(leaf)
 
 
@@ -60,7 +59,7 @@ class _Placeholder(Tensor):
         if getattr(func, "__name__", "") in _HARMLESS:
             with torch._C.DisableTorchFunctionSubclass():
                 result = func(*args, **kwargs)
-            # A property such as `data` must not give the zeros away.
+            # A property such as `data` must not give a plain tensor that could be used.
             return args[0] if isinstance(result, Tensor) else result
         values = [*args, *kwargs.values()]
         for value in values:
