@@ -97,9 +97,7 @@ class Leader:
             return
         if arrived:
             self._welcome(beat)
-        view = self._history.view if beat.view != standing.view else None
-        unwanted = self._saving.unwanted(beat, standing.step, self.roster.policy)
-        self._port.send(agent, Briefing(standing, view, unwanted))
+        self._brief(beat, self._history.view if beat.view != standing.view else None)
         if agent in self._members:
             self._ending = self._ending or beat.failure
             self._stopping |= beat.stop
@@ -447,9 +445,12 @@ class Leader:
         self.standing = replace(standing, serial=self.standing.serial + 1)
 
     def _tell_all(self, view: View | None = None) -> None:
-        briefing = Briefing(self.standing, view)
-        for agent in self.roster.beats:
-            self._port.send(agent, briefing)
+        for beat in self.roster.beats.values():
+            self._brief(beat, view)
+
+    def _brief(self, beat: Beat, view: View | None) -> None:
+        unwanted = self._saving.unwanted(beat, self.standing.step, self.roster.policy)
+        self._port.send(beat.machine.id, Briefing(self.standing, view, unwanted))
 
     def _turned_away(self, beat: Beat) -> Farewell | None:
         history = self._history
