@@ -13,14 +13,15 @@ from numpy.typing import NDArray
 from samestep.core import arithmetic, tree
 from samestep.core.schedule import Route
 from samestep.core.spec import Spec
-from samestep.core.tree import Span
+from samestep.core.tree import Span, Spans
 
 Bytes = NDArray[np.uint8]
 Parts = Mapping[Span, Bytes]
+Payloads = Mapping[Spans, Bytes]
 
 
 class Adding:
-    """A payload holds one partial result for each whole subtree of its span."""
+    """A payload holds one partial result for each of its subtrees."""
 
     def __init__(self, spec: Spec) -> None:
         self._spec = spec
@@ -31,10 +32,9 @@ class Adding:
         self.itemsize = self._result.itemsize
 
     def payload_bytes(self, route: Route) -> int:
-        subtrees = len(tree.cover(*route.span, self._spec.leaves))
-        return subtrees * (route.stop - route.start) * self._partial.itemsize
+        return len(route.subtrees) * (route.stop - route.start) * self._partial.itemsize
 
-    def combine(self, out: Bytes, route: Route, own: Parts, received: Parts) -> int:
+    def combine(self, out: Bytes, route: Route, own: Parts, received: Payloads) -> int:
         """Fills `out`, with the result if the route is the owner's, and returns its checksum."""
         leaves, op = self._spec.leaves, self._spec.op
         inputs = {
@@ -43,28 +43,27 @@ class Adding:
             ]
             for span, data in own.items()
         }
-        for span, payload in received.items():
-            inputs.update(self._rows(span, payload))
+        for subtrees, payload in received.items():
+            inputs.update(self._rows(subtrees, payload))
         spans = tuple(sorted(inputs))
         if route.parent is None:
             arrays, program = [inputs[span] for span in spans], tree.merges(spans, leaves)
             offset = route.start * self.itemsize
             result = out.view(self._result)
             return arithmetic.fold(result, arrays, program, op, leaves=leaves, offset=offset)
-        for (start, stop), row in self._rows(route.span, out).items():
+        for (start, stop), row in self._rows(route.subtrees, out).items():
             inside = tuple(span for span in spans if start <= span[0] < stop)
             arithmetic.fold(row, [inputs[span] for span in inside], tree.merges(inside, leaves), op)
         return arithmetic.checksum(out)
 
-    def _rows(self, span: Span, payload: Bytes) -> dict[Span, NDArray[np.generic]]:
-        subtrees = tree.cover(*span, self._spec.leaves)
+    def _rows(self, subtrees: Spans, payload: Bytes) -> dict[Span, NDArray[np.generic]]:
         values = payload.view(self._partial)
         width = len(values) // len(subtrees)
         return {each: values[i * width : (i + 1) * width] for i, each in enumerate(subtrees)}
 
 
 class Copying:
-    """The result is the leaves end to end. A payload holds its span's bytes within the chunk."""
+    """The result is the leaves end to end. A payload holds its subtrees' bytes within the chunk."""
 
     itemsize = 1
 
@@ -73,11 +72,15 @@ class Copying:
         self._leaf_bytes = self.elements // spec.leaves
 
     def payload_bytes(self, route: Route) -> int:
-        return len(self._overlap(route.span, route))
+        return sum(len(self._overlap(span, route)) for span in route.subtrees)
 
-    def combine(self, out: Bytes, route: Route, own: Parts, received: Parts) -> int:
+    def combine(self, out: Bytes, route: Route, own: Parts, received: Payloads) -> int:
         """Fills `out`, with the result if the route is the owner's, and returns its checksum."""
-        pieces = dict(received)
+        pieces = {}
+        for subtrees, payload in received.items():
+            for span in subtrees:
+                length = len(self._overlap(span, route))
+                pieces[span], payload = payload[:length], payload[length:]
         for span, data in own.items():
             overlap, first = self._overlap(span, route), span[0] * self._leaf_bytes
             pieces[span] = data[overlap.start - first :][: len(overlap)]

@@ -12,6 +12,7 @@ from samestep.core.entries import Machine, Policy, Record, Start, Timing, View
 from samestep.core.errors import Exit
 from samestep.core.evaluation import Answer, Ask, Grant
 from samestep.core.spec import Name, Spec
+from samestep.core.tree import Spans
 
 
 class Task(IntEnum):
@@ -160,13 +161,13 @@ class Greeting(Record, frozen=True, tag=True):
 
 
 class Chunk(Record, frozen=True, tag=True):
-    """Part of a reduction. The payload is the sums of `span`'s subtrees, or the result."""
+    """Part of a reduction. The payload is the sums of `subtrees`, or the result."""
 
     view: int
     step: int
     spec: Spec
     index: int
-    span: tuple[int, int] | None  # None marks a chunk of the result.
+    subtrees: Spans | None  # None marks a chunk of the result.
     checksum: int
 
 

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import accumulate
 
-from samestep.core.tree import Span
+from samestep.core.tree import Spans, cover_all
 
 DIRECT_MACHINES = 64
 MIN_SLICE_BYTES = 64 << 10  # So a small vector has few owners.
@@ -29,11 +29,17 @@ class Route:
     parent: int | None  # None for the owner.
     children: tuple[int, ...]
     sources: int  # How many of the children have leaves below them.
-    span: Span  # The leaves at and below this machine.
+    subtrees: Spans  # The whole subtrees that the leaves at and below this machine make up.
 
 
 def routes(
-    spans: Sequence[Span], me: int, elements: int, itemsize: int, salt: int, shares: bytes
+    spans: Sequence[Spans],
+    leaves: int,
+    me: int,
+    elements: int,
+    itemsize: int,
+    salt: int,
+    shares: bytes,
 ) -> list[Route]:
     """Machine `me`'s route for each chunk. `spans` has each machine's leaves, possibly none.
 
@@ -45,7 +51,7 @@ def routes(
     chunk_bytes = LOCAL_CHUNK_BYTES if machines == 1 else CHUNK_BYTES
     waves = max(1, -(-size // (slices * chunk_bytes)))
     owners = [(salt + i * machines // slices) % machines for i in range(slices)]
-    roles = [_role(spans, me, owner) for owner in owners]
+    roles = [_role(spans, leaves, me, owner) for owner in owners]
     ends = [0, *accumulate([shares[owner] if shares else 1 for owner in owners] * waves)]
     grains = -(-elements // _GRAIN)
     bounds = [min(grains * end // ends[-1] * _GRAIN, elements) for end in ends]
@@ -65,8 +71,8 @@ def team_size(machines: int) -> int:
 
 
 def _role(
-    spans: Sequence[Span], me: int, owner: int
-) -> tuple[int | None, tuple[int, ...], int, Span]:
+    spans: Sequence[Spans], leaves: int, me: int, owner: int
+) -> tuple[int | None, tuple[int, ...], int, Spans]:
     size = team_size(len(spans))
 
     def team_of(machine: int) -> range:
@@ -76,19 +82,19 @@ def _role(
     def head_of(team: range) -> int:
         return owner if owner in team else team[owner % len(team)]
 
-    def span_of(team: range) -> Span:
-        return spans[team[0]][0], spans[team[-1]][1]
+    def span_of(team: Sequence[int]) -> Spans:
+        return cover_all((span for machine in team for span in spans[machine]), leaves)
 
     mine = team_of(me)
     if me != head_of(mine):
-        return head_of(mine), (), 0, spans[me]
+        return head_of(mine), (), 0, span_of([me])
     children = {machine: spans[machine] for machine in mine if machine != me}
     if me == owner:
         others = (team_of(first) for first in range(0, len(spans), size) if first != mine.start)
         children |= {head_of(team): span_of(team) for team in others}
-    sources = sum(start < stop for start, stop in children.values())
+    sources = sum(map(bool, children.values()))
     # Each machine serves the one after it first, so that no receiver is everyone's first.
     order = tuple(sorted(children, key=lambda machine: (machine - me) % len(spans)))
     if me == owner:
-        return None, order, sources, span_of(range(len(spans)))
+        return None, order, sources, ((0, leaves),)
     return owner, order, sources, span_of(mine)

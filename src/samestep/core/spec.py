@@ -11,6 +11,7 @@ import numpy as np
 
 from samestep.core import arithmetic
 from samestep.core.entries import Record
+from samestep.core.tree import Spans, joined
 
 Op = Literal["sum", "mean", "min", "max", "broadcast", "gather", "agree"]
 """`agree` is the library's own barrier, which makes all slots name one root for a broadcast."""
@@ -70,14 +71,18 @@ class Spec(Record, frozen=True, cache_hash=True, dict=True):
     def _members_in_first_runs(self) -> list[int]:
         return [0, *accumulate(stop - start for start, stop in self.members)]
 
-    def leaves_of(self, slots: range) -> tuple[int, int]:
-        """The run of leaves that these slots contribute."""
-        start, stop = (self.members_below(slot) - self.first for slot in (slots.start, slots.stop))
-        return min(max(start, 0), self.leaves), min(max(stop, 0), self.leaves)
+    def leaves_of(self, slots: Spans) -> Spans:
+        """The runs of leaves that these slots contribute."""
 
-    def reaches(self, slots: range) -> bool:
+        def leaf(slot: int) -> int:
+            return min(max(self.members_below(slot) - self.first, 0), self.leaves)
+
+        return joined((leaf(start), leaf(stop)) for start, stop in slots)
+
+    def reaches(self, slots: Spans) -> bool:
         """Whether whoever holds these slots gets the result."""
-        return not self.members or self.members_below(slots.stop) > self.members_below(slots.start)
+        below = self.members_below
+        return not self.members or any(below(stop) > below(start) for start, stop in slots)
 
 
 @cache
@@ -91,13 +96,9 @@ def label(name: Name) -> str:
     return f"{group}/{key}" if group else key
 
 
-def runs(numbers: Iterable[int]) -> tuple[tuple[int, int], ...]:
+def runs(numbers: Iterable[int]) -> Spans:
     """A set of numbers as rising half-open runs."""
-    found: list[tuple[int, int]] = []
-    for number in sorted(set(numbers)):
-        start = found.pop()[0] if found and found[-1][1] == number else number
-        found.append((start, number + 1))
-    return tuple(found)
+    return joined((number, number + 1) for number in set(numbers))
 
 
 def spell(numbers: Iterable[int]) -> str:

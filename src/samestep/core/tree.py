@@ -5,11 +5,14 @@ repeats until one value is left. So a subtree is a run of leaves that starts at 
 power of two and spans that many, or ends early at the last leaf.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 
 Span = tuple[int, int]
 """The half-open run of leaves `[start, stop)`."""
+
+Spans = tuple[Span, ...]
+"""Runs of leaves or of slots that do not overlap, from left to right."""
 
 
 def cut(total: int, parts: int, index: int) -> range:
@@ -31,6 +34,24 @@ def cover(start: int, stop: int, leaves: int) -> tuple[Span, ...]:
         spans.append((start, end))
         start = end
     return tuple(spans)
+
+
+def cover_all(spans: Iterable[Span], leaves: int) -> Spans:
+    """The fewest whole subtrees that make up these runs, which may come in any order."""
+    return tuple(each for run in joined(spans) for each in cover(*run, leaves))
+
+
+def joined(spans: Iterable[Span]) -> Spans:
+    """The same leaves as the fewest runs."""
+    runs: list[Span] = []
+    for start, stop in sorted(spans):
+        if start < stop:
+            runs.append((runs.pop()[0] if runs and runs[-1][1] == start else start, stop))
+    return tuple(runs)
+
+
+def size(spans: Iterable[Span]) -> int:
+    return sum(stop - start for start, stop in spans)
 
 
 def siblings(left: Span, right: Span, leaves: int) -> bool:

@@ -7,6 +7,7 @@ abandoned run of the body sent can be ignored.
 from samestep.core.entries import Record, Start
 from samestep.core.errors import Exit
 from samestep.core.evaluation import Answer, Evaluated, Grant, Wanted
+from samestep.core.meeting import Meet, Met
 from samestep.core.messages import Farewell, Findings, Task
 from samestep.core.spec import Name, Spec
 
@@ -116,7 +117,7 @@ class Crashing(Record, frozen=True, tag=True):
     traceback: str = ""
 
 
-ToWorker = Go | Result | Committed | Donate | Admit | Farewell | Grant | Answer
+ToWorker = Go | Result | Committed | Donate | Admit | Farewell | Grant | Answer | Met
 OfRun = Contribution | Waiting | Done
-OfLoop = Began | Leaving | Left
+OfLoop = Began | Meet | Leaving | Left
 FromWorker = Joined | OfRun | OfLoop | Donation | Unhurried | Crashing | Wanted | Evaluated

@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Collection
 from typing import Any, NamedTuple
 
-from samestep.core import arithmetic, packing
+from samestep.core import arithmetic, packing, tree
 from samestep.core.combine import Bytes
 from samestep.core.entries import Timing
 from samestep.core.errors import Exit
@@ -17,8 +17,9 @@ from samestep.core.spec import Name, Spec, label, spell
 from samestep.core.worker_messages import Contribution, Done, Result, Waiting
 from samestep.protocol.crew import Crew, Seat
 from samestep.protocol.exchange import Exchange
-from samestep.protocol.layout import Layout, vote_team
+from samestep.protocol.layout import vote_team
 from samestep.protocol.packs import Packs
+from samestep.protocol.plans import Plans
 from samestep.protocol.ports import MemberPort
 from samestep.protocol.tally import Tally, Verdict
 
@@ -36,14 +37,15 @@ class Attempt:
         self,
         port: MemberPort,
         crew: Crew,
-        layout: Layout,
+        plans: Plans,
         step: int,
         earlier: dict[Name, Outcome],
         fail: Callable[[Verdict], None],
     ) -> None:
-        self.layout, self.step = layout, step
+        self.layout = layout = plans.layout
+        self.step = step
         self.vote: Vote | None = None
-        self.exchange = Exchange(port, layout, step, self._completed)
+        self.exchange = Exchange(port, plans, step, self._completed)
         self.packs = Packs(port.network, layout, step, self.exchange)
         self._port, self._crew, self._earlier, self._fail = port, crew, earlier, fail
         self._complete: set[Name] = set()
@@ -69,7 +71,9 @@ class Attempt:
         self.try_vote()
 
     def began(self, seat: Seat) -> None:
-        self._recomputed += self.layout.slots_by_seat[seat.index]
+        self._recomputed += (
+            s for run in self.layout.slots_by_seat[seat.index] for s in range(*run)
+        )
 
     def from_body(self, seat: Seat, message: Contribution | Waiting | Done, data: Bytes) -> None:
         """The seat's run has noted the message already."""
@@ -152,9 +156,7 @@ class Attempt:
             for contribution, _ in run.contributions:
                 sent.update(dict.fromkeys(_specs(contribution), len(range(*contribution.span))))
             for spec, leaves in sent.items():
-                contributed.setdefault(spec, {})[rank] = leaves == len(
-                    range(*spec.leaves_of(slots))
-                )
+                contributed.setdefault(spec, {})[rank] = leaves == tree.size(spec.leaves_of(slots))
             if run.waiting is not None:
                 awaited.setdefault(run.waiting, set()).add(rank)
         return Stall(

@@ -13,6 +13,7 @@ from samestep.core.combine import Bytes
 from samestep.core.entries import Source, Start, View
 from samestep.core.errors import Exit, with_traceback
 from samestep.core.evaluation import Ask
+from samestep.core.meeting import Meet
 from samestep.core.messages import Standing, Task
 from samestep.core.spec import Name
 from samestep.core.worker_messages import (
@@ -73,6 +74,8 @@ class Seat:
     proofs_due: int = PROVING_STEPS
     passed: bool = False  # It has begun the loop's pass after the step before,
     in_pass: bool = False  # and as far as the agent knows has not ended it.
+    meeting: Meet | None = None  # While it waits for the machine's other workers.
+    writing: bool = False  # To the memory that they share.
     leaving: Leaving | None = None
     left: bool = False
     donating: bool = False
@@ -108,6 +111,8 @@ class Seat:
     @property
     def blocked(self) -> bool:
         """Whether it sits in the library, waiting for others."""
+        if self.meeting is not None:
+            return True
         if self.start is None or self.donating or self.exited:
             return False
         if self.left and not self.finished and not (self.run and self.run.assignment.last):
@@ -154,7 +159,8 @@ class Crew:
             self._started = True
             return
         trusted = continuous and view.source is not Source.FRESH
-        for seat, rank in zip(self.seats, ranks, strict=True):
+        for index, rank in enumerate(ranks):
+            seat = self.seats[index]
             if seat.step is None:
                 fits = seat.rank == rank and not seat.exited  # It has read RANK already.
             else:
@@ -210,10 +216,15 @@ class Crew:
         self.rewind = False
 
     def replace(self, seat: Seat, *, show_stack: bool = False) -> None:
-        if seat.in_pass:
-            self.cut_short.add(seat.rank)
-        self._workers.kill(seat.index, show_stack=show_stack)
-        self.seats[seat.index] = self._spawn(seat.index, seat.rank)
+        """If it was writing to the state that the machine's workers share, all of them go."""
+        if self.seats[seat.index] is not seat:
+            return  # It has just gone with another.
+        torn = seat.writing and seat.meeting is None
+        for each in list(self.seats) if torn else [seat]:
+            if each.in_pass:
+                self.cut_short.add(each.rank)
+            self._workers.kill(each.index, show_stack=show_stack and each is seat)
+            self.seats[each.index] = self._spawn(each.index, each.rank)
 
     def joined(self, seat: Seat, start: Start) -> None:
         other = next((each for each in self.seats if each.start is not None), None)

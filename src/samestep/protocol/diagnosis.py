@@ -11,7 +11,7 @@ from collections.abc import Collection, Sequence
 from samestep.core.errors import Exit
 from samestep.core.messages import Stall
 from samestep.core.spec import KEY_LIST, Name, Spec, label, spell
-from samestep.core.tree import cut
+from samestep.protocol.layout import slots_by_rank
 from samestep.protocol.tally import Verdict
 
 _MAX_NAMED = 5
@@ -37,7 +37,9 @@ def diagnose(stalls: Sequence[Stall], *, step: int, slots: int, world_size: int)
     for name, variants in sorted(specs.items()):
         if len(variants) > 1:
             raise Verdict(Exit.MISMATCH, f"step {step}: {_disagreement(name, variants)}")
-    held = {rank: cut(slots, world_size, rank) for rank in range(world_size)}
+    held = {
+        rank: slots_by_rank(slots, world_size, range(rank, rank + 1)) for rank in range(world_size)
+    }
     returned = {rank for stall in stalls for rank in stall.returned}
     complaints, hopeless, coming = [], False, False
     for name, waiting in sorted(awaited.items()):
@@ -46,7 +48,7 @@ def diagnose(stalls: Sequence[Stall], *, step: int, slots: int, world_size: int)
             complaints.append(f"key {key}, which no rank contributed, holds up {_ranks(waiting)}")
             continue
         ((spec, ranks),) = specs[name].items()
-        owing = [r for r in held if not ranks.get(r) and range(*spec.leaves_of(held[r]))]
+        owing = [r for r in held if not ranks.get(r) and spec.leaves_of(held[r])]
         if owing:
             hopeless |= not returned.isdisjoint(owing)
             complaints.append(

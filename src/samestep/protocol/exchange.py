@@ -16,8 +16,8 @@ from samestep.core.combine import Bytes
 from samestep.core.messages import Chunk
 from samestep.core.schedule import Route
 from samestep.core.spec import Spec
-from samestep.core.tree import Span
-from samestep.protocol.layout import Layout, Plan
+from samestep.core.tree import Span, Spans
+from samestep.protocol.plans import Plan, Plans
 from samestep.protocol.ports import MemberPort
 
 
@@ -30,7 +30,7 @@ class _Reduction:
         self.spec, self.plan, self._port = spec, plan, port
         self.own: dict[Span, Bytes] = {}
         self.missing_leaves = plan.own_leaves
-        self.received: defaultdict[int, dict[Span, Bytes]] = defaultdict(dict)
+        self.received: defaultdict[int, dict[Spans, Bytes]] = defaultdict(dict)
         self.started: set[int] = set()
         self.finished: set[int] = set()
         self.checksum = 0
@@ -51,12 +51,12 @@ class Exchange:
     def __init__(
         self,
         port: MemberPort,
-        layout: Layout,
+        plans: Plans,
         step: int,
         on_result: Callable[[Spec, Bytes, int], None],
     ) -> None:
         self.computing = 0
-        self._port, self._layout, self._step = port, layout, step
+        self._port, self._plans, self._layout, self._step = port, plans, plans.layout, step
         self._on_result: Callable[[Spec, Bytes, int], None] | None = on_result
         self._reductions: dict[Spec, _Reduction] = {}
         self._began_at = port.now()
@@ -94,7 +94,7 @@ class Exchange:
 
     def place(self, chunk: Chunk) -> Bytes | None:
         """Where a chunk of a result belongs, so that it can be received with no copy."""
-        if chunk.span is not None:
+        if chunk.subtrees is not None:
             return None
         reduction = self._reduction(chunk.spec)
         if chunk.index in reduction.finished:
@@ -104,16 +104,16 @@ class Exchange:
     def receive(self, chunk: Chunk, payload: Bytes) -> None:
         reduction = self._reduction(chunk.spec)
         route = reduction.plan.routes[chunk.index]
-        offset = 0 if chunk.span else route.start * reduction.plan.combiner.itemsize
+        offset = 0 if chunk.subtrees else route.start * reduction.plan.combiner.itemsize
         if checksum(payload, offset) != chunk.checksum:
             raise Garbled("a chunk of a reduction was damaged on its way")
-        if chunk.span is None:
+        if chunk.subtrees is None:
             if chunk.index not in reduction.finished:
                 reduction.result_of(route)[:] = payload  # Free if it is there already.
                 self._hear(reduction.plan, route.parent)
                 self._finish(reduction, chunk.index, chunk.checksum)
         elif chunk.index not in reduction.started:
-            reduction.received[chunk.index][chunk.span] = payload
+            reduction.received[chunk.index][chunk.subtrees] = payload
             self._try(reduction, chunk.index)
 
     def _hear(self, plan: Plan, place: int | None) -> None:
@@ -123,7 +123,7 @@ class Exchange:
     def _reduction(self, spec: Spec) -> _Reduction:
         reduction = self._reductions.get(spec)
         if reduction is None:
-            reduction = _Reduction(spec, self._layout.plan(spec), self._port)
+            reduction = _Reduction(spec, self._plans.plan(spec), self._port)
             self._reductions[spec] = reduction
         return reduction
 
@@ -146,7 +146,7 @@ class Exchange:
             if route.parent is None:
                 self._finish(reduction, index, total)
             else:
-                chunk = self._chunk(reduction, index, route.span, total)
+                chunk = self._chunk(reduction, index, route.subtrees, total)
                 self._port.network.to_peer(plan.machines[route.parent], chunk, out)
 
         self.computing += 1
@@ -168,5 +168,7 @@ class Exchange:
         if len(reduction.finished) == len(plan.routes) and self._on_result is not None:
             self._on_result(reduction.spec, reduction.result, reduction.checksum)
 
-    def _chunk(self, reduction: _Reduction, index: int, span: Span | None, total: int) -> Chunk:
-        return Chunk(self._layout.view.number, self._step, reduction.spec, index, span, total)
+    def _chunk(
+        self, reduction: _Reduction, index: int, subtrees: Spans | None, total: int
+    ) -> Chunk:
+        return Chunk(self._layout.view.number, self._step, reduction.spec, index, subtrees, total)

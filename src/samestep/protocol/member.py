@@ -13,6 +13,7 @@ from samestep.core.combine import Bytes
 from samestep.core.entries import Machine, Policy, Source, View
 from samestep.core.errors import Exit
 from samestep.core.evaluation import Answer, Evaluated, Grant, Wanted
+from samestep.core.meeting import Meet
 from samestep.core.messages import (
     Beat,
     Briefing,
@@ -51,6 +52,8 @@ from samestep.protocol.exchange import Garbled
 from samestep.protocol.farm import Errands
 from samestep.protocol.healer import Healer
 from samestep.protocol.layout import Layout, checkpoint_writers, ranks_by_place, vote_team
+from samestep.protocol.meeting import Meetings
+from samestep.protocol.plans import Plans
 from samestep.protocol.ports import MemberPort
 from samestep.protocol.tally import Verdict
 
@@ -68,8 +71,9 @@ class Member:
         self.step = 0
         self.policy = policy  # Its own, until a view brings the job's.
         self._port, self._me, self._own_policy = port, me, policy
+        self._meetings = Meetings(port, self.crew)
         self._errands = Errands(port, self.crew, me.id)
-        self._layout: Layout | None = None
+        self._plans: Plans | None = None
         self._attempt: Attempt | None = None
         self._healer: Healer | None = None
         self._earlier: dict[Name, Outcome] = {}
@@ -196,6 +200,7 @@ class Member:
         if attempt is not None and attempt.vote is not None and standing.step == self.step + 1:
             self._commit(attempt, replayed=old.replayed)
         self._advance()
+        self._meetings.review()  # A new view or the self-test may have replaced a worker.
         awaited = standing.view != old.view and self.crew.start is not None  # See `Agreement`.
         if standing.task is Task.WAIT or standing.inquire or awaited:
             self.beat()
@@ -212,7 +217,7 @@ class Member:
         continuous = last == view.number - 1
         if not continuous or view.start != self.step or view.source is Source.FRESH:
             self._earlier = {}
-        self.view, self._layout, self.policy = view, None, view.policy or self.policy
+        self.view, self._plans, self.policy = view, None, view.policy or self.policy
         self.place = view.machines.index(self._me) if self._me in view.machines else None
         self._trouble, self._unreachable = "", set()
         self._port.network.enter(view)
@@ -293,12 +298,12 @@ class Member:
         if standing.admit and not self.crew.can_prove(standing, witness=witness):
             self._abort("a restored worker has no witness")
             return
-        if self._layout is None or self._layout.slots != standing.slots:
-            self._layout = Layout(view, place, standing.slots)
-        layout, attempt = self._layout, self._attempt
+        if self._plans is None or self._plans.layout.slots != standing.slots:
+            self._plans = Plans(Layout(view, place, standing.slots))
+        plans, attempt = self._plans, self._attempt
         if attempt is None:
-            layout.share_out(standing.shares)
-            attempt = Attempt(self._port, self.crew, layout, self.step, self._earlier, self.fail)
+            plans.share_out(standing.shares)
+            attempt = Attempt(self._port, self.crew, plans, self.step, self._earlier, self.fail)
         thorough = standing.save or self.step - view.start < FULLY_CHECKED_STEPS
         for seat in self.crew.assign(self.step, standing, thorough=thorough, witness=witness):
             attempt.began(seat)
@@ -307,6 +312,7 @@ class Member:
             attempt.resume(reduces=standing.task is Task.RUN)
 
     def _abort(self, trouble: str) -> None:
+        self._meetings.review()  # The trouble may be that a worker has gone.
         if not self._trouble:
             self._trouble = trouble
             self.beat()
@@ -371,6 +377,8 @@ class Member:
             case Contribution() | Waiting() | Done():
                 if seat.run is not None and seat.run.note(message, data) and self._attempt:
                     self._attempt.from_body(seat, message, data)
+            case Meet():
+                self._meetings.arrive(seat, message)
             case Began():
                 seat.in_pass = False
             case Leaving():

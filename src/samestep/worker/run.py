@@ -189,7 +189,8 @@ class Run:
             def send(span: Span, data: Bytes) -> None:
                 session.queue(Contribution(number, spec, span, listing), data)
 
-            variants[spec] = Subtrees(spec, spec.leaves_of(self.held), session.pool, send)
+            own = spec.leaves_of(((self.held.start, self.held.stop),))
+            variants[spec] = Subtrees(spec, own, session.pool, send)
         return variants[spec]
 
     def _give_up(self, names: Iterable[Name]) -> None:

@@ -15,6 +15,7 @@ from typing import NoReturn
 
 from samestep.core.errors import Exit, JobFailed, UsageError
 from samestep.core.evaluation import Answer, Grant
+from samestep.core.meeting import Meet, Met
 from samestep.core.messages import Farewell
 from samestep.core.worker_messages import Began, Donate, Donation, FromWorker, Go, ToWorker
 from samestep.transport import memory
@@ -111,6 +112,17 @@ class Session:
                 self._put_back.append((message, data))
             elif message.key == key:
                 return message
+
+    def meet(self, meet: Meet) -> tuple[Met, Bytes | None]:
+        """Waits for the machine's other workers. All else must wait, as the state is mid-update."""
+        self.queue(meet)
+        began = time.perf_counter()
+        while True:
+            message, data = self._read()
+            if isinstance(message, Met):
+                self.waited_s += time.perf_counter() - began
+                return message, data
+            self._put_back.append((message, data))
 
     def _donate(self, step: int) -> None:
         assert self.state is not None

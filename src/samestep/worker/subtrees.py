@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from samestep.core import arithmetic, tree
 from samestep.core.spec import Spec
-from samestep.core.tree import Span
+from samestep.core.tree import Span, Spans
 from samestep.transport.memory import Bytes, Pool
 
 _ADD_TWO = bytes([0, 1])
@@ -29,11 +29,11 @@ class Subtrees:
     """`send(span, data)` gets each subtree that this worker cannot add to any further."""
 
     def __init__(
-        self, spec: Spec, own: Span, pool: Pool, send: Callable[[Span, Bytes], None]
+        self, spec: Spec, own: Spans, pool: Pool, send: Callable[[Span, Bytes], None]
     ) -> None:
         self._spec, self._pool, self._send = spec, pool, send
         self._dtype = arithmetic.DTYPES[spec.dtype]
-        self._final = tree.cover(*own, spec.leaves)
+        self._final = tree.cover_all(own, spec.leaves)
         self._waiting: list[_Node] = []
 
     def add(self, leaf: int, array: NDArray[Any], frozen: Bytes | None) -> None:
