@@ -13,6 +13,7 @@ from hypothesis.extra import numpy as arrays
 
 from samestep.core.errors import DataError, UsageError
 from samestep.worker.state import State, decode
+from samestep.worker.state_digest import digests
 
 
 def snapshot(state, fill=0xAB):
@@ -53,7 +54,7 @@ def test_any_value_replaces_any_other(saved, overwritten):
     joiner.restore(snapshot(donor))
     assert exactly(joiner.values) == exactly({"x": saved})
     assert bytes(snapshot(joiner, fill=0)) == bytes(snapshot(donor))
-    assert joiner.digests(0, whole=True) == donor.digests(0, whole=True)
+    assert digests(joiner.values) == digests(donor.values)
 
 
 def test_rare_types_survive():
@@ -166,51 +167,40 @@ def test_an_object_that_forgets_part_of_its_state_is_caught():
 
 def test_a_damaged_or_newer_snapshot_is_refused():
     whole = bytes(snapshot(State({"w": np.ones(100)})))
-    newer = whole.replace(b'version":"1"', b'version":"2"')
+    newer = whole.replace(b'version":"1"', b'version":"3"')
     for broken in (b"", whole[:20], whole[:-8], newer):
         with pytest.raises(DataError):
             decode(broken)
 
 
-def drift(left, right, steps, whole=False):
-    found = set()
-    for step in steps:
-        ours, theirs = (State(values).digests(step, whole=whole) for values in (left, right))
-        found |= {name for name in ours.keys() & theirs.keys() if ours[name] != theirs[name]}
-    return found
+def drift(left, right):
+    ours, theirs = digests(left), digests(right)
+    return {name for name in ours.keys() & theirs.keys() if ours[name] != theirs[name]}
 
 
 @pytest.mark.parametrize("index", [0, 16_383, 16_384, 49_999])
-def test_the_rotating_slice_reaches_every_element(index):
+def test_digests_reach_every_element(index):
     left, right = ({"n": 1, "net": [np.zeros(50_000), np.zeros(2)]} for _ in range(2))
-    assert not drift(left, right, range(16))
+    assert not drift(left, right)
     right["net"][0][index] = -0.0
-    assert drift(left, right, range(16)) == {f"net.0[{index // 16_384}]"}
-    assert drift(left, right, [0], whole=True) == {"net.0"}
+    assert drift(left, right) == {"net.0"}
 
 
-@pytest.mark.parametrize("whole", [False, True])
-def test_other_keys_and_plain_values_are_drift(whole):
-    assert drift({"a": 1}, {"a": 1, "b": 1}, [0], whole)
-    assert drift({"a": {"x": 1}}, {"a": {"y": 1}}, [0], whole)
-    assert drift({"a": [1, 2]}, {"a": [1, 2.0]}, [0, 1], whole)
-
-
-def test_a_slice_never_takes_a_whole_key_s_name():
-    state = State({"w": np.ones(3), "n": 1})
-    whole = state.digests(0, whole=True)
-    for step in range(4):
-        assert whole | state.digests(step, whole=False) == state.digests(step, whole=False) | whole
+def test_other_keys_and_plain_values_are_drift():
+    assert drift({"a": 1}, {"a": 1, "b": 1})
+    assert drift({"a": {"x": 1}}, {"a": {"y": 1}})
+    assert drift({"a": [1, 2]}, {"a": [1, 2.0]})
 
 
 def test_torch_is_never_imported():
     program = """if True:
         import sys, numpy as np
-        from samestep.worker import environment, seeding, state, state_guard, tensors
+        from samestep.worker import environment, seeding, state, tensors
         s = state.State({"w": tensors.as_array(1.0)})
         s.restore(s.snapshot(lambda n: np.empty(n, np.uint8)))
         seeding.seed_generators(1)
-        with state_guard.watch_optimizers(s.values):
-            print("torch" in sys.modules, sorted(environment.describe()))"""
+        s.begin_loop()
+        s.end_pass()
+        print("torch" in sys.modules, sorted(environment.describe()))"""
     output = subprocess.check_output([sys.executable, "-c", program], text=True)
     assert output == "False ['cpu', 'numpy', 'python', 'threads']\n"

@@ -4,7 +4,6 @@ from samestep.core.errors import UsageError
 from samestep.core.messages import Findings
 from samestep.worker.state import State
 from samestep.worker.state_digest import Survey, survey
-from samestep.worker.state_guard import Guard
 
 _MAX_NAME_LENGTH = 200
 _MAX_NAMES = 100  # For one checkpoint.
@@ -18,8 +17,7 @@ class Audit:
     """Make it when the state has just been restored."""
 
     def __init__(self, state: State) -> None:
-        self.guard = Guard(state.values)
-        self._values = state.values
+        self._state, self._values = state, state.values
         self._latest = survey(state.values)
         self._names: dict[str, Survey] | None = None  # With the state at each call.
 
@@ -57,8 +55,13 @@ class Audit:
         if len(self._names) > _MAX_NAMES:
             raise UsageError(f"one checkpoint may have at most {_MAX_NAMES} names")
 
-    def findings(self, now: Survey | None, work: dict[str, int] | None = None) -> Findings:
-        """`now` is a look at the state as the loop's pass left it, if one was due."""
+    def findings(
+        self, now: Survey | None, work: dict[str, int] | None = None, *, computed: bool = False
+    ) -> Findings:
+        """`now` is a look at the state as the loop's pass left it, if one was due.
+
+        The body may set train or eval mode, so modes count only where it has `computed` on records.
+        """
         names = None if self._names is None else tuple(sorted(self._names))
         if now is None:
             return Findings(names=names, work=work or {})
@@ -69,4 +72,5 @@ class Audit:
                     f"the state's key {changed[0]!r} changed after job.checkpoint({name!r}). That "
                     "saves the state as the loop's pass leaves it, so call it after the update"
                 )
-        return Findings(now.digests, now.nans, names, work or {})
+        modes = self._state.mode_digests() if computed else {}
+        return Findings(now.digests, now.nans, names, work or {}, modes)

@@ -101,7 +101,6 @@ class Job:
             if is_success(error):
                 self._session.succeed()
         finally:
-            self._loop.audit.guard.close()
             self._feed.close()
 
     def steps(self, body: Callable[[Step], Value]) -> Iterator[tuple[Step, Value]]:

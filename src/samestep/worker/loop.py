@@ -67,6 +67,7 @@ class Loop:
         try:
             why = "Every restart runs it again"
             self.audit.require_unchanged("the code between `join` and the loop", why)
+            self._state.begin_loop()
             while not self._over:
                 # Nothing here refers to the last step's results, so their memory can be reused.
                 committed = self._next(body, collect)
@@ -74,6 +75,7 @@ class Loop:
                     self.in_pass = True
                     yield committed.pop()
                     self.in_pass = False
+                    self._state.end_pass()
                     self._session.pass_ended()
         except GeneratorExit:
             self._let_go()
@@ -113,6 +115,8 @@ class Loop:
         self._evaluator.reached(self._step, in_pass=False)
         keeps = os.environ.get("LOCAL_RANK") == "0"
         try:
+            self._state.end_pass()
+            self._state.check()
             self._session.tell(Leaving(can_donate=keeps))
             self._session.keep_state(self._state.snapshot(memory.allocate) if keeps else None)
             self._parting = self.audit.findings(self.audit.look())
@@ -167,7 +171,7 @@ class Loop:
         """Returns what the body returned, once the step is committed."""
         link, audit, value = self._session, self.audit, None
         if go.thorough:
-            audit.guard.check()
+            self._state.check()
             audit.look()
         if go.assignment.task is Task.RUN:
             rank = self._rank_to_prove(run)
@@ -181,7 +185,9 @@ class Loop:
             why = "A body may run twice"
             now = audit.require_unchanged("the body", why) if go.thorough else audit.look()
         busy_s = time.perf_counter() - self._resumed_at - link.waited_s
-        run.finish(audit.findings(now, run.work), busy_s)
+        has_records = any(slot < self._order.size(step.number) for slot in run.held[:1])
+        computed = go.assignment.task is Task.RUN and has_records
+        run.finish(audit.findings(now, run.work, computed=computed), busy_s)
         link.step_took(time.perf_counter() - self._resumed_at)
         self._resumed_at, link.waited_s = time.perf_counter(), 0.0
         return value

@@ -1,12 +1,16 @@
-"""The user's state: copied out as one safetensors file, restored in place, and digested.
+"""The user's state: copied out as one safetensors file, and restored in place.
 
 After `restore(snapshot)`, the state gives that same snapshot again, byte for byte. If an
 object's `load_state_dict` breaks this, the restore fails rather than train on other values.
+
+A snapshot of version 1 holds values alone. One of version 2 also holds a record of modes, layouts
+and shared memory. A state that needs no such record is written as version 1.
 """
 
 import json
-import sys
+import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from typing import Any
 
 import numpy as np
@@ -14,20 +18,20 @@ from numpy.typing import NDArray
 
 from samestep.core import snapshot
 from samestep.core.errors import DataError, UsageError
-from samestep.worker import state_digest
-from samestep.worker.state_tree import (
-    Builder,
-    Flattener,
-    Node,
-    array_of,
-    child_name,
-    is_array,
-    is_module,
-    is_stateful,
-)
-from samestep.worker.tensors import is_tensor
+from samestep.worker import modules
+from samestep.worker.state_guard import Guard
+from samestep.worker.state_layout import Layout
+from samestep.worker.state_memory import Arrays, Memory, same_bits, views_of
+from samestep.worker.state_modes import Modes
+from samestep.worker.state_parts import Part, parts
+from samestep.worker.state_restore import Restorer, lay_out_like_parameters, optimizer_kept
+from samestep.worker.state_tree import Builder, Flattener, Node, array_of, child_name, is_array
+from samestep.worker.tensors import is_module, is_optimizer
 
-FORMAT_VERSION = "1"
+Record = dict[str, Any]
+
+_VERSIONS = ("1", "2")
+_TIME_PER_CHECK_TIME = 200  # Checks between passes take about 0.5% of the time.
 
 
 class State:
@@ -38,24 +42,62 @@ class State:
                 'write state={"model": model, "optimizer": optimizer}, for example'
             )
         self.values = {} if user_state is None else user_state
-        self._flatten()  # Refuses at once what could not be saved later.
+        flat = self._flatten()[1]  # Refuses at once what could not be saved later.
         # Training may add keys and grow arrays. What tells of another program is a
         # difference in how the state began, so every snapshot carries that.
         self._declared = _outline(self.values, "")
+        flat.arrays.clear()  # `Memory` counts the references to each array.
+        self._memory = Memory(flat.sources)
+        found = list(parts(self.values))
+        self._layout, self._modes = Layout(found, flat.code), Modes(found)
+        self._guard: Guard | None = None
+        self._check_at = 0.0
+
+    def begin_loop(self) -> None:
+        """Call once, when the program's own preparations are over."""
+        self._modes.begin()
+        self._guard = Guard(self.values)
+
+    def end_pass(self) -> None:
+        """Call after each pass of the loop, before any snapshot of the step that follows."""
+        self._memory.end_pass()
+        self._modes.note()
+        if time.monotonic() >= self._check_at:
+            self.check()
+
+    def check(self) -> None:
+        """Raises `UsageError` if training has changed anything that a restore would miss."""
+        began = time.thread_time()
+        self._checked_layout(self._flatten()[1])
+        self._check_at = time.monotonic() + _TIME_PER_CHECK_TIME * (time.thread_time() - began)
+
+    def mode_digests(self) -> dict[str, int]:
+        return self._modes.digests()
 
     def snapshot(self, allocate: Callable[[int], NDArray[np.uint8]]) -> NDArray[np.uint8]:
         """Fill the buffer from one call of `allocate(nbytes)` with a safetensors file."""
-        tree, arrays = self._flatten()
+        tree, flat = self._flatten()
+        record = {
+            "layout": self._checked_layout(flat),
+            "modes": self._modes.changed,
+            "memory": self._memory.describe(views_of(flat.sources)),
+            "containers": _twins(flat.containers),
+        }
+        record = {key: value for key, value in record.items() if value}
         metadata = {
-            "samestep.version": FORMAT_VERSION,
+            "samestep.version": _VERSIONS[bool(record)],
             "samestep.tree": json.dumps(tree, separators=(",", ":")),
             "samestep.declared": json.dumps(self._declared, separators=(",", ":"), sort_keys=True),
         }
+        if record:
+            metadata["samestep.record"] = json.dumps(record, separators=(",", ":"))
+        repeated = record.get("memory", {}).get("same", {})
+        arrays = {name: array for name, array in flat.arrays.items() if name not in repeated}
         return snapshot.write(arrays, metadata, allocate)
 
     def restore(self, buffer: Any) -> None:
         """Become the snapshot in `buffer`, in place, and keep no reference to it."""
-        tree, arrays, declared = _read(buffer)
+        tree, arrays, declared, record = _read(buffer)
         for name in sorted(declared.keys() | self._declared.keys()):
             saved, ours = declared.get(name, "absent"), self._declared.get(name, "absent")
             if saved != ours:
@@ -63,26 +105,54 @@ class State:
                     f"state {name!r} is {ours} in this program, but was {saved} when the job "
                     "began; give every rank and every restart the same state, or start a new run"
                 )
-        _Restorer(arrays).build(tree, self.values)
-        self._check_restored(tree, arrays)
-
-    def _flatten(self) -> tuple[Node, dict[str, NDArray[Any]]]:
-        flattener = Flattener()
-        try:
-            return flattener.flatten(self.values, ""), flattener.arrays
-        except RecursionError:
-            raise UsageError("the state contains itself, so it cannot be saved") from None
-
-    def _check_restored(self, tree: Node, arrays: dict[str, NDArray[Any]]) -> None:
-        our_tree, ours = self._flatten()
+        homes = self._memory.live_homes()  # This keeps them from being freed meanwhile.
+        self._load(tree, arrays, record)
+        del homes
+        self._modes.follow(list(parts(self.values)))
+        self._modes.restore(record.get("modes", {}), rebuilt="layout" in record)
+        our_tree, flat = self._flatten()
         keys = zip(self.values, our_tree[1], tree[1], strict=True)
         wrong = [str(key) for key, our_node, node in keys if our_node != node]
-        wrong = wrong or [name for name in arrays if not _same_bits(ours[name], arrays[name])]
+        wrong = wrong or [name for name in arrays if not same_bits(flat.arrays[name], arrays[name])]
         if wrong:
             raise UsageError(
                 f"state {wrong[0]!r} differs from the saved one after a restore; check that its "
                 "dtypes are unchanged and that load_state_dict restores all that state_dict returns"
             )
+        self._memory.restored(record.get("memory", {}), views_of(flat.sources))
+
+    def _load(self, tree: Node, arrays: Arrays, record: Record) -> None:
+        groups = self._layout.rebuild(record.get("layout", {}), list(parts(self.values)))
+        objects = {id(part.get()): part.get() for part in parts(self.values)}.values()
+        optimizers = list(filter(is_optimizer, objects))
+        memory, sources = record.get("memory", {}), self._flatten()[1].sources
+        saved, tensors = Builder(arrays).arrays_in(tree)
+        targets = self._memory.fill(memory, saved, views_of(sources), tensors)
+        restorer = Restorer(arrays, targets, sources, record.get("containers", {}))
+        with ExitStack() as stack:
+            for optimizer in optimizers:
+                stack.enter_context(optimizer_kept(optimizer, groups.get(optimizer)))
+            restorer.build(tree, self.values)
+        restorer.rebind(self._flatten()[1], self._memory.placed(memory), saved)
+        for optimizer in optimizers if "orders" not in memory else ():
+            lay_out_like_parameters(optimizer)
+        for module in filter(is_module, objects):
+            module.apply(modules.apply_masks)
+
+    def _checked_layout(self, flat: Flattener) -> Record:
+        found: list[Part] = list(parts(self.values))
+        self._modes.follow(found)
+        layout = self._layout.describe(found, flat.code)
+        if self._guard is not None:
+            self._guard.check()
+        return layout
+
+    def _flatten(self) -> tuple[Node, Flattener]:
+        flattener = Flattener()
+        try:
+            return flattener.flatten(self.values, ""), flattener
+        except RecursionError:
+            raise UsageError("the state contains itself, so it cannot be saved") from None
 
 
 def decode(buffer: Any) -> dict[Any, Any]:
@@ -90,98 +160,30 @@ def decode(buffer: Any) -> dict[Any, Any]:
 
     Tensors come back as tensors if torch has been imported, and as arrays otherwise.
     """
-    tree, arrays, _ = _read(buffer)
+    tree, arrays, *_ = _read(buffer)
     values: dict[Any, Any] = Builder(arrays).build(tree)
     return values
 
 
-class _Restorer(Builder):
-    """Builds into the arrays, containers and objects that the program already refers to."""
-
-    def __init__(self, arrays: dict[str, NDArray[Any]], *, reuse_containers: bool = True) -> None:
-        super().__init__(arrays)
-        self._reuse_containers = reuse_containers
-        self._used_containers: set[int] = set()
-        self._used_addresses: set[tuple[int, int]] = set()
-
-    def build_array(self, source: NDArray[Any], current: Any, *, tensor: bool) -> Any:
-        if is_array(current) and is_tensor(current) == tensor:
-            target = array_of(current, "")
-            fits = target.shape == source.shape and target.dtype == source.dtype
-            if fits and target.flags.writeable:
-                # One array may have begun under two names, which have since parted or not.
-                address = (target.ctypes.data, target.nbytes)
-                if address not in self._used_addresses:
-                    self._used_addresses.add(address)
-                    np.copyto(target, source)
-                    return current
-                if _same_bits(target, source):
-                    return current
-        return super().build_array(source, current, tensor=tensor)
-
-    def build_container(
-        self, tag: str, items: list[Node], option: list[Any], current: Any, name: str
-    ) -> Any:
-        reuse = self._reuse_containers and id(current) not in self._used_containers
-        self._used_containers.add(id(current))
-        built = super().build_container(tag, items, option, current, name)
-        if not reuse or type(built) is not type(current) or not hasattr(current, "clear"):
-            return built
-        current.clear()
-        (current.update if isinstance(current, dict | set) else current.extend)(built)
-        return current
-
-    def build_object(self, node: Node, frozen: list[str], current: Any, name: str) -> Any:
-        if not is_stateful(current):
-            raise UsageError(
-                f"state {name!r} was saved from an object with state_dict, and this rank has no "
-                "such object to load it into; put the object in the state before calling join"
-            )
-        if is_module(current):
-            for label, parameter in current.named_parameters():
-                parameter.requires_grad = label not in frozen
-            # Filling the module's own tensors saves a second copy of the model.
-            template = current.state_dict()
-            saved = _Restorer(self._arrays, reuse_containers=False).build(node, template, name)
-            if hasattr(template, "_metadata"):  # The layers' versions, which loading consults.
-                saved._metadata = template._metadata
-        else:
-            saved = Builder(self._arrays).build(node)
-        try:
-            current.load_state_dict(saved)
-        except (RuntimeError, ValueError, KeyError) as error:
-            raise UsageError(f"state {name!r} does not fit the saved one: {error}") from error
-        torch = sys.modules.get("torch")
-        if torch is not None and isinstance(current, torch.optim.Optimizer):
-            _repair_optimizer(current, saved)
-        return current
-
-
-def _repair_optimizer(optimizer: Any, saved: dict[str, Any]) -> None:
-    """Give the loaded tensors the dtype and the layout that training would have left them in.
-
-    torch rounds each to its parameter's dtype, float32 state of a bfloat16 model included. A
-    snapshot keeps no strides, and fused kernels assume those of the parameter.
-    """
-    groups = zip(optimizer.param_groups, saved.get("param_groups", ()), strict=False)
-    for group, saved_group in groups:
-        for parameter, number in zip(group["params"], saved_group["params"], strict=True):
-            for key, value in saved["state"].get(number, {}).items():
-                if is_tensor(value) and key in optimizer.state.get(parameter, ()):
-                    if value.shape == parameter.shape and not parameter.is_contiguous():
-                        like = sys.modules["torch"].empty_like(parameter, dtype=value.dtype)
-                        value = like.copy_(value)
-                    optimizer.state[parameter][key] = value
-
-
-def _read(buffer: Any) -> tuple[Node, dict[str, NDArray[Any]], dict[str, str]]:
+def _read(buffer: Any) -> tuple[Node, Arrays, dict[str, str], Record]:
     arrays, metadata = snapshot.read(buffer)
-    if (version := metadata.get("samestep.version")) != FORMAT_VERSION:
+    if (version := metadata.get("samestep.version")) not in _VERSIONS:
         raise DataError(
-            f"the snapshot has format version {version}, and this samestep reads version "
-            f"{FORMAT_VERSION}; use the samestep that wrote it"
+            f"the snapshot has format version {version}, and this samestep reads versions "
+            f"{' and '.join(_VERSIONS)}; use the samestep that wrote it"
         )
-    return json.loads(metadata["samestep.tree"]), arrays, json.loads(metadata["samestep.declared"])
+    record = json.loads(metadata.get("samestep.record", "{}"))
+    for name, stored in record.get("memory", {}).get("same", {}).items():
+        arrays[name] = arrays[stored]
+    tree, declared = (json.loads(metadata[f"samestep.{key}"]) for key in ("tree", "declared"))
+    return tree, arrays, declared, record
+
+
+def _twins(containers: dict[str, Any]) -> dict[str, str]:
+    """For each later name of a list, dict or set, its first name."""
+    first: dict[int, str] = {}
+    names = {name: first.setdefault(id(value), name) for name, value in containers.items()}
+    return {name: other for name, other in names.items() if other != name}
 
 
 def _outline(value: Any, name: str) -> dict[str, str]:
@@ -194,7 +196,3 @@ def _outline(value: Any, name: str) -> dict[str, str]:
         for key, item in value.items() if isinstance(value, dict) else enumerate(value):
             outline |= _outline(item, child_name(name, key) or "''")
     return outline
-
-
-def _same_bits(left: NDArray[Any], right: NDArray[Any]) -> bool:
-    return state_digest.array_digest(left) == state_digest.array_digest(right)

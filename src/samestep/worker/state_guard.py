@@ -1,190 +1,200 @@
-"""Catches a torch object that training changes while it is left out of the state.
+"""Stops a job in which training changes an object that the state does not reach.
 
-Digests would catch it too, but only after a worker is replaced, perhaps days into a run, and
-not at all in a run's last steps. Each object is checked once, when it is first used.
+A restarted worker would begin such an object afresh. Digests show that only once it affects a
+result, which for a lowered learning rate or a patience counter may be never.
+
+The rule covers each live object that has `state_dict` and `load_state_dict`, and each parameter of
+the job's optimizers. It leaves out what does not feed back into training: metrics, data loaders,
+and a model that is trained on its own, such as a probe.
 """
 
-import json
-import re
-import sys
+import gc
 import weakref
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
-from functools import partial, wraps
-from operator import attrgetter
-from typing import Any, NamedTuple
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import ExitStack, suppress
+from functools import cache
+from typing import Any
 
+import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
 from samestep.core.errors import UsageError
-from samestep.worker.state_tree import Flattener
+from samestep.worker.state_digest import array_digest
+from samestep.worker.state_parts import parts
+from samestep.worker.state_tree import CONTAINERS, Flattener, array_of, is_array, is_stateful
+from samestep.worker.tensors import is_module, is_optimizer, is_tensor
 
-
-class _Kind(NamedTuple):
-    """Objects that change with training, and for which torch has no hook."""
-
-    base: str  # Their class, within torch.
-    counter: str  # An attribute, and a key of their state_dict.
-    key: str  # What the error suggests calling one.
-
-
-_SCHEDULER = _Kind("optim.lr_scheduler.LRScheduler", "last_epoch", "scheduler")
-_SCALER = _Kind("amp.GradScaler", "_growth_tracker", "scaler")
-_AVERAGE = _Kind("optim.swa_utils.AveragedModel", "n_averaged", "average")
+Leaf = tuple[Any, Any]  # The last key on the way to a value, and the value or its digest.
 
 
 class Guard:
     def __init__(self, values: dict[Any, Any]) -> None:
-        self._watching = ExitStack()
-        self._watching.enter_context(watch_optimizers(values))
+        self._values = values
+        # By id, how each object was when first seen. None once the state is known to keep it.
+        self._seen: dict[int, tuple[weakref.ref[Any], Counter[Leaf] | None]] = {}
+        self.check()
 
     def check(self) -> None:
-        """Call between two passes of the loop."""
-
-    def close(self) -> None:
-        self._watching.close()
-
-
-@contextmanager
-def watch_optimizers(values: dict[Any, Any]) -> Iterator[None]:
-    optimizers = sys.modules.get("torch.optim.optimizer")
-    if optimizers is None:
-        yield
-        return
-    checked: weakref.WeakSet[Any] = weakref.WeakSet()
-
-    def once(check: Callable[..., None], used: Any, *arguments: Any) -> None:
-        if used not in checked:
-            check(values, used, *arguments)
-            checked.add(used)
-
-    def scheduled(scheduler: Any, *_: object) -> None:
-        # Its constructor steps too, before the program has had the chance to put it in the state.
-        if getattr(scheduler, "last_epoch", 0) > 0:
-            once(_check_scheduler, scheduler)
-
-    with ExitStack() as watching:
-        hook = optimizers.register_optimizer_step_post_hook
-        watching.enter_context(hook(lambda optimizer, *_: once(_check_optimizer, optimizer)))
-        watching.enter_context(_after_each_call(_SCHEDULER, "step", scheduled))
-        watching.enter_context(_after_each_call(_SCALER, "step", partial(once, _check_scaler)))
-        averaged = partial(once, _check_average)
-        watching.enter_context(_after_each_call(_AVERAGE, "update_parameters", averaged))
-        yield
-
-
-def _check_optimizer(values: dict[Any, Any], optimizer: Any) -> None:
-    saved, name = _Saved(values, _SCHEDULER, optimizer), type(optimizer).__name__
-    parameters = _parameters(optimizer)
-    if not any(map(saved.holds, parameters)):
-        if saved.has_optimizer:
-            raise _left_out(f"the model that {name} trains", "model")
-        return  # Neither is in the state, so this is scratch work, such as fitting a probe.
-    for parameter in parameters:
-        if parameter.grad is not None and parameter.numel() and not saved.holds(parameter):
-            what = f"a parameter of shape {list(parameter.shape)} that {name} trains"
-            raise _left_out(what, "module")
-    if not saved.has_optimizer and any(optimizer.state.values()):
-        raise _left_out(f"the {name} optimizer", "optimizer")
-    # Most schedulers mark their optimizer, so they can be missed long before their own first step.
-    if hasattr(optimizer.step, "_wrapped_by_lr_sched"):
-        if not saved.counters:
-            raise _left_out(f"the learning-rate scheduler of {name}", "scheduler")
-        saved.require_learning_rate()
-
-
-def _check_scheduler(values: dict[Any, Any], scheduler: Any) -> None:
-    optimizer = getattr(scheduler, "optimizer", None)
-    if isinstance(optimizer, sys.modules["torch"].optim.Optimizer):
-        saved = _Saved(values, _SCHEDULER, optimizer)
-        if any(map(saved.holds, _parameters(optimizer))):
-            saved.require(scheduler)
-            saved.require_learning_rate()
-
-
-def _check_scaler(values: dict[Any, Any], scaler: Any, optimizer: Any, *_: Any) -> None:
-    saved = _Saved(values, _SCALER)
-    if scaler.is_enabled() and any(map(saved.holds, _parameters(optimizer))):
-        saved.require(scaler)
-
-
-def _check_average(values: dict[Any, Any], average: Any, model: Any, *_: Any) -> None:
-    saved = _Saved(values, _AVERAGE)
-    if any(map(saved.holds, model.parameters())):
-        saved.require(average)
+        """Raises `UsageError` for an object that has changed since the first check that saw it."""
+        if not (live := _live_objects()):
+            return
+        saved = _Saved(self._values, live)
+        outside = [each for each in live if id(each) not in saved.objects]
+        outside += [x for each in saved.optimizers for x in _parameters(each) if not saved.holds(x)]
+        self._seen = {key: seen for key, seen in self._seen.items() if seen[0]() is not None}
+        for each in outside:
+            if saved.is_side_work(each):
+                continue
+            if id(each) not in self._seen:
+                with suppress(TypeError):  # It has `__slots__`, and cannot be told from the next.
+                    self._seen[id(each)] = weakref.ref(each), saved.leaves_outside(each)
+                continue
+            first = self._seen[id(each)][1]
+            if first is not None and (changed := saved.leaves_outside(each) - first):
+                if not saved.keeps(each, changed):
+                    raise _left_out(each)
+                self._seen[id(each)] = weakref.ref(each), None
 
 
 class _Saved:
-    """What a snapshot really reaches, so that the user's own wrapper objects count too."""
+    """What a snapshot of the state reaches, through the program's own wrappers too."""
 
-    def __init__(self, values: dict[Any, Any], kind: _Kind, optimizer: Any = None) -> None:
-        self._kind, self._optimizer = kind, optimizer
-        self._asked: set[Any] = set()
+    def __init__(self, values: dict[Any, Any], live: list[Any]) -> None:
+        self._values, self._live = values, live
         flattener = Flattener()
-        with ExitStack() as watching:
-            watching.enter_context(
-                _after_each_call(kind, "state_dict", lambda asked, *_: self._asked.add(asked))
-            )
-            if optimizer is not None:
-                watching.enter_context(optimizer.register_state_dict_pre_hook(self._asked.add))
-            tree = flattener.flatten(values, "")
+        self.objects: set[int] = set()
+        with ExitStack() as undo:
+            for each in live:
+                self._note_next_call(each, undo)
+            flattener.flatten(values, "")
+        self._arrays = flattener.arrays  # This keeps their addresses from being reused.
         self._spans = [byte_bounds(array) for array in flattener.arrays.values()]
         self._starts = {start for start, _ in self._spans}
-        self.has_optimizer = optimizer in self._asked
-        self.counters = len(re.findall(rf'\["[^"]*{kind.counter}", ', json.dumps(tree)))
+        optimizers = list(filter(is_optimizer, live))
+        self.optimizers = [
+            each
+            for each in optimizers
+            if id(each) in self.objects or any(map(self.holds, _parameters(each)))
+        ]
+        self._trained = {id(x) for each in self.optimizers for x in _parameters(each)}
+        self._optimized = {id(x) for each in optimizers for x in _parameters(each)}
 
-    def holds(self, tensor: Any) -> bool:
-        address = tensor.data_ptr()
+    def _note_next_call(self, watched: Any, undo: ExitStack) -> None:
+        own = getattr(watched, "__dict__", {})
+
+        def state_dict(*arguments: Any, **keywords: Any) -> Any:
+            self.objects.add(id(watched))
+            own.pop("state_dict", None)  # A scheduler would return it with its other attributes.
+            return watched.state_dict(*arguments, **keywords)
+
+        if "state_dict" not in own:
+            own["state_dict"] = state_dict
+            undo.callback(own.pop, "state_dict", None)
+
+    def holds(self, value: Any) -> bool:
+        address = value.data_ptr() if is_tensor(value) else value.ctypes.data
         return address in self._starts or any(low <= address < high for low, high in self._spans)
 
-    def require(self, used: Any) -> None:
-        counter = self._kind.counter
-        # A counter that no object accounts for is a copy, which the program keeps by hand.
-        copied = self.counters > sum(hasattr(each, counter) for each in self._asked)
-        if used not in self._asked and not copied:
-            raise _left_out(f"the {type(used).__name__}", self._kind.key)
+    def is_side_work(self, value: Any) -> bool:
+        if is_tensor(value):
+            return False
+        if getattr(value, "samestep_scratch", False) or _is_metric(value):
+            return True
+        if is_optimizer(value):
+            return value not in self.optimizers
+        if is_module(value):
+            own = list(value.parameters())
+            trains = any(x.grad is not None or id(x) in self._optimized for x in own)
+            return trains and not any(id(x) in self._trained for x in own)
+        inner = [x for part in parts(value) if is_optimizer(x := part.get()) or is_module(x)]
+        apart = [id(each) not in self.objects and self.is_side_work(each) for each in inner]
+        return hasattr(value, "__iter__") or (bool(apart) and all(apart))
 
-    def require_learning_rate(self) -> None:
-        if not self.has_optimizer:
-            name = type(self._optimizer).__name__
-            raise _left_out(f"the {name} optimizer, which holds the learning rate,", "optimizer")
+    def leaves_outside(self, value: Any) -> Counter[Leaf]:
+        """The object's values, less the arrays that the state holds too."""
+        return Counter(self._leaves(value, None, skip_held=True))
+
+    def keeps(self, value: Any, changed: Counter[Leaf]) -> bool:
+        """Whether the program copies into the state, by hand, something that has changed."""
+        copies = Counter(self._leaves(self._values, None, skip_held=False))
+        for each in self._live:
+            if id(each) in self.objects and _is_from_torch(each):
+                copies -= Counter(self._leaves(each, None, skip_held=False))
+        rates = {found for _, found in copies if type(found) is float}
+        return any(
+            leaf in copies or (type(leaf[1]) is float and leaf[1] in rates) for leaf in changed
+        )
+
+    def _leaves(self, value: Any, key: Any, *, skip_held: bool) -> Iterator[Leaf]:
+        if is_stateful(value):
+            try:
+                value = value.state_dict()
+            except Exception:  # It is no object of the job's, and need not be ready to be saved.
+                return
+        if type(value) in CONTAINERS:
+            items = value.items() if isinstance(value, dict) else ((key, item) for item in value)
+            for inner, item in items:
+                yield from self._leaves(item, inner, skip_held=skip_held)
+        elif is_array(value):
+            with suppress(UsageError):
+                array = array_of(value, "")
+                if not (skip_held and self.holds(array)):
+                    yield key, array_digest(array)
+        elif isinstance(value, int | float | str | np.generic):
+            yield key, value if value == value else "nan"
 
 
-@contextmanager
-def _after_each_call(kind: _Kind, method: str, tell: Callable[..., object]) -> Iterator[None]:
-    """Passes on the arguments of each call of the method, in any class of this kind."""
+def _live_objects() -> list[Any]:
+    """Those with a `state_dict`, but for modules inside other modules."""
+    everything = gc.get_objects()
+    kinds = {kind for kind in set(map(type, everything)) if _is_stateful_class(kind)}
+    found = [each for each in everything if type(each) in kinds] if kinds else []
+    inner = {
+        id(x) for each in filter(is_module, found) for x in vars(each).get("_modules", {}).values()
+    }
+    return [each for each in found if id(each) not in inner]
 
-    def telling(original: Callable[..., Any]) -> Callable[..., Any]:
-        @wraps(original)
-        def call(*arguments: Any, **keywords: Any) -> Any:
-            result = original(*arguments, **keywords)
-            tell(*arguments, *keywords.values())
-            return result
 
-        return call
+@cache
+def _is_stateful_class(kind: type) -> bool:
+    names = ("state_dict", "load_state_dict")
+    return all(any(name in vars(base) for base in kind.__mro__) for name in names)
 
-    base = attrgetter(kind.base)(sys.modules["torch"])
-    classes = [base]
-    for each in classes:
-        classes += [child for child in each.__subclasses__() if child not in classes]
-    with ExitStack() as undo:
-        for each in classes:
-            if method in vars(each):
-                undo.callback(setattr, each, method, vars(each)[method])
-            elif each is base:
-                undo.callback(delattr, each, method)
-            else:
-                continue
-            setattr(each, method, telling(getattr(each, method)))
-        yield
+
+def _is_metric(value: Any) -> bool:
+    """By the methods that the libraries of metrics agree on, or by the name of its class."""
+    kind = type(value)
+    named = any(word in base.__name__ for base in kind.__mro__ for word in ("Metric", "Meter"))
+    return named or hasattr(kind, "compute") or (hasattr(kind, "update") and hasattr(kind, "reset"))
+
+
+def _is_from_torch(value: Any) -> bool:
+    return any(base.__module__.startswith("torch.") for base in type(value).__mro__)
 
 
 def _parameters(optimizer: Any) -> list[Any]:
     return [parameter for group in optimizer.param_groups for parameter in group["params"]]
 
 
-def _left_out(what: str, key: str) -> UsageError:
+def _left_out(value: Any) -> UsageError:
+    if is_tensor(value):
+        what, key = f"a parameter of shape {list(value.shape)}", "parameter"
+    elif is_optimizer(value):
+        what, key = f"the {type(value).__name__} optimizer", "optimizer"
+    else:
+        what, key = f"the {type(value).__name__}", "model" if is_module(value) else "name"
+        if hasattr(value, "last_epoch"):
+            key = "scheduler"
+    hint = (
+        ""
+        if is_tensor(value)
+        else (
+            ". If training never depends on what it held at an earlier step, set its attribute "
+            "samestep_scratch = True instead"
+        )
+    )
     return UsageError(
-        f"{what} is not in the job's state, so a restarted worker would begin it afresh; "
-        f'add it, as in join(..., state={{..., "{key}": {key}}})'
+        f"{what} is not in the job's state, but changes during training, so a restarted worker "
+        f'would begin it afresh; add it, as in join(..., state={{..., "{key}": {key}}}){hint}'
     )

@@ -4,6 +4,8 @@ import math
 import sys
 import weakref
 from collections import deque
+from functools import cache
+from types import SimpleNamespace
 from typing import Any
 
 import ml_dtypes
@@ -23,6 +25,23 @@ _idle_blocks: deque[NDArray[np.uint8]] = deque()
 def is_tensor(value: object) -> bool:
     torch = sys.modules.get("torch")
     return torch is not None and isinstance(value, torch.Tensor)
+
+
+def is_module(value: object) -> bool:
+    torch = sys.modules.get("torch")
+    return torch is not None and isinstance(value, torch.nn.Module)
+
+
+def is_optimizer(value: object) -> bool:
+    """A wrapper that subclasses `Optimizer` and never calls its constructor does not count."""
+    torch = sys.modules.get("torch")
+    if torch is None or not isinstance(value, torch.optim.Optimizer):
+        return False
+    return "_optimizer_load_state_dict_pre_hooks" in vars(value)
+
+
+def is_sparse(value: Any) -> bool:
+    return is_tensor(value) and value.layout is sys.modules["torch"].sparse_coo
 
 
 def is_torch_dtype(dtype: object) -> bool:
@@ -59,6 +78,12 @@ def as_dtype(dtype: Any) -> np.dtype[Any]:
     except (TypeError, ValueError) as error:
         raise UsageError(f"{dtype!r} is not a dtype that NumPy can hold") from error
     return found
+
+
+def memory_at(address: int, nbytes: int, owner: object) -> NDArray[np.uint8]:
+    """A view of memory that belongs to `owner`, which the view keeps alive."""
+    interface = {"version": 3, "data": (address, False), "shape": (nbytes,), "typestr": "|u1"}
+    return np.asarray(SimpleNamespace(__array_interface__=interface, owner=owner))
 
 
 def tensor_view(array: NDArray[Any]) -> Any:
@@ -114,9 +139,26 @@ def _tensor_as_array(tensor: Any) -> NDArray[Any]:
         raise UsageError(f"this tensor is on {tensor.device}, and samestep works in CPU memory")
     if tensor.layout is not torch.strided:
         raise UsageError(f"this tensor is {tensor.layout}; call .to_dense() on it first")
-    bfloat16 = tensor.dtype is torch.bfloat16
+    if tensor.is_conj() or tensor.is_neg():
+        tensor = tensor.detach().resolve_conj().resolve_neg()
     try:
-        array: NDArray[Any] = (tensor.view(torch.int16) if bfloat16 else tensor).numpy(force=True)
+        dtype = _numpy_dtype(tensor.dtype)
+        if not tensor.numel():
+            return np.empty(tuple(tensor.shape), dtype)
+        if not tensor.data_ptr():
+            raise TypeError("it has no memory of its own")
+        # `Tensor.numpy` would forbid resizing the tensor for good, and some modules need that.
+        storage, size = tensor.untyped_storage(), dtype.itemsize
+        memory = memory_at(storage.data_ptr(), storage.nbytes(), storage)
+        strides = [stride * size for stride in tensor.stride()]
+        return np.ndarray(tensor.shape, dtype, memory, tensor.storage_offset() * size, strides)
     except (TypeError, ValueError, RuntimeError) as error:
         raise UsageError(f"this {tensor.dtype} tensor cannot be read: {error}") from error
-    return array.view(_BFLOAT16) if bfloat16 else array
+
+
+@cache
+def _numpy_dtype(dtype: Any) -> Any:
+    torch = sys.modules["torch"]
+    if dtype is torch.bfloat16:
+        return _BFLOAT16
+    return torch.empty(0, dtype=dtype, device="cpu").numpy().dtype

@@ -1,3 +1,5 @@
+from contextlib import contextmanager
+
 import numpy as np
 import pytest
 
@@ -5,7 +7,7 @@ from samestep.core.errors import UsageError
 from samestep.worker import tensors
 from samestep.worker.seeding import seed_generators
 from samestep.worker.state import State, decode
-from samestep.worker.state_guard import watch_optimizers
+from samestep.worker.state_digest import digests
 
 torch = pytest.importorskip("torch")
 nn, optim, schedules = torch.nn, torch.optim, torch.optim.lr_scheduler
@@ -116,18 +118,25 @@ def test_another_model_is_refused(other):
 
 def test_digests_name_a_buffer():
     state = State(build())
-    before = state.digests(0, whole=True)
+    before = digests(state.values)
     state.values["model"][1].running_mean += 1
-    assert dict(state.digests(0, whole=True).items() - before.items()).keys() == {
-        "model.1.running_mean"
-    }
+    assert dict(digests(state.values).items() - before.items()).keys() == {"model.1.running_mean"}
+
+
+@contextmanager
+def guarded(values):
+    """What runs inside counts as one pass of the loop."""
+    state = State(values)
+    state.begin_loop()
+    yield state
+    state.end_pass()
 
 
 @pytest.mark.parametrize("missing", ["model", "optimizer", "scheduler"])
 def test_training_what_is_not_in_the_state_is_refused(missing):
     values = build()
     kept = {key: value for key, value in values.items() if key != missing}
-    with watch_optimizers(kept), pytest.raises(UsageError, match=f'"{missing}": {missing}'):
+    with pytest.raises(UsageError, match=f'"{missing}": {missing}'), guarded(kept):
         train(values, range(1))
 
 
@@ -160,14 +169,14 @@ def test_any_other_object_that_training_changes_is_missed_by_name(missing):
     values = with_extras()
     kept = {key: value for key, value in values.items() if key != missing}
     name = type(values[missing]).__name__
-    with watch_optimizers(kept), pytest.raises(UsageError, match=f"the {name} is not in"):
+    with pytest.raises(UsageError, match=f"the {name} is not in"), guarded(kept):
         train_with_extras(values, range(1))
 
 
 def test_those_objects_pass_and_are_restored_once_they_are_in_the_state():
     donor, joiner = State(with_extras()), State(with_extras())
     methods = dict(vars(schedules.ReduceLROnPlateau)), dict(vars(optim.swa_utils.AveragedModel))
-    with watch_optimizers(donor.values):
+    with guarded(donor.values):
         train_with_extras(donor.values, range(3))
         train_with_extras(with_extras(), range(1))  # Scratch work.
     assert methods == (vars(schedules.ReduceLROnPlateau), vars(optim.swa_utils.AveragedModel))
@@ -179,9 +188,10 @@ def test_those_objects_pass_and_are_restored_once_they_are_in_the_state():
 
 def test_a_plateau_needs_even_a_stateless_optimizer_kept():
     model = nn.Linear(1, 1)
-    plateau = schedules.ReduceLROnPlateau(optim.SGD(model.parameters()))
+    plateau = schedules.ReduceLROnPlateau(optim.SGD(model.parameters()), patience=0)
     kept = {"model": model, "plateau": plateau}
-    with watch_optimizers(kept), pytest.raises(UsageError, match="holds the learning rate"):
+    with pytest.raises(UsageError, match="the SGD optimizer"), guarded(kept):
+        plateau.step(1.0)
         plateau.step(1.0)
 
 
@@ -190,7 +200,7 @@ def test_a_second_module_under_one_optimizer_is_missed():
     optimizer = optim.AdamW([*body.parameters(), *head.parameters()])
     head(body(torch.ones(2))).sum().backward()
     kept = {"model": body, "optimizer": optimizer}
-    with watch_optimizers(kept), pytest.raises(UsageError, match=r"shape \[3, 2\]"):
+    with pytest.raises(UsageError, match="the Linear is not in"), guarded(kept):
         optimizer.step()
 
 
@@ -199,11 +209,11 @@ def test_schedulers_may_be_nested_copied_by_hand_or_made_anew(scheduler):
     values = build(scheduler=scheduler)
     plateau = schedules.ReduceLROnPlateau(values["optimizer"])
     values["copy"] = plateau.state_dict()
-    with watch_optimizers(values):
+    with guarded(values):
         train(values, range(3))
         plateau.step(1.0)
+        values["copy"] = plateau.state_dict()
         torch.amp.GradScaler("cpu", enabled=False).step(values["optimizer"])
-        del values["copy"]
         values["scheduler"] = SCHEDULERS[scheduler](values["optimizer"])
         train(values, range(3))
     assert (plateau.last_epoch, values["scheduler"].last_epoch) == (1, 3)
@@ -218,12 +228,81 @@ def test_wrapped_stateless_and_scratch_optimizers_are_allowed():
         def state_dict(self):
             return {key: value.state_dict() for key, value in values.items()}
 
-    with watch_optimizers({"trainer": Trainer(), "plain": plain}):
+    with guarded({"trainer": Trainer(), "plain": plain}):
         train(values, range(1))
         train(probe, range(1))
         plain(torch.ones(1)).backward()
         optim.SGD(plain.parameters(), lr=0.1).step()
     assert values["scheduler"].last_epoch == probe["scheduler"].last_epoch == 1
+
+
+class Counting:
+    count = 0
+
+    def state_dict(self):
+        return {"count": self.count}
+
+    def load_state_dict(self, saved):
+        self.count = saved["count"]
+
+
+def test_a_rate_that_is_first_lowered_late_stops_the_next_snapshot():
+    model = nn.Linear(1, 1)
+    plain = optim.SGD(model.parameters(), lr=0.1)
+    with guarded({"model": model}) as state:
+        model(torch.ones(1)).backward()
+        plain.step()
+    plain.param_groups[0]["lr"] *= 0.1
+    with pytest.raises(UsageError, match="the SGD optimizer is not in"):
+        snapshot(state)
+
+
+def test_a_rate_that_the_program_keeps_by_hand_is_allowed():
+    model = nn.Linear(1, 1)
+    plain, values = optim.SGD(model.parameters(), lr=0.1), {"model": model, "rate": 0.1}
+    with guarded(values) as state:
+        plain.param_groups[0]["lr"] = values["rate"] = 0.01
+    assert decode(snapshot(state))["rate"] == 0.01
+
+
+def test_a_bare_parameter_is_missed_by_its_shape():
+    model, scale = nn.Linear(1, 1), nn.Parameter(torch.ones(3))
+    optimizer = optim.AdamW([*model.parameters(), scale])
+    (model(torch.ones(1)) * scale).sum().backward()
+    kept = {"model": model, "optimizer": optimizer}
+    with pytest.raises(UsageError, match=r"shape \[3\]"), guarded(kept):
+        optimizer.step()
+
+
+def test_an_object_of_the_program_s_own_is_missed_by_name():
+    patience = Counting()
+    with pytest.raises(UsageError, match="the Counting is not in"), guarded({}):
+        patience.count += 1
+
+
+def test_metrics_probes_and_marked_objects_may_change():
+    class Accuracy(Counting):
+        def compute(self):
+            return self.count
+
+    class LossMeter(Counting):
+        pass
+
+    values, probe = build(), build()
+    others = [Accuracy(), LossMeter(), Counting()]
+    others[-1].samestep_scratch = True
+    with guarded(values) as state:
+        train(probe, range(2))
+        for each in others:
+            each.count += 1
+    assert decode(snapshot(state)).keys() == values.keys()
+
+
+def test_a_model_whose_tensors_are_in_the_state_is_reached():
+    values = build()
+    with guarded(values | {"model": values["model"].state_dict()}) as state:
+        train(values, range(2))
+    assert decode(snapshot(state))["model"]["1.num_batches_tracked"] == 2
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.int64, torch.bool])

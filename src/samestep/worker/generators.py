@@ -1,0 +1,56 @@
+"""The state of a random generator as plain values, and back."""
+
+import random
+import sys
+from typing import Any
+
+import numpy as np
+
+_BIT_GENERATORS = ("PCG64", "PCG64DXSM", "MT19937", "Philox", "SFC64")
+
+
+def kind_of(value: Any) -> str | None:
+    """What `with_state` needs to make such a generator. None if `value` is not one."""
+    kind, torch = type(value), sys.modules.get("torch")
+    if kind is np.random.Generator and type(value.bit_generator).__name__ in _BIT_GENERATORS:
+        return type(value.bit_generator).__name__
+    if kind is np.random.RandomState and value.get_state(False)["bit_generator"] == "MT19937":
+        return "RandomState"
+    if kind is random.Random:
+        return "Random"
+    return "torch" if torch and kind is torch.Generator and value.device.type == "cpu" else None
+
+
+def get_state(generator: Any) -> Any:
+    match kind_of(generator):
+        case "Random":
+            return generator.getstate()
+        case "RandomState":
+            return generator.get_state(legacy=False)
+        case "torch":
+            return generator.get_state().numpy()
+    seeds = generator.bit_generator.seed_seq  # `spawn` draws on these.
+    return generator.bit_generator.state, seeds and seeds.state
+
+
+def with_state(kind: str, state: Any, current: Any) -> Any:
+    """Sets the state of `current` if it is of this kind, and otherwise that of a new generator."""
+    generator = current if kind_of(current) == kind else None
+    if kind == "Random":
+        generator = generator or random.Random()
+        generator.setstate(state)
+    elif kind == "RandomState":
+        generator = generator or np.random.RandomState()
+        generator.set_state(state)
+    elif kind == "torch":
+        if (torch := sys.modules.get("torch")) is None:
+            return state
+        generator = generator or torch.Generator()
+        generator.set_state(torch.from_numpy(state))
+    else:
+        bits, seeds = state
+        classes = {name: getattr(np.random, name) for name in _BIT_GENERATORS}
+        generator = generator or np.random.Generator(classes[kind]())
+        source: Any = generator.bit_generator
+        source.__setstate__((bits, seeds and np.random.SeedSequence(**seeds)))
+    return generator

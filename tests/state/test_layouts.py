@@ -1,0 +1,342 @@
+"""Training may change how a model and its optimizer are put together, and a restore follows."""
+
+import copy
+
+import numpy as np
+import pytest
+
+from samestep.core.errors import UsageError
+from samestep.worker.seeding import seed_generators
+from samestep.worker.state import State, decode
+
+torch = pytest.importorskip("torch")
+prune = pytest.importorskip("torch.nn.utils.prune")
+nn, optim, schedules = torch.nn, torch.optim, torch.optim.lr_scheduler
+parametrize, parametrizations = nn.utils.parametrize, nn.utils.parametrizations
+
+STEPS = 6
+CHANGES = {}
+
+
+def snapshot(state):
+    return bytes(state.snapshot(lambda nbytes: np.empty(nbytes, np.uint8)))
+
+
+class Program:
+    """Subclasses set up in `prepare`, and change things in `change`, after each update."""
+
+    def __init_subclass__(cls):
+        CHANGES[cls.__name__] = cls
+
+    def __init__(self):
+        layers = nn.Embedding(5, 4), nn.Linear(4, 4), nn.Dropout(0.5), nn.Linear(4, 5)
+        self.model = nn.Sequential(*layers)
+        self.optimizer = optim.Adam(self.model.parameters(), lr=0.1)
+        self.values = {"model": self.model, "optimizer": self.optimizer}
+        self.prepare()
+
+    def prepare(self):
+        pass
+
+    def before_loop(self):
+        pass
+
+    def change(self, step):
+        pass
+
+    def loss(self):
+        return self.model(torch.randint(self.model[0].num_embeddings, (8,))).square().mean()
+
+    def update(self, step):
+        seed_generators(step)
+        self.optimizer.zero_grad()
+        self.model.zero_grad()
+        loss = self.loss()
+        loss.backward()
+        self.optimizer.step()
+        self.change(step)
+        return loss.item()
+
+    def train(self, module):
+        self.optimizer.add_param_group({"params": list(module.parameters()), "lr": 0.03})
+
+
+class EvalMode(Program):
+    def change(self, step):
+        if step in (1, 3):
+            self.model[2].train(step == 3)
+
+
+class TrainIsCalledBeforeTheLoop(EvalMode):
+    def prepare(self):
+        self.model.eval()
+
+    def before_loop(self):
+        self.model.train()
+
+
+class DropoutSchedule(Program):
+    def change(self, step):
+        self.model[2].p *= 0.5
+
+
+class TiedWeightsPart(Program):
+    def prepare(self):
+        self.model[3].weight = self.model[0].weight
+        self.values["optimizer"] = self.optimizer = optim.Adam(self.model.parameters(), lr=0.1)
+
+    def change(self, step):
+        if step == 2:
+            self.model[3].weight = nn.Parameter(self.model[0].weight.detach().clone())
+            self.optimizer.add_param_group({"params": [self.model[3].weight]})
+
+
+class WeightsAreTiedLater(Program):
+    def change(self, step):
+        if step == 1:
+            self.model[3].weight = self.model[0].weight
+            self.values["optimizer"] = self.optimizer
+            del self.optimizer.state[self.optimizer.param_groups[0]["params"].pop(3)]
+
+
+class BestStateDict(Program):
+    def prepare(self):
+        self.values = {"best": self.model.state_dict(), **self.values}
+
+    def change(self, step):
+        if step == 1:
+            self.values["best"] = copy.deepcopy(self.model.state_dict())
+        if step == 3:
+            self.values["best"] = self.model.state_dict()
+
+
+class BestModel(Program):
+    def prepare(self):
+        self.values["best"] = self.model
+
+    def change(self, step):
+        if step in (1, 3):
+            self.values["best"] = copy.deepcopy(self.model)
+
+
+class GroupIsAdded(Program):
+    def prepare(self):
+        self.model[1].requires_grad_(False)
+        self.values["optimizer"] = self.optimizer = optim.Adam(self.model[3].parameters())
+
+    def change(self, step):
+        if step == 1:
+            self.train(self.model[1].requires_grad_(True))
+
+
+class Trainer:
+    def __init__(self, model, optimizer):
+        self.model, self.optimizer, self.param_groups = model, optimizer, optimizer.param_groups
+
+    def state_dict(self):
+        return {"model": self.model.state_dict(), "optimizer": self.optimizer.state_dict()}
+
+    def load_state_dict(self, saved):
+        self.model.load_state_dict(saved["model"])
+        self.optimizer.load_state_dict(saved["optimizer"])
+
+
+class AllIsWrapped(GroupIsAdded):
+    def prepare(self):
+        super().prepare()
+        self.values = {"trainer": Trainer(self.model, self.optimizer)}
+        self.first_group = self.optimizer.param_groups[0]
+
+    def change(self, step):
+        super().change(step)
+        self.model.train(step < 2)
+        self.first_group["eps"] *= 10
+        for group in self.values["trainer"].param_groups:
+            group["lr"] *= 0.5
+
+
+class Pruned(Program):
+    def change(self, step):
+        if step in (0, 2):
+            prune.l1_unstructured(self.model[1], "weight", 0.3)
+        if step == 3:
+            prune.remove(self.model[1], "weight")
+
+
+class PrunedFromTheStart(Pruned):
+    def prepare(self):
+        prune.identity(self.model[1], "weight")
+
+
+class Scaled(nn.Module):
+    def __init__(self, factor):
+        super().__init__()
+        self.factor, self.shift = factor, nn.Parameter(torch.zeros(()))
+
+    def forward(self, weight):
+        return self.factor * weight + self.shift
+
+
+class Parametrized(Program):
+    def change(self, step):
+        if step == 0:
+            parametrize.register_parametrization(self.model[1], "weight", scaled := Scaled(0.7))
+            self.train(scaled)
+        if step == 1:
+            parametrizations.spectral_norm(self.model[3])
+        if step == 3:
+            parametrize.remove_parametrizations(self.model[3], "weight")
+
+
+class Resized(Program):
+    def change(self, step):
+        if step == 1:
+            table = self.model[0]
+            del self.optimizer.state[table.weight]
+            table.weight.grad, table.weight.data = None, torch.cat([table.weight, torch.ones(2, 4)])
+            table.num_embeddings = 7
+        if step == 2:
+            self.model[3] = nn.Linear(4, 9, bias=False)
+            self.train(self.model[3])
+
+
+class LayersAreAddedAndWrapped(Program):
+    def change(self, step):
+        if step == 1:
+            added = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4), nn.LeakyReLU(0.3))
+            self.model[1] = nn.Sequential(self.model[1], added)
+            self.train(added)
+        if step == 3:
+            del self.model[2]
+
+
+class Observed(Program):
+    def prepare(self):
+        self.observer = torch.ao.quantization.MovingAveragePerChannelMinMaxObserver()
+        self.values["observer"] = self.observer
+
+    def change(self, step):
+        if step:
+            self.observer(self.model[1].weight)
+
+
+class WarmUp(schedules.LRScheduler):
+    def __init__(self, optimizer, later):
+        self.later, self.shape = later, lambda step: step / 2
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        if self.last_epoch < 2:
+            return [rate * self.shape(self.last_epoch + 1) for rate in self.base_lrs]
+        self.later.step()
+        return self.later.get_last_lr()
+
+
+class NestedSchedulers(Program):
+    def prepare(self):
+        self.values["scheduler"] = WarmUp(self.optimizer, schedules.StepLR(self.optimizer, 2))
+        self.values["swa"] = optim.swa_utils.SWALR(self.optimizer, 0.01)
+
+    def change(self, step):
+        self.values["scheduler" if step < 4 else "swa"].step()
+
+
+class RateIsATensor(Program):
+    def prepare(self):
+        self.rate = torch.tensor(0.1)
+        self.values["optimizer"] = self.optimizer = optim.Adam(self.model.parameters(), self.rate)
+
+    def change(self, step):
+        self.rate *= 0.5
+
+
+class SparseMomentum(Program):
+    def prepare(self):
+        self.model[0].sparse = True
+        self.optimizer = optim.SGD(self.model.parameters(), lr=0.1, momentum=0.9)
+        self.values["optimizer"] = self.optimizer
+
+
+class Complex(Program):
+    def prepare(self):
+        kinds = torch.complex64, torch.complex128
+        self.model = nn.ParameterList(torch.randn(3, dtype=kind) for kind in kinds)
+        self.optimizer = optim.Adam(self.model.parameters())
+        self.values = {"model": self.model, "optimizer": self.optimizer}
+
+    def loss(self):
+        return sum((each - 1j).abs().sum() for each in self.model)
+
+
+class OwnGenerator(Program):
+    def prepare(self):
+        self.values["noise"] = self.noise = torch.Generator().manual_seed(5)
+
+    def change(self, step):
+        self.model[1].bias.data += torch.rand(4, generator=self.noise)
+
+
+def run(kind, saved=None, start=0):
+    """The snapshot before each step, and that step's loss."""
+    program = kind()
+    state = State(program.values)
+    if saved is not None:
+        state.restore(saved)
+    program.before_loop()
+    state.begin_loop()
+    history = []
+    for step in range(start, STEPS):
+        history.append((snapshot(state), program.update(step)))
+        state.end_pass()
+    return history
+
+
+@pytest.mark.parametrize("name", CHANGES)
+def test_a_worker_restored_at_any_step_trains_on_like_the_donor(name):
+    donor = run(CHANGES[name])
+    for start, (saved, _) in enumerate(donor):
+        joiner = run(CHANGES[name], saved, start)
+        assert [ours == theirs for ours, theirs in zip(joiner, donor[start:], strict=True)] == [
+            True
+        ] * len(joiner)
+
+
+def test_a_loaded_scheduler_keeps_its_own_function():
+    program = NestedSchedulers()
+    loaded = decode(snapshot(State(program.values)))["scheduler"]
+    assert "shape" not in loaded and loaded["last_epoch"] == 0
+
+
+def test_modes_are_compared_by_the_name_of_the_model():
+    ours, theirs = Program(), Program()
+    states = State(ours.values), State(theirs.values)
+    assert states[0].mode_digests() == states[1].mode_digests()
+    theirs.model[2].eval()
+    differing = dict(states[0].mode_digests().items() - states[1].mode_digests().items())
+    assert list(differing) == ["model (train or eval mode)"]
+
+
+def hooked():
+    layer = nn.Tanh()
+    layer.register_forward_hook(print)
+    return layer
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        (lambda p: p.values.update(average=copy.deepcopy(p.model)), "'average' became a Seq"),
+        (lambda p: p.values.update(optimizer=optim.SGD(p.model.parameters())), "'optimizer'.*SGD"),
+        (lambda p: p.train(nn.Linear(7, 7)), r"'optimizer' .* shape \[7, 7\]"),
+        (lambda p: nn.utils.spectral_norm(p.model[1]), "'model.1' .* SpectralNorm"),
+        (lambda p: p.model.append(hooked()), "'model.4' .* hook print"),
+        (lambda p: p.model.append(Scaled(torch.ones(1))), "'model.4' .* 'factor'"),
+    ],
+)
+def test_what_cannot_be_rebuilt_is_refused_when_it_appears(change, message):
+    program = Program()
+    state = State(program.values)
+    state.begin_loop()
+    change(program)
+    with pytest.raises(UsageError, match=message):
+        state.end_pass()

@@ -1,0 +1,63 @@
+"""Version 0.2.0's checkpoints restore and load."""
+
+import runpy
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from samestep.worker.state import State, decode
+from samestep.worker.state_digest import digests
+
+FOLDER = Path(__file__).parent / "written"
+STATES = runpy.run_path(str(FOLDER / "states.py"))["STATES"]
+
+
+def written(name, step):
+    return (FOLDER / f"{name}-{step}.safetensors").read_bytes()
+
+
+def snapshot(state):
+    return bytes(state.snapshot(lambda nbytes: np.empty(nbytes, np.uint8)))
+
+
+def start(name):
+    if name != "arrays":
+        pytest.importorskip("torch")
+    values, update = STATES[name]()
+    return State(values), update
+
+
+@pytest.mark.parametrize("name", STATES)
+def test_a_replay_from_an_older_checkpoint_gives_the_next_one(name):
+    state, update = start(name)
+    state.restore(written(name, 1))
+    state.begin_loop()
+    update()
+    state.end_pass()
+    newest, _ = start(name)
+    newest.restore(written(name, 2))
+    assert digests(state.values) == digests(newest.values)
+
+
+@pytest.mark.parametrize("name", ["arrays", "model"])
+def test_a_state_that_needs_no_record_keeps_its_bytes(name):
+    state, update = start(name)
+    state.begin_loop()
+    update()
+    state.end_pass()
+    assert snapshot(state) == written(name, 1)
+
+
+def test_an_older_checkpoint_leaves_modes_and_tied_weights_as_the_program_set_them():
+    state, _ = start("tied")
+    state.restore(written("tied", 1))
+    state.begin_loop()
+    model = state.values["model"]
+    assert not model.training and model[0].weight is model[1].weight
+    assert model[1].weight.tolist() == [[0.75, 0.75]] * 2
+
+
+def test_an_older_checkpoint_loads():
+    loaded = decode(written("arrays", 2))
+    assert (loaded["w"].tolist(), loaded["log"]) == ([2.5] * 3, [float("inf"), 1.0])
