@@ -5,13 +5,14 @@ import itertools
 import json
 import random
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
 import time
 from pathlib import Path
 
-from . import check, network, workload
+from . import check, kept, network, workload
 from .cluster import Broken, Cluster
 from .nemesis import NOT_IN_VARIED, WEIGHTS, Nemesis
 from .observer import SAMESTEP
@@ -59,6 +60,20 @@ def torment(cluster, nemesis, rng, seconds, pace):
     cluster.wait_for_finish()
 
 
+def end_by_break(cluster, nemesis, rng, pace):
+    """One more leg, which `break` ends amid faults. The job must then stay ended."""
+    cluster.steps += rng.choice([1, 2, round(20 * pace)])
+    cluster.program += ["--end", rng.choice(["break", "guarded-break"])]
+    victim = rng.choice(["worker", "agent"])
+    nemesis.set_trap("Breaking", victim, signal.SIGKILL)
+    nemesis.note(cluster.program[-1], f"after {cluster.steps} steps, killing one {victim} there")
+    for _ in range(2):
+        cluster.revive(cluster.nodes)
+        nemesis.storm()
+        nemesis.settle()
+        cluster.wait_for_finish()
+
+
 def run_twin(cluster, folder, pace):
     """With fixed slots, a run without faults has the same digest at any world size."""
     for trap in cluster.traps.iterdir():
@@ -88,6 +103,9 @@ def main():
     counts = [7, 12, 13, 16] if args.mix == "layers" else [3, 7, 8, 12]  # Idle ranks stop packs.
     slots = rng.choice(counts) if args.seed % 2 else 0
     options = ["--deadline", 2, "--machine-timeout", 2, "--checkpoint-every", rng.choice([0.5, 3])]
+    keep_every, name_every = round(97 * PACE[args.mix]), round(43 * PACE[args.mix])
+    options += ["--keep-every", keep_every]
+    ballast = 3_000_000 if args.seed % 4 >= 2 and args.mix != "brief" else 0
     shape = {
         "coordinators": rng.choice([3, 3, 5]),
         "workers": [rng.randint(1, 3) for _ in range(rng.choice([4, 5]))],
@@ -100,18 +118,21 @@ def main():
     manifest = write_corpus(folder, workload.Spec(args.seed, slots, 0))
     cluster.program = [WORKER, "--records", cluster.records, "--manifest", manifest]
     cluster.program += ["--seed", args.seed, "--slots", slots, "--traps", cluster.traps]
-    cluster.program += ["--mix", args.mix]
+    cluster.program += ["--mix", args.mix, "--ballast", ballast, "--name-every", name_every]
     kinds = [kind for kind in WEIGHTS if args.mix != "varied" or kind not in NOT_IN_VARIED]
     nemesis = Nemesis(cluster, random.Random(args.seed), args.faults or kinds)
     finished = False
     try:
         torment(cluster, nemesis, rng, args.seconds, PACE[args.mix])
+        end_by_break(cluster, nemesis, rng, PACE[args.mix])
         cluster.verify()
         finished = True
     except Broken as error:
         print(f"BROKEN: progress, at {time.strftime('%X')}: {error}")
     for node in cluster.nodes:
         node.kill()
+    if finished:
+        kept.record(cluster.records, cluster.saved, cluster.steps, keep_every, name_every)
     if finished and slots:
         run_twin(cluster, folder, PACE[args.mix])
     if not (check.report(cluster.records, finished=finished) and finished):

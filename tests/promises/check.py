@@ -14,6 +14,8 @@ import sys
 from . import records, reference, workload
 from .records import Answered, Began, Ended, Got, Joining, Read, Returning, Sent, Twin, Yielded
 
+DRIFT_STEPS = 64  # How far back a large state's passes may still be in doubt.
+
 
 class History:
     def __init__(self, files):
@@ -43,6 +45,8 @@ def check(files, *, skew_s=0.0, finished=True):
         *check_repeatable(history),
         *check_not_early(history, skew_s),
         *check_not_lost(history, skew_s),
+        *check_replayed_passes(history, skew_s),
+        *check_kept(history, steps),
     ]
 
 
@@ -135,9 +139,19 @@ def claims(history):
         yield event.time, event.committed_steps, who
 
 
+def own_returns(history):
+    """Each `Returning`, less those of workers that were yielded that step only as another rank."""
+    ranks = collections.defaultdict(set)
+    for who, event in history.of(Yielded):
+        ranks[who, event.step, event.replayed].add(event.rank)
+    for who, event in history.of(Returning):
+        if event.rank in ranks.get((who, event.step, event.replayed), {event.rank}):
+            yield event
+
+
 def check_not_early(history, skew_s):
     returned = {}
-    for _, event in history.of(Returning):
+    for event in own_returns(history):
         for slot in event.held:
             returned[event.step, slot] = min(event.time, returned.get((event.step, slot), math.inf))
     slot_counts = {event.step: event.slots for _, event in history.of(Began)} | history.slots
@@ -159,8 +173,10 @@ def check_not_lost(history, skew_s):
     def known_at(when):
         return highest[bisect.bisect_left(times, when - skew_s)]
 
+    (spec,) = {event.spec for _, event in history.of(Joining)}
+    doubt = DRIFT_STEPS if spec.ballast else 1
     for who, events in history.files.items():
-        floor = 0
+        floor, replaying = 0, None
         for event in events:
             match event:
                 case Joining():
@@ -170,10 +186,35 @@ def check_not_lost(history, skew_s):
                     if event.committed_steps < floor:
                         yield "not lost", f"{who} heard {event.committed_steps} steps after {floor}"
                     floor = max(floor, event.committed_steps)
+                case Began():
+                    replaying = event.step if event.replayed else None
                 case Yielded():
-                    if event.step < floor and not event.replayed:
+                    if event.step < floor and replaying != event.step:
                         yield "not lost", f"{who} committed step {event.step} anew after {floor}"
+                    ended = event.step < floor - doubt and not spec.evaluates_after(event.step)
+                    if ended and not event.replayed:
+                        yield "replayed", f"{who} took pass {event.step} for new after {floor}"
                     floor = max(floor, event.step + 1)
+
+
+def check_replayed_passes(history, skew_s):
+    """The loop may call a step replayed only if some worker has been through that pass."""
+    passed = {}
+    for _, event in history.of(records.Passed):
+        passed[event.step] = min(event.time, passed.get(event.step, math.inf))
+    for who, event in history.of(Yielded):
+        if event.replayed and event.time + skew_s < passed.get(event.step, math.inf):
+            yield "replayed", f"{who} took pass {event.step} for a replay before any had ended"
+
+
+def check_kept(history, steps):
+    """A checkpoint that must be kept may be missing only if a fault destroyed its last copy."""
+    destroyed = {event.step for _, event in history.of(records.Destroyed)}
+    for _, event in history.of(records.Loaded):
+        if event.step > len(steps) or (event.state is None and event.step in destroyed):
+            continue
+        if event.state != (expected := steps[event.step - 1].state_after):
+            yield "kept", f"{event.label}, of step {event.step}, is {event.state}, not {expected}"
 
 
 def report(folder, **options):
@@ -183,12 +224,15 @@ def report(folder, **options):
     for rule, explanation in check(files, **options):
         broken[rule].append(explanation)
     history = History(files)
-    replays = {event.step for _, event in history.of(Yielded) if event.replayed}
+    replays = {event.step for _, event in history.of(Began) if event.replayed}
+    proofs = len(history.of(Returning)) - len(list(own_returns(history)))
+    loaded = [bool(event.state) for _, event in history.of(records.Loaded)]
     print(
         f"{history.length} steps ({len(replays)} replayed) by {len(history.of(Joining))} workers, "
         f"at world sizes {sorted({event.world_size for _, event in history.of(Began)})}: "
         f"{len(history.of(Sent))} contributions, {len(history.of(Got))} results, "
         f"{len(history.of(Began)) - len(history.of(Yielded))} bodies never yielded, "
+        f"{proofs} calls as another rank, {sum(loaded)} of {len(loaded)} kept checkpoints loaded, "
         f"{len(history.of(Answered))} status answers, {len(history.of(records.Fault))} faults"
     )
     for rule, explanations in broken.items():

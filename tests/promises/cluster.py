@@ -78,6 +78,7 @@ class Cluster:
         self.traps.mkdir()
         self.latest = {}
         self._shared = ["--checkpoint-dir", folder / "shared"] if shared_checkpoints else []
+        self.saved = folder / "shared" if shared_checkpoints else folder  # For `load_state`.
         (folder / "secret").write_text(secrets.token_hex(32))
         addresses = ",".join(map(self.address, self.coordinators))
         self.target = ["--coordinators", addresses, "--secret-file", str(folder / "secret")]

@@ -15,7 +15,7 @@ from pathlib import Path
 import psutil
 
 from .cluster import PATIENCE_S, Broken, send
-from .records import Fault, Recorder
+from .records import Destroyed, Fault, Recorder
 
 WEIGHTS = {
     "kill_workers": 5,
@@ -45,6 +45,7 @@ class Nemesis:
         self._old_disks = {node: [] for node in cluster.coordinators}
         self._serial = itertools.count()
         self._orphans = []
+        self._torn = set()
 
     def note(self, kind, detail):
         self._record(Fault(kind, detail))
@@ -117,12 +118,25 @@ class Nemesis:
 
     def _lose_checkpoints(self, agent):
         harm = self.rng.choice(["kept", "kept", "emptied", "torn"])
+        held = self._checkpoints([agent])
         if harm == "emptied":
             shutil.rmtree(agent.folder, ignore_errors=True)
         elif harm == "torn":
             for path in sorted(agent.folder.rglob("*.safetensors"))[-1:]:
                 path.write_bytes(path.read_bytes()[:-100] + bytes(100))
+                self._torn.add((path, path.stat().st_mtime_ns))
+        for step in held - self._checkpoints(self.cluster.agents):
+            self._record(Destroyed(step))
         return f"{agent} (disk {harm})"
+
+    def _checkpoints(self, agents):
+        """The steps of which these agents have a sound copy."""
+        steps = set()
+        for path in [p for agent in agents for p in agent.folder.rglob("step-*.safetensors")]:
+            with contextlib.suppress(FileNotFoundError):  # A live agent has just pruned it.
+                if (path, path.stat().st_mtime_ns) not in self._torn:
+                    steps.add(int(path.name.split("-")[1]))
+        return steps
 
     def _damage(self, node):
         harm, age = self.rng.choice(["emptied", "old", "old", "corrupt"]), self.rng.random()
@@ -178,14 +192,17 @@ class Nemesis:
         # The end may be far off, so that trap stays set, and nothing would undo a pause.
         lasting = point == "Ended"
         harm = self.rng.choice([signal.SIGKILL, signal.SIGKILL if lasting else signal.SIGSTOP])
-        draft = self.cluster.traps / "draft"
-        draft.write_text(f"{victim} {harm.value}")
-        trap = draft.replace(draft.with_name(point))
+        trap = self.set_trap(point, victim, harm)
         yield f"{harm.name} to the {victim} at {point}"
         if not lasting:
             trap.unlink(missing_ok=True)
             time.sleep(0.3)  # For a worker that has just taken it.
             send([p for agent in self.cluster.agents for p in agent.family()], signal.SIGCONT)
+
+    def set_trap(self, point, victim, harm):
+        draft = self.cluster.traps / "draft"
+        draft.write_text(f"{victim} {harm.value}")
+        return draft.replace(draft.with_name(point))
 
     def kill_agents(self):
         victims = self._some(self.cluster.agents)

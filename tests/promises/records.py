@@ -23,11 +23,11 @@ class Event(msgspec.Struct, tag=True, kw_only=True, gc=False):
 
 class Joining(Event):
     spec: Spec
-    steps: int
+    steps: int  # Where the job must end, by its limit or by `break`.
 
 
 class Began(Event):
-    """The body was called."""
+    """The body was called, as the worker's own rank or, to prove a restore, as another."""
 
     step: int
     epoch: int
@@ -68,6 +68,7 @@ class Returning(Event):
     step: int
     held: list[int]
     replayed: bool
+    rank: int
 
 
 class Yielded(Event):
@@ -77,6 +78,19 @@ class Yielded(Event):
     state: str
     value: str
     draws: list[float]
+    rank: int
+
+
+class Passed(Event):
+    """The loop's pass for this step has done all its work."""
+
+    step: int
+
+
+class Breaking(Event):
+    """The worker is about to leave the loop by `break`."""
+
+    step: int
 
 
 class Evaluated(Event):
@@ -105,13 +119,29 @@ class Twin(Event):
     digest: str
 
 
+class Loaded(Event):
+    """`load_state` was asked for a checkpoint that must hold the state as of entering `step`."""
+
+    label: str
+    step: int
+    state: str | None  # None if it could not be loaded.
+
+
+class Destroyed(Event):
+    """A fault destroyed the last copy of the checkpoint of this step."""
+
+    step: int
+
+
 class Fault(Event):
     kind: str
     detail: str
 
 
-_WorkerEvent = Joining | Began | Read | Sent | Got | Returning | Yielded | Evaluated | Ended
-_decoder = msgspec.json.Decoder(_WorkerEvent | Answered | Twin | Fault)
+_InBody = Began | Read | Sent | Got | Returning
+_InLoop = Yielded | Evaluated | Passed | Breaking
+_FromOutside = Answered | Twin | Loaded | Destroyed | Fault
+_decoder = msgspec.json.Decoder(Joining | _InBody | _InLoop | Ended | _FromOutside)
 
 
 class Recorder:

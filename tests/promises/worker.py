@@ -22,6 +22,8 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from promises import records, workload
 from promises.records import fingerprint
 
+ENDS = "limit", "break", "guarded-break"
+
 
 class Program:
     def __init__(self, spec, record):
@@ -71,7 +73,7 @@ class Program:
             settled += [r.name for r in wave if r.name in mine]
         for name in self.whim.sample(list(mine), len(mine)):
             result(name)
-        self.record(records.Returning(step.number, held, step.replayed))
+        self.record(records.Returning(step.number, held, step.replayed, step.rank))
         return {name: value for name, value in results.items() if not mine[name].group}
 
     def manner(self, step):
@@ -135,7 +137,9 @@ class Program:
         value = fingerprint(results)
         draws = [random.random(), np.random.random()]
         before = fingerprint(self.state)
-        self.record(records.Yielded(step.number, step.slots, step.replayed, before, value, draws))
+        self.record(
+            records.Yielded(step.number, step.slots, step.replayed, before, value, draws, step.rank)
+        )
         workload.update(self.state, results, value)
         while len(self.kept) > 5:
             number, name, old = self.kept.popleft()
@@ -154,8 +158,15 @@ class Program:
             samestep.Manifest.from_counts([workload.HELD_OUT]),
             function,
             batch=workload.HELD_OUT_BATCH,
+            **({"name": "held out"} if self.spec.name_every and step.number // 12 % 2 else {}),
         )
         self.record(records.Evaluated(step.number, fingerprint(dict(sums))))
+
+    def checkpoint(self, job, step):
+        """Half of the calls are left out of a replay, as a careful program might leave them."""
+        name = self.spec.name_after(step.number)
+        if name and not (step.replayed and step.number // self.spec.name_every // 2 % 2):
+            job.checkpoint(name)
 
 
 def measure(state, part, label):
@@ -198,8 +209,15 @@ def main():
     parser.add_argument("--mix", choices=workload.MIXES, default="varied")
     parser.add_argument("--manifest", help="of files whose lines are their own ids")
     parser.add_argument("--traps", type=Path, help="a folder that a nemesis sets traps in")
+    parser.add_argument("--ballast", type=int, default=0, help="further floats in the state")
+    parser.add_argument(
+        "--name-every", type=int, default=0, help="name checkpoints, and some evaluations"
+    )
+    parser.add_argument("--end", choices=ENDS, default="limit", help="what ends it after --steps")
     args = parser.parse_args()
-    spec = workload.Spec(args.seed, args.slots or None, args.large, args.mix)
+    spec = workload.Spec(
+        args.seed, args.slots or None, args.large, args.mix, args.ballast, args.name_every
+    )
     record = records.Recorder(args.records, "worker")
     if args.traps:
         record = with_traps(record, args.traps)
@@ -213,12 +231,18 @@ def main():
         seed=spec.seed,
         global_batch=ramp if len(ramp) > 1 else ramp[0][1],
         state=program.state,
-        steps=args.steps,
+        steps=args.steps + (args.end != "limit") * 20,
         slots=spec.slots,
     ) as job:
         for step, results in job.steps(program.body):
             program.apply(step, results)
             program.evaluate(job, step)
+            program.checkpoint(job, step)
+            record(records.Passed(step.number))
+            breaks = args.end == "break" or (args.end == "guarded-break" and not step.replayed)
+            if breaks and step.number == args.steps - 1:
+                record(records.Breaking(step.number))
+                break
         record(records.Ended(args.steps, fingerprint(program.state)))
 
 

@@ -27,9 +27,17 @@ class Spec(msgspec.Struct, frozen=True):
     slots: int | None
     large: int  # The most elements in a large vector.
     mix: str = "varied"
+    ballast: int = 0  # Further floats in the state, which make it too large to digest in one step.
+    name_every: int = 0  # Steps between calls of `job.checkpoint`, or 0 for none.
 
     def evaluates_after(self, step):
         return step % (300 if self.mix == "brief" else 6) == 0
+
+    def name_after(self, step):
+        """Every other name is given again and again, and the rest are given once."""
+        if not self.name_every or step % self.name_every != 1:
+            return None
+        return "best" if step // self.name_every % 2 else f"after-{step}"
 
 
 class Reduction(NamedTuple):
@@ -58,7 +66,8 @@ def batch_ramp(spec):
 
 
 def initial_state(spec):
-    return {"weights": _noise(spec.seed, WEIGHTS).copy(), "chain": 0, "records": 0}
+    state = {"weights": _noise(spec.seed, WEIGHTS).copy(), "chain": 0, "records": 0}
+    return state | ({"ballast": np.ones(spec.ballast, np.float32)} if spec.ballast else {})
 
 
 def plan(spec, step, slots):
@@ -158,6 +167,8 @@ def update(state, results, results_fingerprint):
     state["weights"] -= np.float32(1e-3) * results["all/grad"]
     state["records"] += int(results["all/count"])
     state["chain"] = _hash(f"{state['chain']} {results_fingerprint}")
+    if "ballast" in state:
+        state["ballast"][state["chain"] % 1009 :: 1009] += results["all/grad"][0]
 
 
 def measure(state, ids):

@@ -1,0 +1,194 @@
+"""Many short jobs, each struck around the step that matters to it, and compared with its twin.
+
+The twin is the same program with no fault and no self-test. A correct program must end as its twin
+does. One with hidden state may be stopped, but must never exit 0 with another model, however often
+it is run again.
+"""
+
+import argparse
+import collections
+import json
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import samestep
+
+from .check import DRIFT_STEPS
+from .cluster import Broken
+from .observer import SAMESTEP
+from .records import fingerprint
+
+WORKER = Path(__file__).with_name("short_worker.py")
+BREAKS = ["break", "guarded break", "break on an evaluation"]
+CORRECT = ["limit", *BREAKS]
+HIDDEN = ["generator", "late generator", "residuals", "momentum", "lowered rate"]
+# Hidden state that has no effect on some steps, or on some slots.
+LATENT = ["occasional generator", "one slot's generator", "accumulation"]
+KINDS = [*CORRECT, *HIDDEN, *LATENT, "drift", "nan", "exit", "second loop"]
+POINTS = ["function", "before the update", "after the update", "at the break", "after the loop"]
+VICTIMS = ["worker", "every worker", "exception", "agent", "leader", "everything", "stop"]
+KEEP_EVERY = 7
+
+
+def draw(seed, kinds):
+    rng, kind = random.Random(seed), kinds[seed % len(kinds)]
+    machines, workers = rng.choice(
+        [(1, 1), (1, 2), (2, 1), (3, 1), (2, 2), (1, 5)][kind == "drift" :]
+    )
+    turn = rng.choice([0, 1, 2, 3, rng.randint(4, 20), rng.randint(4, 20), rng.randint(4, 20)])
+    steps = turn + rng.choice([1, 2, 12, 12] + [DRIFT_STEPS + 20] * (4 if kind == "drift" else 0))
+    strikes = []
+    for _ in range(rng.choice([0, 1, 1, 2, 2, 3, 4])):
+        point = rng.choice([p for p in POINTS if p != "at the break" or kind in BREAKS])
+        step = rng.choice([turn - 1, turn, turn, turn + 1, 2, rng.randrange(steps)])
+        strikes.append(
+            {
+                "point": point,
+                "step": {"at the break": turn, "after the loop": None}.get(point, step),
+                "victim": rng.choice(VICTIMS),
+                "rank": rng.randrange(machines * workers),
+            }
+        )
+    return {
+        "kind": kind,
+        "turn": turn,
+        "steps": steps,
+        "ballast": rng.choice([8, 8, 3_000_000]),
+        "named": sorted({rng.randint(0, turn), rng.choice([0, turn])})
+        if rng.random() < 0.6
+        else [],
+        "strikes": strikes,
+        "options": [
+            *("--machines", machines, "--workers", workers, "--machine-timeout", 3),
+            *("--checkpoint-every", rng.choice([0.01, 300]), "--keep-every", KEEP_EVERY),
+        ],
+    }
+
+
+class Job:
+    def __init__(self, folder, plan, *options):
+        self.folder, self.marks, self.output = folder, folder / "marks", ""
+        self.marks.mkdir(parents=True)
+        (folder / "plan.json").write_text(json.dumps(plan))
+        self._line = [*plan["options"], *options, "--verbose", WORKER, "plan.json", "marks"]
+
+    def run(self):
+        """Its exit code, after running it again for as long as a strike ended the whole run."""
+        with_pid = ["sh", "-c", 'export RUN_PID=$$; exec "$@"', "sh"]
+        command = [*with_pid, *SAMESTEP, "run", "--dir", "run", *map(str, self._line)]
+        for _ in range(6):
+            try:
+                done = subprocess.run(
+                    command, cwd=self.folder, capture_output=True, text=True, timeout=120
+                )
+            except subprocess.TimeoutExpired as error:
+                (self.folder / "log").write_bytes(self.output.encode() + (error.stderr or b""))
+                raise Broken("it hung") from None
+            self.output += f"{done.stdout}{done.stderr}--- exit {done.returncode}\n"
+            (self.folder / "log").write_text(self.output)
+            if done.returncode not in (-9, 75):
+                break
+        return done.returncode
+
+    def status(self):
+        command = [*SAMESTEP, "status", "--json", "--dir", self.folder / "run"]
+        return json.loads(subprocess.check_output(command))
+
+    def saved(self, which=None):
+        try:
+            return fingerprint(samestep.load_state(self.folder / "run", which))
+        except samestep.DataError as error:
+            raise Broken(f"load_state({which!r}) of {self.folder.name} said {error}") from None
+
+    def outcome(self, plan):
+        status = self.status()
+        kept = [None, *range(KEEP_EVERY, status["committed_steps"], KEEP_EVERY)]
+        return {
+            "the steps": status["committed_steps"],
+            "the digest": status["digest"],
+            "the models after the loop": {mark.name for mark in self.marks.glob("ended-*")},
+            **{f"load_state({k!r})": self.saved(k) for k in kept + ["best"] * bool(plan["named"])},
+        }
+
+
+def expect(holds, what):
+    if not holds:
+        raise Broken(what)
+
+
+def judge(folder, plan):
+    """Raises Broken, or returns the job's last exit code."""
+    kind, turn = plan["kind"], plan["turn"]
+    job = Job(folder / "struck", plan)
+    code = job.run()
+    if kind in ("exit", "second loop", "drift"):
+        wanted, named, latest = {
+            "exit": (1, "the loss diverged", turn + 1),
+            "second loop": (2, "loop", plan["steps"]),
+            "drift": (4, "ballast", turn + 1 + DRIFT_STEPS),
+        }[kind]
+        # A fault may undo the drift, by replacing the only rank that has it before any other does.
+        if not (kind == "drift" and code == 0 and plan["strikes"]):
+            expect(code == wanted and named in job.output, f"it exited {code}, not {wanted}")
+            expect(job.status()["committed_steps"] <= latest, f"it ran past step {latest}")
+            return code
+    if kind in HIDDEN + LATENT:
+        for _ in range(2):
+            code = job.run() if code == 4 else code
+        if code == 4:
+            return code
+    expect(code == 0, f"it exited {code}")
+    calm = plan | {"strikes": [], "kind": "limit" if kind == "drift" else kind}
+    twin = Job(folder / "twin", calm, "--no-self-test")
+    expect(twin.run() == 0, "the twin failed")
+    outcome, twins = job.outcome(plan), twin.outcome(plan)
+    expect(outcome == twins, f"it differs in {[k for k in twins if outcome.get(k) != twins[k]]}")
+    expect(outcome["the steps"] == (turn + 1 if kind in BREAKS else plan["steps"]), "other steps")
+    if kind in CORRECT:
+        expect(job.run() == 0 and job.outcome(plan) == twins, "it did not stay ended")
+    if kind == "nan":
+        expect("NaN" in job.output, "it did not report the NaN")
+        sound = max(step for step in job.status()["checkpoints"] if step <= turn)
+        job.saved(sound)
+    return code
+
+
+def attempt(folder, seed, kinds):
+    plan = draw(seed, kinds)
+    try:
+        verdict = f"exit {judge(folder / str(seed), plan)}"
+        shutil.rmtree(folder / str(seed))
+    except Broken as error:
+        verdict = "BROKEN"
+        print(f"BROKEN: seed {seed}: {error}\n  {json.dumps(plan)}", flush=True)
+    return plan["kind"], verdict
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        prog="python -m tests.promises.short_jobs", description=__doc__
+    )
+    parser.add_argument("--first", type=int, default=0, help="the first seed")
+    parser.add_argument("--seeds", type=int, default=len(KINDS))
+    parser.add_argument("--kinds", nargs="+", choices=KINDS, default=KINDS, help="taken in turn")
+    parser.add_argument("--jobs", type=int, default=2, help="how many run at once")
+    args = parser.parse_args()
+    folder = Path(tempfile.mkdtemp(prefix="short-jobs-"))
+    print(f"in {folder}", flush=True)
+    with ThreadPoolExecutor(args.jobs) as pool:
+        seeds = range(args.first, args.first + args.seeds)
+        counts = collections.Counter(pool.map(lambda s: attempt(folder, s, args.kinds), seeds))
+    for (kind, verdict), count in sorted(counts.items()):
+        print(f"{count:4} {kind}: {verdict}")
+    if any(verdict == "BROKEN" for _, verdict in counts):
+        sys.exit(f"Logs are in {folder}")
+    shutil.rmtree(folder)
+
+
+if __name__ == "__main__":
+    main()
