@@ -139,19 +139,19 @@ def claims(history):
         yield event.time, event.committed_steps, who
 
 
-def own_returns(history):
-    """Each `Returning`, less those of workers that were yielded that step only as another rank."""
+def as_own_rank(history, kind):
+    """These events of the body, less those of a worker that got that step only as another rank."""
     ranks = collections.defaultdict(set)
     for who, event in history.of(Yielded):
         ranks[who, event.step, event.replayed].add(event.rank)
-    for who, event in history.of(Returning):
+    for who, event in history.of(kind):
         if event.rank in ranks.get((who, event.step, event.replayed), {event.rank}):
             yield event
 
 
 def check_not_early(history, skew_s):
     returned = {}
-    for event in own_returns(history):
+    for event in as_own_rank(history, Returning):
         for slot in event.held:
             returned[event.step, slot] = min(event.time, returned.get((event.step, slot), math.inf))
     slot_counts = {event.step: event.slots for _, event in history.of(Began)} | history.slots
@@ -225,7 +225,7 @@ def report(folder, **options):
         broken[rule].append(explanation)
     history = History(files)
     replays = {event.step for _, event in history.of(Began) if event.replayed}
-    proofs = len(history.of(Returning)) - len(list(own_returns(history)))
+    proofs = len(history.of(Began)) - len(list(as_own_rank(history, Began)))
     loaded = [bool(event.state) for _, event in history.of(records.Loaded)]
     print(
         f"{history.length} steps ({len(replays)} replayed) by {len(history.of(Joining))} workers, "

@@ -11,20 +11,33 @@ from msgspec.structs import replace
 
 import samestep
 
-from . import observer, records, reference
+from . import kept, observer, records, reference
 from .check import check
 from .records import Answered, Began, Ended, Got, Read, Returning, Sent, Twin, Yielded
 
 HERE = Path(__file__).parent
 STEPS = 56  # Into the second epoch.
+KEEP_EVERY, NAME_EVERY = 20, 9
 
 
 @pytest.fixture(scope="module")
 def honest(tmp_path_factory):
     folder = tmp_path_factory.mktemp("honest")
-    run = [*observer.SAMESTEP, "run", "--machines", "2", "--workers", "2", "--dir", folder / "run"]
-    program = [HERE / "worker.py", "--records", folder / "records", "--seed", "1", "--slots", "7"]
-    subprocess.run([*run, *program, "--steps", str(STEPS), "--large", "9000"], check=True)
+    run = [
+        "run",
+        "--machines",
+        2,
+        "--workers",
+        2,
+        "--keep-every",
+        KEEP_EVERY,
+        "--dir",
+        folder / "run",
+    ]
+    program = [HERE / "worker.py", "--records", folder / "records", "--seed", 1, "--slots", 7]
+    program += ["--steps", STEPS, "--large", 9000, "--name-every", NAME_EVERY, "--end", "break"]
+    subprocess.run([*observer.SAMESTEP, *map(str, run + program)], check=True)
+    kept.record(folder / "records", folder / "run", STEPS, KEEP_EVERY, NAME_EVERY)
     observer.ask(records.Recorder(folder / "records", "status"), ["--dir", folder / "run"])
     return records.load(folder / "records")
 
@@ -67,9 +80,14 @@ def test_an_honest_record_passes(honest):
         ("seeds", Yielded, lambda e: replace(e, draws=[0.5, 0.5])),
         ("not early", Returning, lambda e: None),
         ("not early", Returning, lambda e: replace(e, time=e.time + 60)),
+        ("not early", Returning, lambda e: replace(e, rank=e.rank + 1)),
         ("not early", Answered, lambda e: replace(e, committed_steps=STEPS + 1)),
         ("not lost", Answered, lambda e: replace(e, committed_steps=STEPS - 1)),
         ("not lost", Yielded, lambda e: replace(e, step=e.step - 1)),
+        ("replayed", Yielded, lambda e: replace(e, replayed=True, step=e.step + 2)),
+        ("replayed", Yielded, lambda e: replace(e, step=1)),
+        ("kept", records.Loaded, lambda e: replace(e, state=None)),
+        ("kept", records.Loaded, lambda e: replace(e, step=e.step - 1)),
         ("complete", Yielded, lambda e: replace(e, step=STEPS + 1)),
     ],
 )
@@ -79,6 +97,13 @@ def test_one_falsified_event_is_noticed(honest, rule, kind, change):
 
 def test_another_digest_is_noticed(honest):
     assert broken_rules(honest | {"twin": [Twin(STEPS, "0")]}) == {"digest"}
+
+
+def test_a_destroyed_checkpoint_may_be_missing_but_not_wrong(honest):
+    destroyed = honest | {"nemesis": [records.Destroyed(step) for step in range(STEPS + 1)]}
+    assert check(falsified(destroyed, records.Loaded, lambda e: replace(e, state=None))) == []
+    wrong = falsified(destroyed, records.Loaded, lambda e: replace(e, state="0"))
+    assert broken_rules(wrong) == {"kept"}
 
 
 def test_a_sum_from_left_to_right_is_noticed(honest, monkeypatch):
