@@ -10,6 +10,9 @@ import pytest
 
 pytestmark = pytest.mark.slow
 
+# These tests count every start of a worker, and the self-test would add its own.
+COUNTED_RUN = "run", "--dir", "run", "--no-self-test"
+
 JOB = """
 import samestep
 import os, pathlib, signal, time
@@ -56,7 +59,7 @@ def test_only_workers_leave_marks(shell, act):
     )
     start = "import os\nmark = f'marks/{os.getpid()}'\nprint('started as', os.getpid())\n"
     (shell.folder / "job.py").write_text(start + ACTS[act] + JOB)
-    out = shell.run("run", "--dir", "run", "--coordinators", 1, "--spares", 1, "job.py").out
+    out = shell.run(*COUNTED_RUN, "--coordinators", 1, "--spares", 1, "job.py").out
     pid = out.split("joined as")[1].split()[0]
     assert [mark.stem for mark in (shell.folder / "marks").iterdir()] == [pid]
     assert out.count("started as") == 1
@@ -97,7 +100,7 @@ with samestep.join(data, seed=1, global_batch=4, state={"x": 0}) as job:
 def test_workers_and_their_replacements_share_no_draws_and_see_their_own_variables(shell):
     pytest.importorskip("torch")
     (shell.folder / "job.py").write_text(LOOKING_JOB)
-    shell.run("run", "--dir", "run", "--machines", 2, "--workers", 2, "job.py", "--flag")
+    shell.run(*COUNTED_RUN, "--machines", 2, "--workers", 2, "job.py", "--flag")
     lives = [json.loads(line) for line in (shell.folder / "seen").read_text().splitlines()]
     assert collections.Counter(rank for rank, _ in lives) == {0: 1, 1: 1, 2: 1, 3: 4}
     draws = [x for _, seen in lives for x in (*seen["draws"], seen["torch"], seen["scratch"])]
@@ -127,7 +130,7 @@ with samestep.join(data, seed=1, global_batch=1, state={"x": 0}) as job:
 def test_a_replacement_loads_a_library_under_the_same_variables(shell):
     pytest.importorskip("torch")
     (shell.folder / "job.py").write_text(LATE_VARIABLE_JOB)
-    out = shell.run("run", "--dir", "run", "--workers", 2, "job.py").out
+    out = shell.run(*COUNTED_RUN, "--workers", 2, "job.py").out
     assert [line[-1] for line in out.splitlines() if "threads" in line] == ["1"] * 3
 
 
