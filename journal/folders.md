@@ -38,6 +38,11 @@ that matter.
 Whatever cannot be taken over, such as a ledger on a host that is no longer among the first three, gives
 its job's id to that host's agent. Coordinators with empty ledgers then refuse to start.
 
+That refusal showed an older hole. It leaves new ledgers with one entry beside the old ones, and an
+election compares only terms and lengths. Two unrelated ledgers that are both in term 1 look like a
+short and a long copy of one. So each coordinator's folder now names a digest of its first entry, and
+peers with another are not heard. The job's id would not do, since a ledger may hold a halt and no view.
+
 ## A worker's children
 
 SIGKILL to `run` ended the agent and the workers, by the kernel's signal on a parent's death, but a

@@ -72,7 +72,7 @@ def test_whatever_dies_is_restarted(shell):
 )
 def test_a_signal_leaves_nothing_behind(shell, number, code, state):
     run = shell.start(*SMALL, *shell.endless)
-    seen = shell.status_when(lambda now: now.committed_steps)
+    seen = shell.status_when(lambda now: now.committed_steps > 3)  # The self-test is over.
     assert {seen.workers[0].pid, seen.agents[0].pid} < set(shell.processes())
     run.signal(number)
     assert "Traceback" not in run.ends_with(code).err

@@ -213,3 +213,29 @@ async def test_mistaken_settings_are_named(cluster):
     cluster.stop()
     with pytest.raises(UsageError, match="3 coordinators, not 1"):
         Served(first, [first], cluster.folders[0])
+
+
+@on_a_loop
+async def test_the_ledgers_of_two_jobs_are_never_merged(cluster):
+    async def run_job(*payloads):
+        cluster.start()
+        await cluster.commit(*payloads)
+        await until(lambda: all((each / "samestep.origin").exists() for each in cluster.folders))
+        cluster.stop()
+
+    await run_job(b"another job")
+    foreign = cluster.folders[0].rename(cluster.folders[0].with_name("foreign"))
+    for folder in cluster.folders[1:]:
+        shutil.rmtree(folder)
+    await run_job(b"first", b"second")
+    for folder in cluster.folders[:2]:
+        shutil.rmtree(folder)
+    foreign.rename(cluster.folders[0])
+    cluster.start()
+    for number in range(3):
+        await cluster.wait_with(number, "ledgers of different jobs")
+    assert not any(each.entries for each in cluster.up.values())
+    cluster.stop(0)
+    shutil.rmtree(cluster.folders[0])
+    cluster.start(0)
+    await until(lambda: all(each.entries == [b"first", b"second"] for each in cluster.up.values()))

@@ -69,6 +69,7 @@ def test_a_named_checkpoint_is_loaded_drawn_and_missed(shell, broken):
     assert [samestep.load_state(run, which)["count"] for which in ("best", None)] == [16, 28]
     with pytest.raises(samestep.DataError, match=r"named 'worst'.*\['best'\]"):
         samestep.load_state(run, "worst")
+    assert "best at step 4" in shell.run("status", "--dir", "run").out
     shell.run("timeline", "--dir", "run")
     events = json.loads((shell.folder / "timeline.json").read_text())["traceEvents"]
     assert {event["name"] for event in events} >= {

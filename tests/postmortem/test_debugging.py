@@ -98,7 +98,10 @@ def test_a_fork_is_not_rebuilt_with_a_changed_program(shell, train, digest):
     shutil.copy(shell.folder / "job.py", shell.folder / "old.py")
     edit(shell, "RATE = 0.1", "RATE = 0.2")
     refused = shell.run("fork", "run", "--at", 1, "--dir", "fork", code=4)
-    assert "step 1: the state is not what it was" in refused.err
+    assert (
+        "step 1: the state's key 'weights'" in refused.err
+        and "job.py has been edited" in refused.err
+    )
     assert not (shell.folder / "fork").exists()
     shell.run("fork", "run", "--at", 1, "--dir", "fork", "--", "old.py", "--steps", 12)
     shell.run("run", "--dir", "fork", "old.py")
@@ -108,7 +111,7 @@ def test_a_fork_is_not_rebuilt_with_a_changed_program(shell, train, digest):
 @slow
 @pytest.mark.parametrize(
     ("step", "args", "expected"),
-    [(0, [], [0]), (3, [], [0, 1, 2, 3]), (4, [], [4]), (11, [], range(4, 12))]
+    [(0, [], [0]), (2, [], [0, 1, 2]), (4, [], [4]), (11, [], range(4, 12))]
     + [(step, ["--stateless"], [step]) for step in (0, 3, 11)],
 )
 def test_replay_reruns_the_step_and_changes_nothing(shell, train, step, args, expected):

@@ -29,7 +29,6 @@ class BackgroundDisk:
         self._checkpoints = Checkpoints([shared, folder / FOLDER] if shared else [folder / FOLDER])
         self.job = self._claim.owner()
         self.admitted = False  # Whether this agent has been given a place in a view.
-        self.in_view: Callable[[], bool] = lambda: True  # An older view may be another job's.
         self._thread = ThreadPoolExecutor(1, "checkpoints")
         self._files = set(self._checkpoints.paths())
         self._old_drafts = self._checkpoints.drafts()  # Whoever wrote them, their view is over.
@@ -43,7 +42,7 @@ class BackgroundDisk:
             with suppress(DataError):  # The next save tries again, and tells what is wrong.
                 self._make_claims()
 
-        if not self.admitted and self.in_view():
+        if not self.admitted:
             self.job, self.admitted = job, True
             self._do(work, lambda _: None)
 

@@ -92,7 +92,6 @@ class Agent:
 
     async def serve(self, me: Machine, policy: Policy, began_at: float, *, quiet_end: bool) -> Exit:
         self._member = member = Member(self, me, policy)
-        self.disk.in_view = lambda: member.place is not None
         self.workers.connect(member)
         self.network.connect(member, me, partial(self._completed, began_at))
         self._loop.add_signal_handler(signal.SIGTERM, member.request_stop)

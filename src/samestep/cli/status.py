@@ -88,6 +88,7 @@ def _rows(status: Status) -> Iterator[tuple[str, str]]:
     if status.state == "interrupted" and not status.coordinators:
         yield "", "or still running: this is the shared folder's copy, as of the last checkpoint"
     yield "progress", headline(status)
+    yield "job", status.job
     yield "digest", status.digest
     spares = sum(agent.spare for agent in status.agents)
     sizes = f"workers {status.world_size}, machines {status.machines}, spares {spares}"
@@ -97,6 +98,8 @@ def _rows(status: Status) -> Iterator[tuple[str, str]]:
     yield "slowest", ", ".join(f"rank {rank} in {n} steps" for rank, n in status.slowest_ranks)
     yield "results", ", ".join(f"{key} {value:.6g}" for key, value in status.scalars.items())
     yield "checkpoints", ", ".join(f"step {step}" for step in status.checkpoints[-5:])
+    yield "named", ", ".join(f"{name} at step {step}" for name, step in status.named.items())
+    yield "NaN", ", ".join(f"{key} by step {step}" for key, step in status.nans.items())
     yield "faults", "\n".join(map(_fault, status.faults))
 
 

@@ -12,8 +12,11 @@ from pathlib import Path
 from queue import SimpleQueue
 from random import SystemRandom
 
+from msgspec.structs import replace
+
+from samestep.coordinator.origin import Origin
 from samestep.core.errors import DataError, UsageError
-from samestep.protocol.consensus import TICK_S, Listener, Message, Node, Write
+from samestep.protocol.consensus import TICK_S, Listener, Message, Node, Status, Write
 from samestep.storage.ledger import CorruptLedger, Ledger
 from samestep.storage.mark import Mark
 from samestep.transport.tcp import Line
@@ -47,6 +50,7 @@ class Replica:
         self._waited: tuple[str | None, int] = (None, 0)
         self._vigil = Vigil(loop)
         self._start(learned=0)
+        self._origin = Origin(me, folder, empty=not self._disk.found.outline.length)
         self._lines = {address: self._dial(address) for address in coordinators if address != me}
         self._timer = loop.call_later(0, self._tick)
 
@@ -76,16 +80,21 @@ class Replica:
 
     @property
     def waiting_for(self) -> str | None:
-        return self._node.waiting_for
+        reason = self._node.waiting_for
+        return reason and (self._origin.problem or reason)
 
     def receive(self, message: Message) -> None:
         line = self._lines.get(message.sender)
         if line and line.link.closed and not self._closed:  # It is back, so do not wait to redial.
             line.close()
             self._lines[message.sender] = self._dial(message.sender)
-        self._run(self._node.receive, message)
+        if isinstance(message, Status):
+            self._origin.hear(message.sender, message.origin)
+        if not self._origin.is_stranger(message.sender):
+            self._run(self._node.receive, message)
 
     def peer_closed(self, address: str) -> None:
+        self._origin.forget(address)
         self._run(self._node.peer_closed, address)
 
     def close(self) -> None:
@@ -100,6 +109,8 @@ class Replica:
     # The node's host.
 
     def send(self, address: str, message: Message) -> None:
+        if isinstance(message, Status):
+            message = replace(message, origin=self._origin.own)
         line = self._lines.get(address)
         if line:
             line.send(message)
@@ -154,9 +165,16 @@ class Replica:
     def _dial(self, address: str) -> Line:
         return Line(self._loop, address, self._secret, Message, self.receive)
 
+    def _learn_origin(self) -> None:
+        for _, payload in self._node.read_range(0, 1):
+            self._origin.learn(payload)
+            self._loop.run_in_executor(None, self._origin.store)
+
     def _tick(self) -> None:
         self._timer = self._loop.call_later(TICK_S, self._tick)
         self._run(self._node.tick)
+        if not self._origin.own:
+            self._run(self._learn_origin)
         reason = self.waiting_for
         ticks = self._waited[1] + 1 if reason == self._waited[0] else 0
         self._waited = reason, ticks

@@ -69,6 +69,9 @@ def recorded(history: History) -> Status:
         slowest_ranks=Counter(commit.timing.slowest_rank for commit in commits).most_common(3),
         scalars={history.keys[place]: value for place, value in scalars.items()},
         checkpoints=sorted(history.checkpoints),
+        named=dict(history.named),
+        nans={nan.name: nan.step for nan in history.nans},
+        job=_hex(history.job) if history.job else "",
         faults=[
             Fault(view.number, view.start, view.reason, view.time)
             for view in history.recent_views

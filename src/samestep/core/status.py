@@ -70,6 +70,9 @@ class Status(Struct, kw_only=True):
     slowest_ranks: list[tuple[int, int]]  # With the number of recent steps in which each was.
     scalars: dict[str, int | float]  # The last step's.
     checkpoints: list[int]
+    named: dict[str, int] = {}  # The step of each checkpoint that the program has named.
+    nans: dict[str, int] = {}  # Keys of the state that turned NaN, and when that was first seen.
+    job: str = ""
     faults: list[Fault]
     last_halt: Ending | None  # It may be an earlier run's: see `state`.
     coordinators: list[Coordinator] = []

@@ -11,7 +11,7 @@
 """
 
 from samestep.protocol.consensus.log import Disk, Write
-from samestep.protocol.consensus.messages import Block, Message, Outline, Position
+from samestep.protocol.consensus.messages import Block, Message, Outline, Position, Status
 from samestep.protocol.consensus.node import TICK_S, Host, Listener, Node
 
 __all__ = [
@@ -24,5 +24,6 @@ __all__ = [
     "Node",
     "Outline",
     "Position",
+    "Status",
     "Write",
 ]

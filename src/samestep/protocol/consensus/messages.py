@@ -90,6 +90,7 @@ class Status(_Message):
     position: Position
     leader: str | None  # Who leads or campaigns, as far as the sender can hear.
     hears: tuple[str, ...]
+    origin: int = 0  # Whose ledger this is. The node's host fills it in, and compares it.
 
 
 class Prepare(_Message):
