@@ -54,14 +54,14 @@ MUCH_BYTES = 1 << 20
 
 def choose(selection: Selection, format: str | None) -> None:
     """Leave out the files whose names say that they are not the data."""
-    _pair_megatron_indexes(selection)
+    has_megatron = _pair_megatron_indexes(selection)
     selection.leave_out(_unfinished(selection), "for a name that starts with _")
     if selection.has_patterns:
         return
     selection.leave_out(_named_like(PAPERWORK, selection.listed), NOT_DATA)
     unknown = {path for path in selection.listed if not _is_data(path)}
     selection.leave_out(unknown, NOT_DATA)
-    if any(format_of(path) == "megatron" for path in selection.listed):
+    if has_megatron:
         selection.leave_out(_named_like(BESIDE_MEGATRON, selection.listed), NOT_DATA)
     if format:
         selection.leave_out(_of_other_formats(selection.listed, format), "by --format")
@@ -86,7 +86,8 @@ def one_format(paths: Sequence[str]) -> str:
                 f"samestep does not read {ending} files, such as {path}. Convert them to Parquet "
                 "or JSON Lines"
             )
-        kinds[format_of(path) or "text"].append(path)
+        is_megatron = ending == ".bin" and index_path(path)
+        kinds["megatron" if is_megatron else format_of(path) or "text"].append(path)
     if len(kinds) > 1:
         kinds_seen = "; ".join(f"{len(of):,} {kind}, such as {of[0]}" for kind, of in kinds.items())
         raise UsageError(
@@ -97,10 +98,8 @@ def one_format(paths: Sequence[str]) -> str:
 
 
 def format_of(path: str) -> str | None:
-    ending = compression.inner_ending(path)
-    if ending == ".bin" and index_path(path):
-        return "megatron"
-    return FORMATS.get(ending)
+    """By the name alone, so Megatron's `.bin` files count as tokens."""
+    return FORMATS.get(compression.inner_ending(path))
 
 
 def _named_like(pattern: re.Pattern[str], paths: set[str]) -> set[str]:
@@ -128,21 +127,23 @@ def _of_other_formats(paths: set[str], format: str) -> set[str]:
     if format == "megatron":  # A .bin that has lost its .idx stays, to be refused.
         return {path for path in paths if compression.inner_ending(path) != ".bin"}
     kinds = {path: format_of(path) for path in paths}
-    wanted = {"tokens", "megatron"} if format == "tokens" else {format}
     if format == "text" and "text" not in kinds.values():
-        wanted = {"jsonl"}
-    return {path for path, kind in kinds.items() if kind not in wanted}
+        format = "jsonl"
+    return {path for path, kind in kinds.items() if kind != format}
 
 
-def _pair_megatron_indexes(selection: Selection) -> None:
+def _pair_megatron_indexes(selection: Selection) -> bool:
+    """Returns whether there are any."""
     seen = selection.files | set(selection.left_out)
-    paired = (index_path(path) for path in seen if path.lower().endswith(".bin"))
-    selection.forget(filter(None, paired))
-    for path in selection.files:
-        if path.lower().endswith(".idx") and os.path.isfile(path):
-            with open(path, "rb") as index:
-                if index.read(7) == b"MMIDIDX":
-                    raise DataError(f"cannot index {path} without {path[:-4]}.bin")
+    stems = {path[:-4] for path in seen if path.lower().endswith(".bin")}
+    indexes = {path for path in seen if path.lower().endswith(".idx")}
+    paired = {path for path in indexes if path[:-4] in stems}
+    selection.forget(paired)
+    for path in sorted(filter(os.path.isfile, indexes & selection.files)):
+        with open(path, "rb") as index:
+            if index.read(7) == b"MMIDIDX":
+                raise DataError(f"cannot index {path} without {path[:-4]}.bin")
+    return bool(paired)
 
 
 def _unfinished(selection: Selection) -> set[str]:
