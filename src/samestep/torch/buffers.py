@@ -43,18 +43,13 @@ class Buffers:
         The slot begins with the buffers in `start`, if that is given.
         """
         tensors = [(buffer, buffer.data) for _, _, buffer in self._places if buffer is not None]
-        for buffer, data in tensors:
-            # Observers for quantization resize an empty or single value in their first forward
-            # pass. torch forbids that on memory that NumPy has seen, so they get fresh memory.
-            if data.untyped_storage().nbytes() <= data.itemsize:
-                buffer.data = data.clone()
         try:
             if start is not None:
                 self.load(start)
             yield
         finally:
             for buffer, data in tensors:
-                buffer.data = data
+                buffer.data = data  # The forward pass may have resized it.
             self.load(self._old)
 
     def load(self, values: Values) -> None:
