@@ -1,5 +1,7 @@
 """The memory, checksums and partition columns of Parquet and Arrow, and their first manifests."""
 
+import faulthandler
+import os
 import random
 import shutil
 from contextlib import contextmanager, nullcontext
@@ -57,6 +59,18 @@ def memory_to_read(manifest, record):
     held = pa.total_allocated_bytes() - before
     reader.close()
     return held
+
+
+@pytest.fixture
+def quiet_crashes(monkeypatch):
+    """pyarrow aborts on some damage, and pytest would print the stack of the forked process."""
+
+    def fork(real=os.fork):
+        if not (child := real()):
+            faulthandler.disable()
+        return child
+
+    monkeypatch.setattr(os, "fork", fork)
 
 
 @pytest.fixture
@@ -166,6 +180,7 @@ def test_any_changed_byte_of_a_copy_is_noticed(corpus, indexed, everything, smal
 
 
 @pytest.mark.parametrize("name", ["a.parquet", "a.feather", "a.arrows"])
+@pytest.mark.usefixtures("quiet_crashes")
 def test_a_damaged_file_is_refused_or_can_be_read(corpus, indexed, everything, capfd, name):
     write(corpus / name, pa.Table.from_pylist(ROWS), 10)
     sound, draw, accepted = (corpus / name).read_bytes(), random.Random(0), 0

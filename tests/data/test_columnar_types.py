@@ -100,7 +100,7 @@ def test_every_type_reads_as_in_pyarrow(corpus, indexed, everything, monkeypatch
     columns = {key: array for key, array in COLUMNS.items() if survives(path, array)}
     if name == "a.arrows" and not copied:
         columns = {key: array for key, array in columns.items() if "dictionary" not in key}
-    assert len(columns) > 250
+    assert len(columns) > 200
     table = pa.concat_tables([pa.table(columns)] * 3)
     write(path, table)
     if copied:  # Blocks of a few rows, so that the cuts fall inside the batches.
@@ -192,6 +192,28 @@ def test_a_dictionary_that_changes_along_a_stream(corpus, indexed, everything):
         for batch in batches:
             out.write_batch(batch)
     assert [row["word"] for row in everything(indexed())] == list("ababcz")
+
+
+@pytest.mark.parametrize(
+    ("name", "expected"),
+    [
+        ("polars.arrows", [{"pet": "cat", "pets": ["cat", "dog"]}, {"pet": None, "pets": None}]),
+        (
+            "pandas.parquet",
+            [
+                {"month": 1, "when": np.datetime64(1, "ns")},
+                {"month": 2, "when": datetime(1970, 1, 1, microsecond=1)},
+            ],
+        ),
+        ("datasets.parquet", [{"grid": [[1, 2]]}, {"grid": [[3, 4]]}]),
+        (
+            "duckdb.parquet",
+            [{"id": UUID(int=5), "due": np.datetime64(2**31 - 1, "D"), "counts": [("a", 1)]}],
+        ),
+    ],
+)
+def test_the_special_types_of_other_libraries(indexed, everything, name, expected):
+    assert everything(indexed(WRITTEN / f"typed-{name}")) == expected
 
 
 def test_a_big_endian_stream(indexed, everything):

@@ -1,7 +1,8 @@
 """Writes the files in this folder with each format's own library. The tests only read them.
 
 Made with megatron-core 0.16.1, webdataset 1.0.2, datasets 5.2.0, polars 2.2.0, flatbuffers and
-pyarrow 27. `version1` needs the `samestep` command of release 0.2.0.
+pyarrow 27, and `typed` with datasets 5.3.0, pandas 3.1.2 and duckdb 2.0.1 too.
+`version1` needs the `samestep` command of release 0.2.0.
 """
 
 import os
@@ -49,6 +50,25 @@ def polars():
 
     DataFrame(ROWS).write_parquet("polars.parquet", row_group_size=10)
     DataFrame(ROWS).write_ipc("polars.arrow", compression="zstd")
+
+
+def typed():
+    """For each library, the types of its own that it stores in some special way."""
+    import datasets
+    import duckdb
+    import pandas as pd
+    import polars as pl
+
+    kinds = {"pet": pl.Categorical, "pets": pl.List(pl.Enum(["dog", "cat"]))}
+    frame = pl.DataFrame({"pet": ["cat", None], "pets": [["cat", "dog"], None]}, kinds)
+    frame.write_ipc_stream("typed-polars.arrows", compat_level=pl.CompatLevel.newest())
+    months, times = pd.period_range("1970-02", periods=2, freq="M"), pd.to_datetime([1, 1000])
+    pd.DataFrame({"month": months, "when": times}).to_parquet("typed-pandas.parquet")
+    features = datasets.Features({"grid": datasets.Array2D((1, 2), "int8")})
+    grids = datasets.Dataset.from_dict({"grid": [[[1, 2]], [[3, 4]]]}, features)
+    grids.to_parquet("typed-datasets.parquet")
+    row = f"'{5:032}'::uuid id, 'infinity'::date due, map(['a'], [1]) counts"
+    duckdb.sql(f"copy (select {row}) to 'typed-duckdb.parquet'")
 
 
 def big_endian():
@@ -124,6 +144,6 @@ def version1():
 
 if __name__ == "__main__":
     os.chdir(Path(__file__).parent)
-    for writer in (megatron, webdataset, datasets, polars, big_endian, version1):
+    for writer in (megatron, webdataset, datasets, polars, typed, big_endian, version1):
         if writer.__name__ in sys.argv[1:]:
             writer()

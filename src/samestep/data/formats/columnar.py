@@ -7,6 +7,7 @@ ones. The scan decodes and checks every row, so a worker that finds the same byt
 from abc import abstractmethod
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from functools import reduce
 from typing import Any
 
 import numpy as np
@@ -95,7 +96,7 @@ class Columnar(Format):
     def columns(self, block: pa.Table) -> Columns:
         try:
             return [
-                (field.name, column, _converter(field) if self.layout.revision else values.AS_PY)
+                (field.name, column, _converter(field) if self.layout.revision else values.as_py)
                 for field, column in zip(block.schema, block.columns, strict=True)
             ]
         except Unsound as error:  # This machine lacks something that the indexing one had.
@@ -104,8 +105,10 @@ class Columnar(Format):
     def decode(self, stored: Sequence[Row]) -> Sequence[Any]:
         records = []
         for columns, partitions, row in stored:
-            record = {name: convert(column[row]) for name, column, convert in columns}
-            record.update(partitions)
+            record = {}
+            for name, column, convert in columns:
+                record[name] = convert(column[row])
+            record |= partitions
             records.append(record)
         return records
 
@@ -118,9 +121,9 @@ class Columnar(Format):
         except (pa.ArrowException, OSError, EOFError, UnicodeError) as error:
             if getattr(error, "errno", None):  # The system's complaint, not the parser's.
                 raise
-            kind = type(self).__name__
+            kind, why = type(self).__name__, str(error).strip()
             raise Unsound(
-                f"it is truncated, damaged or not {kind} ({str(error).strip()})"
+                f"it is truncated, damaged or not {kind} (pyarrow {pa.__version__} says: {why})"
             ) from None
 
 
@@ -154,7 +157,7 @@ def _measured(batch: pa.RecordBatch) -> Iterable[block_copy.Measured]:
     batch.validate(full=True)
     for start in range(0, batch.num_rows, MEASURED_ROWS):
         part = batch.slice(start, MEASURED_ROWS)
-        sizes = np.sum([row_bytes(column) for column in part.columns], axis=0)
+        sizes = reduce(np.add, map(row_bytes, part.columns))
         if sizes.max() > MAX_RECORD_BYTES:
             raise Unsound("one of its rows decodes to more than the limit of 1 GiB")
         yield part, sizes

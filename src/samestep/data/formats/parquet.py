@@ -9,8 +9,8 @@ import xxhash
 from samestep.data.formats.block_file import BlockFile, hash_range, low_bits
 from samestep.data.formats.columnar import Columnar
 
-FIRST_ROWS, MOST_ROWS, BATCH_BYTES = 16, 4096, 4 << 20
-"""A row group of unknown size is decoded a few rows first, and then by the size of those."""
+FIRST_ROWS, MOST_ROWS, BATCH_BYTES = 16, 1024, 16 << 20
+"""Strings of unknown size are decoded a few rows first, and then by the size of those."""
 
 
 class Parquet(Columnar):
@@ -55,15 +55,25 @@ class _File(BlockFile):
         return any(sum(map(size, self._chunks(group, columns))) > limit for group in self.offsets())
 
     def batches(self, offset: int, columns: Sequence[str]) -> Iterator[pa.RecordBatch]:
+        fewest, rows = max(self._rows_that_fit(offset, columns), FIRST_ROWS), 0
         with pa.OSFile(self._path) as stream:
-            reader, rows = self._reader(stream, buffer_size=1 << 20), 0
-            for batch in reader.iter_batches(FIRST_ROWS, [offset], columns, use_threads=False):
+            reader = self._reader(stream, buffer_size=1 << 20)
+            for batch in reader.iter_batches(fewest, [offset], columns, use_threads=False):
                 fit = BATCH_BYTES * batch.num_rows // max(batch.get_total_buffer_size(), 1)
-                reader.reader.set_batch_size(min(max(fit, FIRST_ROWS), MOST_ROWS))
+                reader.reader.set_batch_size(max(min(fit, MOST_ROWS), fewest))
                 rows += batch.num_rows
                 yield batch.select(columns)
         if rows != self._rows(offset):
             raise pa.ArrowInvalid(f"row group {offset} has {rows} of its {self._rows(offset)} rows")
+
+    def _rows_that_fit(self, group: int, columns: Sequence[str]) -> int:
+        """In a batch, even if every string is as long as all that its column stores."""
+        worst = sum(
+            chunk.num_values
+            * (chunk.total_uncompressed_size if "BYTE_ARRAY" in chunk.physical_type else 8)
+            for chunk in self._chunks(group, columns)
+        )
+        return int(self._rows(group) * BATCH_BYTES // max(worst, BATCH_BYTES))
 
     def _rows(self, group: int) -> int:
         return int(self._footer.row_group(group).num_rows)

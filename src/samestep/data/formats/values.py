@@ -8,7 +8,6 @@ depends on what the program has registered.
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta, tzinfo
-from operator import methodcaller
 from typing import Any
 from zoneinfo import ZoneInfo
 
@@ -25,7 +24,6 @@ LISTS = (
     pa.LargeListViewType,
 )
 """A map is a list too, of keys and values."""
-AS_PY: Converter = methodcaller("as_py")
 
 _EPOCH = datetime(1970, 1, 1)
 _NANOSECONDS = {"D": 86_400 * 10**9, "s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
@@ -35,11 +33,15 @@ class NoPythonValue(Exception):
     """The values of a type cannot be made into Python's."""
 
 
+def as_py(scalar: pa.Scalar) -> Any:
+    return scalar.as_py()
+
+
 def converter(kind: pa.DataType) -> Converter:
     """A function from any scalar of this type to its value. Only making the function can fail."""
     convert = _for_valid(kind)
-    if convert is AS_PY:
-        return AS_PY
+    if convert is as_py:
+        return as_py
     return lambda scalar: convert(scalar) if scalar.is_valid else None
 
 
@@ -67,8 +69,8 @@ def _for_valid(kind: pa.DataType) -> Converter:
     if pa.types.is_struct(kind) and len({field.name for field in kind}) < kind.num_fields:
         raise NoPythonValue(f"two fields of {kind} have one name")
     inner = [converter(each) for each in inner_types(kind)]
-    if all(each is AS_PY for each in inner) and not is_transparent(kind):
-        return AS_PY
+    if all(each is as_py for each in inner) and not is_transparent(kind):
+        return as_py
     if pa.types.is_struct(kind):
         fields = list(enumerate(zip([field.name for field in kind], inner, strict=True)))
         return lambda scalar: {name: convert(scalar[at]) for at, (name, convert) in fields}
