@@ -90,6 +90,6 @@ group is now decoded at once where the footer shows that even the worst case is 
 124 files by pyarrow, Polars, pandas, DuckDB and datasets, each indexed with the usual limits and
 with tiny ones that force a copy, had the same fingerprints under pyarrow 18 to 25 and 27.
 
-Of 5,000 small files with one or two bytes changed before indexing, none was accepted and then
+Of about 5,000 small files with one or two bytes changed before indexing, none was accepted and then
 failed to read. Three made pyarrow abort while it parsed a footer, which is why it runs in a forked
 process. Of 16,800 changed after indexing, each gave `DataError` or the right records.
