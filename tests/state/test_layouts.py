@@ -250,6 +250,20 @@ class RateIsATensor(Program):
         self.rate *= 0.5
 
 
+class ScheduledRateIsATensor(RateIsATensor):
+    def prepare(self):
+        super().prepare()
+        self.values["scheduler"] = schedules.StepLR(self.optimizer, 2)
+
+    def change(self, step):
+        self.values["scheduler"].step()
+
+
+class Scripted(EvalMode):
+    def prepare(self):
+        self.model[2] = torch.jit.script(nn.Sequential(nn.BatchNorm1d(4), self.model[2]))
+
+
 class SparseMomentum(Program):
     def prepare(self):
         self.model[0].sparse = True

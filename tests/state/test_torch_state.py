@@ -257,6 +257,13 @@ def test_a_rate_that_is_first_lowered_late_stops_the_next_snapshot():
         snapshot(state)
 
 
+def test_the_only_scheduler_is_missed_before_its_first_step():
+    values = build()
+    kept = {"model": values["model"], "optimizer": values["optimizer"]}
+    with pytest.raises(UsageError, match="the LambdaLR is not in"), guarded(kept):
+        pass
+
+
 def test_a_rate_that_the_program_keeps_by_hand_is_allowed():
     model = nn.Linear(1, 1)
     plain, values = optim.SGD(model.parameters(), lr=0.1), {"model": model, "rate": 0.1}

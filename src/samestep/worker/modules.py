@@ -60,7 +60,7 @@ def describe(module: Any, labels: dict[int, str]) -> Description:
         ],
         # These also have the keys whose value is None, such as an absent bias.
         "keys": {
-            field: [k for k in getattr(module, field) if k not in caches] for field in _FIELDS
+            field: [k for k, _ in getattr(module, field).items() if k not in caches] for field in _FIELDS
         },
         "pruned": [hook._tensor_name for hook in _pruning_hooks(module).values()],
     }
@@ -183,7 +183,7 @@ def _pruning_hooks(module: Any) -> dict[int, Any]:
 
 def _hooks(module: Any) -> list[str]:
     pruning = _pruning_hooks(module)
-    hooks = module._forward_pre_hooks | module._forward_hooks | module._backward_hooks
+    hooks = {**module._forward_pre_hooks, **module._forward_hooks, **module._backward_hooks}
     return [getattr(x, "__name__", type(x).__name__) for k, x in hooks.items() if k not in pruning]
 
 

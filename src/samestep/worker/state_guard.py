@@ -23,7 +23,7 @@ from samestep.core.errors import UsageError
 from samestep.worker.state_digest import array_digest
 from samestep.worker.state_parts import parts
 from samestep.worker.state_tree import CONTAINERS, Flattener, array_of, is_array, is_stateful
-from samestep.worker.tensors import is_module, is_optimizer, is_tensor
+from samestep.worker.tensors import is_module, is_optimizer, is_sparse, is_tensor
 
 Leaf = tuple[Any, Any]  # The last key on the way to a value, and the value or its digest.
 
@@ -50,6 +50,8 @@ class Guard:
                 with suppress(TypeError):  # It has `__slots__`, and cannot be told from the next.
                     self._seen[id(each)] = weakref.ref(each), saved.leaves_outside(each)
                 continue
+            if saved.lacks_the_only_scheduler(each):
+                raise _left_out(each)
             first = self._seen[id(each)][1]
             if first is not None and (changed := saved.leaves_outside(each) - first):
                 if not saved.keeps(each, changed):
@@ -93,6 +95,8 @@ class _Saved:
             undo.callback(own.pop, "state_dict", None)
 
     def holds(self, value: Any) -> bool:
+        if is_sparse(value):
+            value = value._values()
         address = value.data_ptr() if is_tensor(value) else value.ctypes.data
         return address in self._starts or any(low <= address < high for low, high in self._spans)
 
@@ -111,13 +115,19 @@ class _Saved:
         apart = [id(each) not in self.objects and self.is_side_work(each) for each in inner]
         return hasattr(value, "__iter__") or (bool(apart) and all(apart))
 
+    def lacks_the_only_scheduler(self, value: Any) -> bool:
+        """It is sure to change, but perhaps only when the first epoch has ended."""
+        step = getattr(getattr(value, "optimizer", None), "step", None)
+        is_scheduler = hasattr(value, "last_epoch") and hasattr(step, "_wrapped_by_lr_sched")
+        return is_scheduler and not any("last_epoch" in str(key) for key, _ in self._all_leaves())
+
     def leaves_outside(self, value: Any) -> Counter[Leaf]:
         """The object's values, less the arrays that the state holds too."""
         return Counter(self._leaves(value, None, skip_held=True))
 
     def keeps(self, value: Any, changed: Counter[Leaf]) -> bool:
         """Whether the program copies into the state, by hand, something that has changed."""
-        copies = Counter(self._leaves(self._values, None, skip_held=False))
+        copies = Counter(self._all_leaves())
         for each in self._live:
             if id(each) in self.objects and _is_from_torch(each):
                 copies -= Counter(self._leaves(each, None, skip_held=False))
@@ -125,6 +135,9 @@ class _Saved:
         return any(
             leaf in copies or (type(leaf[1]) is float and leaf[1] in rates) for leaf in changed
         )
+
+    def _all_leaves(self) -> Iterator[Leaf]:
+        return self._leaves(self._values, None, skip_held=False)
 
     def _leaves(self, value: Any, key: Any, *, skip_held: bool) -> Iterator[Leaf]:
         if is_stateful(value):

@@ -48,7 +48,7 @@ class Modes:
                 if key == _FROZEN:
                     for label, parameter in module.named_parameters(recurse=False):
                         parameter.requires_grad = label not in value
-                elif key in vars(module):
+                elif key == "training" or key in vars(module):
                     setattr(module, key, value)
 
     def note(self) -> None:
@@ -69,8 +69,9 @@ class Modes:
         for name, module, root in self._modules():
             own = vars(module)
             # torch's layers list their constructor's settings in `__constants__`.
-            keys = ("training", *getattr(type(module), "__constants__", ()))
+            keys = getattr(type(module), "__constants__", ())
             found[name] = {key: own[key] for key in keys if type(own.get(key, ...)) in _PLAIN}
+            found[name]["training"] = module.training
             if root.wrapped:  # The node of any other module says what is frozen.
                 parameters = module.named_parameters(recurse=False)
                 found[name][_FROZEN] = [label for label, p in parameters if not p.requires_grad]
