@@ -3,6 +3,10 @@
 A replaced worker must continue with exactly the survivors' state. Nothing may be pickled, the
 copy is made while the job waits, and ranks compare digests, so equal states need equal bytes.
 
+This is the first design. [restoring-more.md](restoring-more.md) says how modes, shared memory,
+tied weights and strides came to be saved after all, and [one-rule-guard.md](one-rule-guard.md)
+what replaced the hooks on optimizers.
+
 Figures are from `python journal/experiments/state_costs.py`, on one core of a 32-core AMD EPYC
 under a load of about 30. The state is a GPT of 16.4 million parameters with AdamW, 188 MiB.
 

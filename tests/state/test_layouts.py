@@ -95,7 +95,6 @@ class WeightsAreTiedLater(Program):
     def change(self, step):
         if step == 1:
             self.model[3].weight = self.model[0].weight
-            self.values["optimizer"] = self.optimizer
             del self.optimizer.state[self.optimizer.param_groups[0]["params"].pop(3)]
 
 
@@ -153,6 +152,37 @@ class AllIsWrapped(GroupIsAdded):
         self.first_group["eps"] *= 10
         for group in self.values["trainer"].param_groups:
             group["lr"] *= 0.5
+
+
+class Sharing(optim.Optimizer):
+    def __init__(self, parameters):
+        super().__init__(parameters, {"lr": 0.1})
+        self.inner = optim.SGD(self.param_groups, momentum=0.9)
+        self.param_groups, self.state = self.inner.param_groups, self.inner.state
+
+    def step(self):
+        self.inner.step()
+
+
+class OptimizersShareTheirGroups(Program):
+    def prepare(self):
+        self.values["optimizer"] = self.optimizer = Sharing(self.model.parameters())
+
+    def change(self, step):
+        self.optimizer.param_groups[0]["lr"] *= 0.5
+
+
+class BareTensorIsTrainedLater(Program):
+    def prepare(self):
+        self.values["scale"] = self.scale = torch.ones((), requires_grad=True)
+
+    def loss(self):
+        return super().loss() * self.scale
+
+    def change(self, step):
+        self.scale.grad = None
+        if step == 1:
+            self.optimizer.add_param_group({"params": [self.scale]})
 
 
 class Pruned(Program):
@@ -305,6 +335,7 @@ def run(kind, saved=None, start=0):
     return history
 
 
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")  # Of torch.jit and torch.ao.
 @pytest.mark.parametrize("name", CHANGES)
 def test_a_worker_restored_at_any_step_trains_on_like_the_donor(name):
     donor = run(CHANGES[name])

@@ -60,7 +60,8 @@ def describe(module: Any, labels: dict[int, str]) -> Description:
         ],
         # These also have the keys whose value is None, such as an absent bias.
         "keys": {
-            field: [k for k, _ in getattr(module, field).items() if k not in caches] for field in _FIELDS
+            field: [k for k, _ in getattr(module, field).items() if k not in caches]
+            for field in _FIELDS
         },
         "pruned": [hook._tensor_name for hook in _pruning_hooks(module).values()],
     }

@@ -74,6 +74,8 @@ class _Saved:
         self._spans = [byte_bounds(array) for array in flattener.arrays.values()]
         self._starts = {start for start, _ in self._spans}
         optimizers = list(filter(is_optimizer, live))
+        kept = [each for each in optimizers if id(each) in self.objects]
+        self.objects |= {id(x) for x in optimizers for each in kept if _is_part_of(x, each)}
         self.optimizers = [
             each
             for each in optimizers
@@ -184,6 +186,12 @@ def _is_metric(value: Any) -> bool:
 
 def _is_from_torch(value: Any) -> bool:
     return any(base.__module__.startswith("torch.") for base in type(value).__mro__)
+
+
+def _is_part_of(inner: Any, outer: Any) -> bool:
+    """An optimizer that wraps another often shares its groups, and perhaps its state."""
+    no_state_apart = inner.state is outer.state or not any(inner.state.values())
+    return inner.param_groups is outer.param_groups and no_state_apart
 
 
 def _parameters(optimizer: Any) -> list[Any]:

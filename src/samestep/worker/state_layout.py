@@ -6,7 +6,6 @@ restore rebuilds it first. A parameter is known by the name that it had at `join
 moved since. A new one is known by "+" and its present name.
 """
 
-import sys
 import weakref
 from collections.abc import Iterator
 from typing import Any
@@ -14,7 +13,7 @@ from typing import Any
 from samestep.worker import modules
 from samestep.worker.state_parts import Part
 from samestep.worker.state_tree import child_name, is_stateful
-from samestep.worker.tensors import is_module, is_optimizer, is_tensor
+from samestep.worker.tensors import is_module, is_optimizer, is_trainable
 
 Record = dict[str, Any]
 
@@ -82,7 +81,7 @@ class Layout:
                 for key, parameter in module.named_parameters(recurse=False):
                     yield child_name(name, key), parameter
         for name, value in values.items():
-            if is_tensor(value) and isinstance(value, sys.modules["torch"].nn.Parameter):
+            if is_trainable(value):
                 yield name, value
         for root, value in values.items():
             for number, group in enumerate(value.param_groups if is_optimizer(value) else ()):

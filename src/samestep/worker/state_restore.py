@@ -13,7 +13,7 @@ from samestep.worker.addresses import Place, place_of
 from samestep.worker.state_memory import Arrays
 from samestep.worker.state_parts import array_holders
 from samestep.worker.state_tree import Builder, Flattener, Node, array_of, is_stateful
-from samestep.worker.tensors import is_module, is_sparse, is_tensor, tensor_view
+from samestep.worker.tensors import is_module, is_sparse, is_tensor, is_trainable, tensor_view
 
 
 class Restorer(Builder):
@@ -108,7 +108,7 @@ class Restorer(Builder):
     def _rebind(self, holder: Any, key: Any, name: str) -> None:
         old = holder[key]
         new = self.build_array(name, self._targets[name], is_tensor(old))
-        if _is_trainable(old):  # Optimizers refer to this very object.
+        if is_trainable(old):  # Optimizers refer to this very object.
             old.data = new.detach()
         else:
             holder[key] = new
@@ -160,15 +160,8 @@ def _wrap(target: NDArray[Any], old: Any, tensor: bool) -> Any:
     if not tensor or (torch := sys.modules.get("torch")) is None:
         return target
     new = tensor_view(target)
-    if not _is_trainable(old) or old.dtype != new.dtype:
+    if not is_trainable(old) or old.dtype != new.dtype:
         return new
     if isinstance(old, torch.nn.Parameter):
         return torch.nn.Parameter(new, old.requires_grad)
     return new.requires_grad_()
-
-
-def _is_trainable(value: Any) -> bool:
-    torch = sys.modules.get("torch")
-    if torch is None or not is_tensor(value):
-        return False
-    return isinstance(value, torch.nn.Parameter) or (value.requires_grad and value.is_leaf)

@@ -40,6 +40,13 @@ def is_optimizer(value: object) -> bool:
     return "_optimizer_load_state_dict_pre_hooks" in vars(value)
 
 
+def is_trainable(value: Any) -> bool:
+    if not is_tensor(value):
+        return False
+    is_parameter = isinstance(value, sys.modules["torch"].nn.Parameter)
+    return is_parameter or bool(value.requires_grad and value.is_leaf)
+
+
 def is_sparse(value: Any) -> bool:
     return is_tensor(value) and value.layout is sys.modules["torch"].sparse_coo
 
