@@ -69,7 +69,7 @@ weights = np.random.default_rng(None if args.flaw == "unseeded" else 0).random(l
 seen, optimizer = np.zeros(min(args.records, 1009), np.int64), Optimizer()
 state = {"weights": weights, "seen": seen, "optimizer": optimizer}
 if args.flaw == "forgotten":
-    del state["optimizer"]
+    del state["optimizer"], Optimizer.state_dict  # With that method, it would be missed at once.
 
 
 def gradient(part):

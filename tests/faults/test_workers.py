@@ -19,7 +19,7 @@ def test_survivors_keep_running_and_only_the_witness_computes_twice(make, fault_
     assert job.result() == fault_free(job)
     for rank, bodies in enumerate([13, 12, 12]):
         assert job.passed("computing", who=rank) == [job.passed("starting", who=rank)[0]] * bodies
-    assert job.passed("computing-for-another") == job.passed("starting", who=0)
+    assert job.passed("computing-for-another") == job.passed("starting", who=3)[1:]
     assert len(job.passed("computing", 5, 3)) == 2
     assert len(job.passed("committed")) == 4 * 12
 

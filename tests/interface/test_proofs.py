@@ -13,6 +13,13 @@ HIDDEN = {
         """,
         "loop": "",
     },
+    "in each slot": {
+        "before": """
+            rngs = [np.random.default_rng(slot) for slot in range(4)]
+            gradient = lambda part: {"g": np.ones(2) * rngs[part.slot].random()}
+        """,
+        "loop": "",
+    },
     "in the update": {"before": "rate = 1.0", "loop": "rate /= 2; state['w'] += rate"},
 }
 
@@ -41,7 +48,9 @@ def test_hidden_state_fails_a_resume(shell, hidden):
 
 
 @pytest.mark.parametrize("machines", [1, pytest.param(3, marks=slow)])
-@pytest.mark.parametrize(("hidden", "commits"), [("in the compute", 6), ("in the update", 7)])
+@pytest.mark.parametrize(
+    ("hidden", "commits"), [("in the compute", 6), ("in each slot", 6), ("in the update", 7)]
+)
 def test_hidden_state_fails_a_live_replacement(shell, hidden, commits, machines):
     loop = HIDDEN[hidden]["loop"] + "\nif (n, job.rank) == (5, 1): die_once()"
     write(shell, before=HIDDEN[hidden]["before"], loop=loop)
@@ -67,6 +76,20 @@ def test_the_self_test_restarts_one_worker_and_is_no_fault(shell):
     done = run(shell, workers=3)
     assert (result(done), done.out.count("started"), done.out.count("pass")) == (12, 4, 3 * 12)
     assert (done.err, status(shell)["faults"]) == ("", [])
+
+
+LATENT = {"before": "held = 0", "loop": "held += 1\nif n % 4 == 3: state['w'] += held; held = 0"}
+
+
+def test_the_self_test_of_a_lone_worker_leaves_no_trace(shell):
+    write(shell, **LATENT)
+    assert result(run(shell, workers=1)) == 24
+
+
+def test_a_young_job_that_was_stopped_for_other_bits_begins_again(shell):
+    write(shell, **LATENT)
+    run(shell, "--keep-every", 1, workers=3, code=4)
+    assert result(run(shell, workers=3)) == 24
 
 
 def test_a_resume_after_a_stop_replays_one_step(shell):

@@ -75,7 +75,7 @@ class Referee:
             case Break():
                 require(entry.step == history.cursor == self._job.end, "the loop had not ended")
             case Trial():
-                self._world.events["trial of " + ("all" if entry.whole_job else "one")] += 1
+                self._world.events[f"trial of {entry.restart.name}"] += 1
             case Halt():
                 self._world.events[f"Halt with {entry.code.name}"] += 1
                 self._halted(entry)

@@ -199,11 +199,19 @@ class Break(Record, frozen=True, tag=10):
     time: float
 
 
+class Restart(IntEnum):
+    """Which workers a trial replaces, and where they get their state."""
+
+    LAST_RANK = 0  # From the live ranks.
+    ALL = 1  # From the newest checkpoint.
+    FROM_ORIGIN = 2  # All, from the job's first state, so that they have missed nothing.
+
+
 class Trial(Record, frozen=True, tag=11):
     """A step's results are held back, until restored workers have computed the same."""
 
     commit: Commit  # What would have been committed.
-    whole_job: bool  # Whether every worker is restored, from a checkpoint, or just the last rank.
+    restart: Restart
 
 
 Entry = (

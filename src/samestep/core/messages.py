@@ -147,7 +147,8 @@ class Beat(Record, frozen=True, tag=True):
     enlisted: bool = False  # It has seen the job move, so it is no request for other options.
     preparing: bool = False  # The ranks that are starting are the first that this agent has had.
     holders: int = 0  # How many of its workers have a state that is proven.
-    unproven: int | None = None  # A rank that was restored, and has yet to compute a step.
+    witness: int = 0  # The seat of the first of those.
+    unproven: bool = False  # A worker was restored or must be, and has yet to compute a step.
     cut_short: tuple[int, ...] = ()  # Ranks that were replaced during the loop's pass.
     rewind: bool = False  # The program failed in that pass, which must therefore run again.
     left: bool = False  # A rank has left the loop.

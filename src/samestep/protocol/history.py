@@ -68,6 +68,7 @@ class History:
         self.provable = 0  # The last step from which a replay meets both results and such a state.
         self.trial: Trial | None = None  # Until its step is committed, or the job halts.
         self.trial_begun = False  # Whether a view has restarted workers for it.
+        self.refuted = False  # The job stopped for other bits, and has committed nothing since.
         self.nans: list[TurnedNan] = []
         self.broke_at: int | None = None
         self.finished = False
@@ -129,7 +130,7 @@ class History:
                 self.slots, self.chain = entry.next_slots, entry.chain
                 self.recent_commits.append(entry)
                 self._note_state(entry.step, entry.state)
-                self.trial, self.edited = None, False
+                self.trial, self.edited, self.refuted = None, False, False
                 if not self.skips(entry.step):
                     self.own_steps, self.last_run = self.own_steps + 1, entry.step
                 if entry.state_sample:  # Version 0.2 wrote it, so only its results can be compared.
@@ -169,10 +170,11 @@ class History:
             case Evaluation():
                 self.evaluations.setdefault(entry.step, {})[entry.key] = index
             case Finish():
-                self.finished, self.edited = True, False
+                self.finished, self.edited, self.refuted = True, False, False
             case Halt():
                 self.halt, self.last_halt, self.resize = entry, entry, None
                 self.trial = None
+                self.refuted |= entry.code is Exit.NOT_REPRODUCIBLE
                 farewell = Farewell(entry.code, entry.reason)
                 # A machine that was replaced may wake later, and must not resume the job.
                 told = (self._served - self.farewells.keys()).union(entry.agents)

@@ -3,8 +3,8 @@
 After a resume the ledger is the reference. The job starts from a checkpoint below its cursor, and
 replays at least one step and one update, which are compared with the recorded results and state.
 
-After a live replacement a survivor is. The new workers and one survivor, the witness, hash the
-contributions of the same rank, and the next step compares their whole states. Hashes that differ
+After a live replacement a survivor is. The new workers repeat the work of one survivor, the
+witness, and all hash it. The next step compares their whole states. Hashes that differ
 may only mean that the program's results depend on its rank. So the step is then put on trial: the
 ledger notes its results, and the whole job is restored from a checkpoint and must arrive at them.
 
@@ -13,7 +13,7 @@ A new job puts one of its first steps on trial too. That is the self-test.
 
 from collections.abc import Mapping, Sequence
 
-from samestep.core.entries import Commit, Policy, Trial, View
+from samestep.core.entries import Commit, Policy, Restart, Source, Trial, View
 from samestep.core.errors import Exit
 from samestep.core.messages import Beat
 from samestep.protocol.agreement import changes
@@ -30,14 +30,17 @@ def vouched(history: History, step: int) -> bool:
 
 
 def rank_to_prove(view: View, beats: Mapping[int, Beat]) -> int | None:
-    """The first rank that this view gives to a restored worker."""
-    for machine, ranks in zip(view.machines, ranks_by_place(view), strict=True):
-        beat = beats.get(machine.id)
-        if beat is None or machine.id in view.needy:
-            return ranks[0]
-        if beat.unproven is not None:
-            return beat.unproven if beat.unproven in ranks else ranks[0]
-    return None
+    """The witness's rank, if this view has a restored worker.
+
+    It is the witness's own work that all must reproduce, since whatever a program keeps for one
+    rank's slots alone has a past only in the worker that has been computing them.
+    """
+    answers = [beats.get(machine.id) for machine in view.machines]
+    if not view.needy and not any(beat is None or beat.unproven for beat in answers):
+        return None
+    if view.source is not Source.LIVE or not (donor := beats.get(view.donors[0].id)):
+        return None
+    return ranks_by_place(view)[view.machines.index(donor.machine)][donor.witness]
 
 
 def steps_to_self_test(history: History, policy: Policy) -> int | None:
@@ -49,15 +52,25 @@ def steps_to_self_test(history: History, policy: Policy) -> int | None:
 def trial_of(commit: Commit, dispute: str, history: History, policy: Policy) -> Trial | None:
     """The trial that must come before this commit, if any."""
     assert history.view is not None
-    if history.trial is None and (dispute or steps_to_self_test(history, policy) == 0):
-        return Trial(commit, whole_job=bool(dispute) or history.view.world_size == 1)
-    return None
+    testing = steps_to_self_test(history, policy) == 0
+    if history.trial is not None:
+        # With no survivor to show it later, whatever the self-test lost would stay lost.
+        again = testing and history.trial.restart is Restart.ALL
+        return Trial(commit, Restart.FROM_ORIGIN) if again else None
+    if dispute or (testing and history.view.world_size == 1):
+        return Trial(commit, Restart.ALL)
+    return Trial(commit, Restart.LAST_RANK) if testing else None
 
 
 def rank_to_restart(history: History) -> int | None:
     """For a trial of one worker: the last that has a slot."""
     trial, view = history.trial, history.view
-    if trial is None or trial.whole_job or history.trial_begun or view is None:
+    if (
+        trial is None
+        or trial.restart is not Restart.LAST_RANK
+        or history.trial_begun
+        or view is None
+    ):
         return None
     return min(view.world_size, trial.commit.slots) - 1
 

@@ -3,13 +3,14 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from samestep.core.entries import Checkpoint, Machine, Policy, Source, View
+from samestep.core.entries import Checkpoint, Machine, Policy, Restart, Source, View
 from samestep.core.errors import Exit
 from samestep.core.messages import Beat
 from samestep.protocol.history import History
 from samestep.protocol.tally import Verdict
 
 _MAX_DONORS = 16
+_YOUNG_STEPS = 1000
 
 
 class Recovery(NamedTuple):
@@ -28,13 +29,22 @@ def latest_start(history: History, policy: Policy) -> int:
 def latest_restore(history: History, policy: Policy) -> int:
     """The last step at which every worker may be a restored one, and still prove itself."""
     ended = history.cursor == history.limit and history.cursor in history.checkpoints
-    if ended and not history.edited:
+    if _begins_again(history):
+        provable = history.origin
+    elif ended and not history.edited:
         provable = history.cursor  # The last pass has ended, and nothing more will be computed.
     elif history.start is not None and history.start.settings.stateless:
         provable = history.last_run
     else:
         provable = history.provable
     return min(latest_start(history, policy), max(provable, history.origin))
+
+
+def _begins_again(history: History) -> bool:
+    """Whether only workers that have run every step can be trusted, and that is affordable."""
+    if history.trial and history.trial.restart is Restart.FROM_ORIGIN:
+        return True
+    return history.refuted and history.cursor - history.origin <= _YOUNG_STEPS
 
 
 def newest_checkpoint(
@@ -109,7 +119,8 @@ def _live_state(
     """The latest step whose state may be copied from live workers, and who has it. Or else -1."""
     view, trial = history.view, history.trial
     # Until the initial state is in the ledger, nobody can tell whose it is.
-    if view is None or not history.begun or (trial and trial.whole_job and not history.trial_begun):
+    restarts_all = trial and trial.restart is not Restart.LAST_RANK and not history.trial_begun
+    if view is None or not history.begun or restarts_all:
         return -1, []
     old = {each.id for each in view.machines}
     answers = [beats[each.id] for each in machines if each.id in old]
