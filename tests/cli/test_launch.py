@@ -2,6 +2,8 @@
 
 import os
 import signal
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -62,6 +64,23 @@ def test_a_job_is_not_begun_again_by_hosts_that_are_put_in_front(shell, written_
     assert "belongs to job" in job.machines[1].err
     out = Launch(shell, 1, *options[:2], shell.script, first=1).ends_with(0)
     assert f"total {shell.total}," in out
+
+
+@pytest.mark.slow
+def test_a_spare_does_not_run_a_module_that_was_edited_before_it_was_called(shell):
+    (shell.folder / "settings.py").write_text("RATE = 1")
+    (shell.folder / "job.py").write_text(f"import settings\n{Path(shell.script).read_text()}")
+    options = "--coordinators", 1, "--spares", 1, "--machine-timeout", 2
+    job = Launch(shell, 3, *options, "job.py", *shell.endless[1:])
+    before = shell.status_when(lambda s: s.committed_steps > 5 and len(s.agents) == 3, job.target)
+    (shell.folder / "settings.py").write_text("RATE = 2")
+    silent = [agent.pid for agent in before.agents if not agent.spare][-1]
+    os.kill(silent, signal.SIGSTOP)
+    shell.until(lambda: any(machine.process.poll() for machine in job.machines))
+    with suppress(ProcessLookupError):
+        os.kill(silent, signal.SIGCONT)
+    job.ends_with(2)
+    assert "settings.py" in job.machines[0].err
 
 
 def forget_names(shell):

@@ -113,6 +113,13 @@ def test_a_script_in_a_package_may_import_relatively(shell, marked):
     assert said(shell.run(*RUN, script))[0] == [3, True, "__main__"]
 
 
+def test_a_script_in_a_package_may_import_it_and_its_neighbours_by_name(shell):
+    for name in "__init__", "settings":
+        write(shell, f"project/{name}.py", "RATE = 3")
+    program = "import samestep, settings, project.settings\nprint(project.settings.RATE)"
+    assert said(shell.run(*RUN, write(shell, "project/main.py", program, steps=1)))[0] == 3
+
+
 def test_the_first_reader_wins_and_a_torn_line_spoils_nothing(tmp_path):
     log, path = new_log(), tmp_path / "a.py"
     first, second = Sources(log), Sources(log)

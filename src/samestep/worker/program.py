@@ -5,6 +5,7 @@ since a .pyc file may be of another version. This module imports only the standa
 """
 
 import ast
+import builtins
 import linecache
 import os
 import sys
@@ -35,16 +36,15 @@ class Program:
             self.statements = ast.parse(sources.read("__main__", self._path)).body
         except (OSError, SyntaxError, ValueError):  # `run` will meet it again, and report it.
             self.statements = []
-        folder = Path(script).resolve().parent
-        root = _root(folder, self.statements)
-        self._package = ".".join(folder.relative_to(root).parts)
-        sys.path.insert(0, str(root))
+        self._package = _set_search_path(Path(script).resolve().parent, self.statements)
 
     def run(self) -> None:
         Program.running = self
         self._take_over_imports()
         main = sys.modules["__main__"] = ModuleType("__main__")
-        main.__file__, main.__package__ = self._path, self._package
+        vars(main).update(
+            __file__=self._path, __package__=self._package or None, __builtins__=builtins
+        )
         if self._package:  # `multiprocessing` imports it by this name in the processes it spawns.
             main.__spec__ = ModuleSpec(f"{self._package}.{Path(self._path).stem}", None)
         exec(self._compile("__main__", self._script), vars(main))
@@ -92,10 +92,18 @@ class Program:
         return code
 
 
-def _root(folder: Path, statements: list[ast.stmt]) -> Path:
-    """The script's folder, or with a relative import the one in which `python -m` would run it."""
-    levels = max((each.level for each in statements if isinstance(each, ast.ImportFrom)), default=0)
+def _set_search_path(folder: Path, script: list[ast.stmt]) -> str:
+    """Returns the script's package, if a relative import shows that it must run as part of one."""
+    levels = max((each.level for each in script if isinstance(each, ast.ImportFrom)), default=0)
+    root = folder
+    while root != root.parent and (
+        len(folder.relative_to(root).parts) < levels or os.path.exists(root / "__init__.py")
+    ):
+        root = root.parent
     if levels:
-        while folder != folder.parent and (levels > 0 or (folder / "__init__.py").exists()):
-            folder, levels = folder.parent, levels - 1
-    return folder
+        sys.path.insert(0, str(root))  # As `python -m` would there.
+        return ".".join(folder.relative_to(root).parts)
+    sys.path.insert(0, str(folder))
+    if root != folder:
+        sys.path.append(str(root))  # It may import its package by name. Last, this hides nothing.
+    return ""
