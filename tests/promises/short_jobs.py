@@ -8,7 +8,9 @@ it is run again.
 import argparse
 import collections
 import json
+import math
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -24,12 +26,20 @@ from .observer import SAMESTEP
 from .records import fingerprint
 
 WORKER = Path(__file__).with_name("short_worker.py")
-BREAKS = ["break", "guarded break", "break on an evaluation"]
+BREAKS = ["break", "guarded break", "break on an evaluation", "break before the update", "exit 0"]
 CORRECT = ["limit", *BREAKS]
 HIDDEN = ["generator", "late generator", "residuals", "momentum", "lowered rate"]
 # Hidden state that has no effect on some steps, or on some slots.
 LATENT = ["occasional generator", "one slot's generator", "accumulation"]
-KINDS = [*CORRECT, *HIDDEN, *LATENT, "drift", "nan", "exit", "second loop"]
+# The exit code, a word of the message, and how many steps may be committed after the turn.
+STOPPED = {
+    "drift": (4, "ballast", DRIFT_STEPS),
+    "lonely break": (3, "loop", 0),
+    "exit": (1, "the loss diverged", 0),
+    "second loop": (2, "loop", math.inf),
+}
+ON_ONE_RANK = "drift", "lonely break"
+KINDS = [*CORRECT, *HIDDEN, *LATENT, *STOPPED, "nan"]
 POINTS = ["function", "before the update", "after the update", "at the break", "after the loop"]
 VICTIMS = ["worker", "every worker", "exception", "agent", "leader", "everything", "stop"]
 KEEP_EVERY = 7
@@ -38,10 +48,13 @@ KEEP_EVERY = 7
 def draw(seed, kinds):
     rng, kind = random.Random(seed), kinds[seed % len(kinds)]
     machines, workers = rng.choice(
-        [(1, 1), (1, 2), (2, 1), (3, 1), (2, 2), (1, 5)][kind == "drift" :]
+        [(1, 1), (1, 2), (2, 1), (3, 1), (2, 2), (1, 5)][kind in ON_ONE_RANK :]
     )
     turn = rng.choice([0, 1, 2, 3, rng.randint(4, 20), rng.randint(4, 20), rng.randint(4, 20)])
     steps = turn + rng.choice([1, 2, 12, 12] + [DRIFT_STEPS + 20] * (4 if kind == "drift" else 0))
+    steps += kind == "lonely break"  # In the last pass, a break on one rank would be harmless.
+    last_pass = turn - (kind == "break before the update")
+    named = {min(last_pass, step) for step in (rng.randint(0, turn), rng.choice([0, turn]))} - {-1}
     strikes = []
     for _ in range(rng.choice([0, 1, 1, 2, 2, 3, 4])):
         point = rng.choice([p for p in POINTS if p != "at the break" or kind in BREAKS])
@@ -59,9 +72,8 @@ def draw(seed, kinds):
         "turn": turn,
         "steps": steps,
         "ballast": rng.choice([8, 8, 3_000_000]),
-        "named": sorted({rng.randint(0, turn), rng.choice([0, turn])})
-        if rng.random() < 0.6
-        else [],
+        "named": sorted(named) if rng.random() < 0.6 else [],
+        "odd rank": rng.randrange(machines * workers),
         "strikes": strikes,
         "options": [
             *("--machines", machines, "--workers", workers, "--machine-timeout", 3),
@@ -105,13 +117,16 @@ class Job:
         except samestep.DataError as error:
             raise Broken(f"load_state({which!r}) of {self.folder.name} said {error}") from None
 
+    def marked(self, what):
+        return {mark.name for mark in self.marks.glob(f"{what}-*")}
+
     def outcome(self, plan):
         status = self.status()
         kept = [None, *range(KEEP_EVERY, status["committed_steps"], KEEP_EVERY)]
         return {
             "the steps": status["committed_steps"],
             "the digest": status["digest"],
-            "the models after the loop": {mark.name for mark in self.marks.glob("ended-*")},
+            "the models after the loop": self.marked("ended"),
             **{f"load_state({k!r})": self.saved(k) for k in kept + ["best"] * bool(plan["named"])},
         }
 
@@ -123,39 +138,52 @@ def expect(holds, what):
 
 def judge(folder, plan):
     """Raises Broken, or returns the job's last exit code."""
-    kind, turn = plan["kind"], plan["turn"]
-    job = Job(folder / "struck", plan)
+    kind, job = plan["kind"], Job(folder / "struck", plan)
     code = job.run()
-    if kind in ("exit", "second loop", "drift"):
-        wanted, named, latest = {
-            "exit": (1, "the loss diverged", turn + 1),
-            "second loop": (2, "loop", plan["steps"]),
-            "drift": (4, "ballast", turn + 1 + DRIFT_STEPS),
-        }[kind]
-        # A fault may undo the drift, by replacing the only rank that has it before any other does.
-        if not (kind == "drift" and code == 0 and plan["strikes"]):
-            expect(code == wanted and named in job.output, f"it exited {code}, not {wanted}")
-            expect(job.status()["committed_steps"] <= latest, f"it ran past step {latest}")
-            return code
+    # A fault may undo what one rank does alone, by replacing that rank before another notices.
+    undone = kind in ON_ONE_RANK and plan["strikes"]
+    if kind in STOPPED and not (undone and code == 0):
+        check_stopped(job, plan, code)
+        if not undone:
+            check_stopped(job, plan, job.run())
+        return code
     if kind in HIDDEN + LATENT:
         for _ in range(2):
             code = job.run() if code == 4 else code
         if code == 4:
             return code
     expect(code == 0, f"it exited {code}")
-    calm = plan | {"strikes": [], "kind": "limit" if kind == "drift" else kind}
+    calm = plan | {"strikes": [], "kind": "limit" if kind in ON_ONE_RANK else kind}
     twin = Job(folder / "twin", calm, "--no-self-test")
     expect(twin.run() == 0, "the twin failed")
+    check_finished(job, twin, plan)
+    return code
+
+
+def check_stopped(job, plan, code):
+    wanted, named, later = STOPPED[plan["kind"]]
+    expect(code == wanted and named in job.output, f"it exited {code}, not {wanted}")
+    latest = plan["turn"] + 1 + later
+    reached = job.status()["committed_steps"]
+    if plan["kind"] in ON_ONE_RANK and plan["strikes"]:  # It may have come back in a replay.
+        reached = int(re.findall(r"samestep: step (\d+)", job.output)[-1])
+    expect(reached <= latest, f"it ran past step {latest}")
+
+
+def check_finished(job, twin, plan):
+    kind, turn = plan["kind"], plan["turn"]
     outcome, twins = job.outcome(plan), twin.outcome(plan)
     expect(outcome == twins, f"it differs in {[k for k in twins if outcome.get(k) != twins[k]]}")
     expect(outcome["the steps"] == (turn + 1 if kind in BREAKS else plan["steps"]), "other steps")
     if kind in CORRECT:
+        if missing := sorted(twin.marked("passed") - job.marked("passed")):
+            victims = {each["victim"] for each in plan["strikes"]}
+            expect(victims - {"exception"}, f"an exception cost {missing}")
+            expect("may not have finished" in job.output, f"it lost {missing} in silence")
         expect(job.run() == 0 and job.outcome(plan) == twins, "it did not stay ended")
     if kind == "nan":
         expect("NaN" in job.output, "it did not report the NaN")
-        sound = max(step for step in job.status()["checkpoints"] if step <= turn)
-        job.saved(sound)
-    return code
+        job.saved(max(step for step in job.status()["checkpoints"] if step <= turn))
 
 
 def attempt(folder, seed, kinds):

@@ -3,6 +3,7 @@
 Its arguments are the plan's file and the folder for its marks. Each strike happens once.
 """
 
+import hashlib
 import json
 import os
 import signal
@@ -93,31 +94,44 @@ def is_time_to_break(step):
         sums = job.evaluate(held_out, lambda part: {"x": state["step"] - 1}, batch=3, name="x")
         return sums["x"] == 3 * turn
     return step.number == turn and (
-        kind == "break" or (kind == "guarded break" and not step.replayed)
+        kind in ("break", "exit 0") or (kind == "guarded break" and not step.replayed)
     )
+
+
+def mark_model():
+    (marks / f"ended-{hashlib.sha256(state['weights']).hexdigest()}").touch()
 
 
 data = samestep.Manifest.from_counts([211])
 with samestep.join(data, seed=1, global_batch=8, slots=4, steps=plan["steps"], state=state) as job:
     for step, total in job.map_reduce(gradient):
         strike("before the update", step.number)
+        if kind == "break before the update" and step.number == turn:
+            strike("at the break", step.number)
+            break
         update(total["grad"])
         if step.number == turn:
-            if kind == "drift" and job.rank == job.world_size - 1:
+            if kind == "drift" and job.rank == plan["odd rank"]:
                 state["ballast"][-7] += 1
             if kind == "nan":
                 state["weights"][3] = np.nan
-            if kind == "exit":
+            if kind == "exit" and not step.replayed:
                 sys.exit("the loss diverged")
+            if kind == "lonely break" and job.rank == plan["odd rank"]:
+                break
         if step.number in plan["named"] and not step.replayed:
             job.checkpoint("best")
         strike("after the update", step.number)
-        (marks / f"passed-{step.number}-{job.rank}").touch()
+        if not step.replayed:
+            (marks / f"passed-{step.number}-{job.rank}").touch()
         if is_time_to_break(step):
             strike("at the break", step.number)
+            if kind == "exit 0":
+                mark_model()
+                sys.exit(0)
             break
     strike("after the loop", None)
     if kind == "second loop":
         for _, total in job.map_reduce(gradient):
             update(total["grad"])
-    (marks / f"ended-{state['weights'].tobytes().hex()[::4]}").touch()
+    mark_model()
