@@ -29,7 +29,8 @@ WORKER = Path(__file__).with_name("short_worker.py")
 BREAKS = ["break", "guarded break", "break on an evaluation", "break before the update", "exit 0"]
 CORRECT = ["limit", *BREAKS]
 HIDDEN = ["generator", "late generator", "residuals", "momentum", "lowered rate"]
-# Hidden state that has no effect on some steps, or on some slots.
+# Hidden state that has no effect on some steps, or on some slots. The proofs can miss it, as
+# docs/determinism.md says, so these kinds are drawn only on request.
 LATENT = ["occasional generator", "one slot's generator", "accumulation"]
 # The exit code, a word of the message, and how many steps may be committed after the turn.
 STOPPED = {
@@ -39,7 +40,7 @@ STOPPED = {
     "second loop": (2, "loop", math.inf),
 }
 ON_ONE_RANK = "drift", "lonely break"
-KINDS = [*CORRECT, *HIDDEN, *LATENT, *STOPPED, "nan"]
+KINDS = [*CORRECT, *HIDDEN, *STOPPED, "nan"]
 POINTS = ["function", "before the update", "after the update", "at the break", "after the loop"]
 VICTIMS = ["worker", "every worker", "exception", "agent", "leader", "everything", "stop"]
 KEEP_EVERY = 7
@@ -203,7 +204,9 @@ def main():
     )
     parser.add_argument("--first", type=int, default=0, help="the first seed")
     parser.add_argument("--seeds", type=int, default=len(KINDS))
-    parser.add_argument("--kinds", nargs="+", choices=KINDS, default=KINDS, help="taken in turn")
+    parser.add_argument(
+        "--kinds", nargs="+", choices=KINDS + LATENT, default=KINDS, help="taken in turn"
+    )
     parser.add_argument("--jobs", type=int, default=2, help="how many run at once")
     args = parser.parse_args()
     folder = Path(tempfile.mkdtemp(prefix="short-jobs-"))

@@ -64,7 +64,7 @@ def gradient(part):
     draws = {
         "generator": True,
         "late generator": state["step"] >= turn,
-        "occasional generator": state["step"] % 5 == 4,
+        "occasional generator": state["step"] % 5 == turn % 5,
         "one slot's generator": part.slot == 0,
     }
     if draws.get(kind):

@@ -55,6 +55,7 @@ def outcome(job):
 
 def cluster(folder, floats, **options):
     job = Cluster(folder, program=PROGRAM | {"floats": floats}, **options)
+    del job.options["no_self_test"]
     (folder / "traps").rmdir()
     return closing(job)
 
