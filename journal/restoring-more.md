@@ -65,6 +65,12 @@ The first design feared that storing tied weights once would make the bytes depe
 the object's attributes afterwards, and puts the intended array where a copy landed. The same step
 replaced the special repair for optimizer state that torch rounds to the parameter's dtype.
 
+Random programs that rebind, slice, reverse and transpose three keys were then restored at every
+step. Of 400, none gave other values, but 11 later wrote other bytes than their donor, and one
+restore failed. An array that was reversed, and shared with nothing, had come back dense, and the
+stride of an axis of length 1 had counted as a difference. With those strides recorded or ignored, and
+two further rounds for arrays that began with gaps, all of 3,000 programs agree.
+
 ## Layouts
 
 A module's layout is its own children, parameters, buffers and pruned names. Parameters are known by

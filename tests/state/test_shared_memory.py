@@ -1,6 +1,7 @@
 """A worker that is restored at any step must go on as the donor does, and save the same bytes."""
 
 import random
+from functools import partial
 
 import numpy as np
 import pytest
@@ -228,6 +229,39 @@ def test_a_worker_restored_at_any_step_goes_on_like_the_donor(program):
     donor = run(program)
     for start, (saved, _) in enumerate(donor):
         assert run(program, saved, start) == donor[start:]
+
+
+def random_program(seed):
+    """It rebinds, shares, slices and updates three keys, and updates variables of its own."""
+    keys, setup = ["a", "b", "c"], random.Random(seed)
+    values = {key: np.arange(4.0).reshape(2, 2) + 0 for key in keys}
+
+    def rebind(choices):
+        source = values[choices.choice(keys)]
+        forms = [source, source.T, source[::-1], source[:1], source + 1, source.copy()]
+        values[choices.choice(keys)] = choices.choice(forms)
+
+    for _ in range(setup.randrange(3)):
+        rebind(setup)
+    variables = [values[key] for key in keys if setup.random() < 0.4]
+
+    def update(step):
+        choices = random.Random(f"{seed} {step}")
+        for _ in range(choices.randrange(3)):
+            rebind(choices)
+        for number, array in enumerate([*variables, *values.values()]):
+            array[0, -1] += 10**number
+        return [each.tolist() for each in values.values()]
+
+    return values, update
+
+
+def test_any_sharing_survives_a_restore_at_any_step():
+    for seed in range(60):
+        program = partial(random_program, seed)
+        donor = run(program)
+        for start, (saved, _) in enumerate(donor):
+            assert run(program, saved, start) == donor[start:], f"seed {seed}, step {start}"
 
 
 def test_one_array_under_two_names_is_stored_once_and_loaded_under_both():

@@ -17,7 +17,9 @@ class Place(NamedTuple):
 
 
 def place_of(array: NDArray[Any]) -> Place:
-    return Place(array.ctypes.data, array.shape, array.strides, array.dtype)
+    steps = zip(array.strides, array.shape, strict=True)
+    strides = tuple(stride if length > 1 else 0 for stride, length in steps)
+    return Place(array.ctypes.data, array.shape, strides, array.dtype)
 
 
 def overlapping(arrays: dict[Any, NDArray[Any]]) -> list[list[Any]]:
@@ -36,7 +38,7 @@ def overlapping(arrays: dict[Any, NDArray[Any]]) -> list[list[Any]]:
 
 def is_dense(array: NDArray[Any]) -> bool:
     """Whether it has no gaps and no repeats, in whatever order of axes."""
-    return array.transpose(_slowest_first(array)).flags.c_contiguous
+    return array.flags.c_contiguous or array.transpose(_slowest_first(array)).flags.c_contiguous
 
 
 def order_of(array: NDArray[Any]) -> list[int] | None:
@@ -45,4 +47,5 @@ def order_of(array: NDArray[Any]) -> list[int] | None:
 
 
 def _slowest_first(array: NDArray[Any]) -> list[int]:
-    return sorted(range(array.ndim), key=lambda axis: -array.strides[axis])
+    strides = place_of(array).strides
+    return sorted(range(array.ndim), key=lambda axis: -strides[axis])

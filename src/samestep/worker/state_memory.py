@@ -62,6 +62,11 @@ class Memory:
         arrays = views_of(sources)
         shared = {name for group in overlapping(arrays) if len(group) > 1 for name in group}
         self._orders = {name: order_of(array) for name, array in arrays.items()}
+        self._gapped = {
+            name: place_of(array)._replace(address=0)
+            for name, array in arrays.items()
+            if array.flags.writeable and not is_dense(array)
+        }
         self._homes = {
             name: _Home(sources[name], array)
             for name, array in arrays.items()
@@ -85,7 +90,7 @@ class Memory:
         everything |= {(False, name): x for name, x in arrays.items() if name not in at_home}
         for group in overlapping(everything):
             names = [name for is_home, name in group if not is_home]
-            if len(group) > 1 and names:
+            if names and (len(group) > 1 or self._has_new_gaps(names[0], arrays[names[0]])):
                 kind, base, start = self._base([everything[key] for key in group], group)
                 for name in names:
                     if (kind, base) != ("array", name):
@@ -98,9 +103,19 @@ class Memory:
             "same": {name: other for name, other in same.items() if other != name},
             "views": dict(sorted(views.items())),
             "left": {name: name in homes for name in self._homes if name not in at_home},
-            "orders": {name: x for name, x in orders.items() if x != self._orders.get(name)},
+            "orders": {
+                name: order
+                for name, order in orders.items()
+                if order != self._orders.get(name)
+                or (name in self._gapped and is_dense(arrays[name]))
+            },
         }
         return {key: value for key, value in record.items() if value}
+
+    def _has_new_gaps(self, name: str, array: NDArray[Any]) -> bool:
+        """A dense copy would not do, since strides can change the order of a sum."""
+        as_it_began = place_of(array)._replace(address=0) == self._gapped.get(name)
+        return not is_dense(array) and (name in self._homes or not as_it_began)
 
     def _base(self, arrays: list[Any], keys: list[tuple[bool, str]]) -> tuple[str, str, int]:
         """What a group of overlapping homes and arrays is measured from, and its address."""
@@ -136,13 +151,18 @@ class Memory:
         taken: dict[str, set[Place]] = {}
         for name in (name for name in saved if name not in views):
             old, places = free.get(name), taken.setdefault(groups.get(name, name), set())
-            if old is None or order_of(old) != orders.get(name):
+            needs_dense = name in bases or name in record.get("orders", {})
+            if (
+                old is None
+                or order_of(old) != orders.get(name)
+                or (needs_dense and not is_dense(old))
+            ):
                 usable = False
             elif name in self._homes and name not in left:
                 # Where version 1 stored two names, only their values tell if they have parted.
                 usable = place_of(old) not in places or same_bits(old, saved[name])
             else:
-                usable = old.flags.writeable and not places and (name not in bases or is_dense(old))
+                usable = old.flags.writeable and not places
             if old is not None and usable:
                 places.add(place_of(old))
                 targets[name] = old
