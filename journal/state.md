@@ -7,7 +7,7 @@ This is the first design. [restoring-more.md](restoring-more.md) says how modes,
 tied weights and strides came to be saved after all, and [one-rule-guard.md](one-rule-guard.md)
 what replaced the hooks on optimizers.
 
-Figures are from `python journal/experiments/state_costs.py`, on one core of a 32-core AMD EPYC
+Figures are from `python journal/experiments/state_costs.py`, which needs version 0.2.0, on one core of a 32-core AMD EPYC
 under a load of about 30. The state is a GPT of 16.4 million parameters with AdamW, 188 MiB.
 
 ## The format is safetensors, but the writer is ours
