@@ -141,3 +141,26 @@ def test_whatever_a_correct_function_holds_it_gives_the_plain_sums(shell, functi
 def test_a_named_function_that_logs_its_rank_repeats_no_part(shell):
     parts = [line.split()[-3] for line in evaluate(shell, "logged", "held out") if "part" in line]
     assert sorted(map(int, parts)) == list(range(20))
+
+
+UNLIKE_JOB = """
+import os, pathlib, samestep
+
+data = samestep.Manifest.from_counts([40])
+with samestep.join(data, seed=1, global_batch=4, state={"x": 0}) as job:
+    for step, _ in job.map_reduce(lambda part: {"count": 1}):
+        scale = 10**job.rank + step.number
+        sums = job.evaluate(data, lambda part: {"ids": part.ids.sum() * scale}, batch=3)
+        print("pass", step.number, "right" if sums["ids"] == 780 * scale else "wrong")
+        mark = pathlib.Path(f"struck-{job.rank}")
+        if step.number == 6 and not mark.exists():
+            mark.touch()
+            os.kill(os.getpid(), 9)
+"""
+
+
+def test_without_a_name_each_rank_gets_its_own_sums_in_a_replay_too(shell):
+    (shell.folder / "job.py").write_text(UNLIKE_JOB)
+    out = shell.run("run", "--dir", "run", "--workers", 3, "job.py").out
+    assert "wrong" not in out
+    assert out.count("pass 4 right") == 6

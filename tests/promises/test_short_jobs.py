@@ -41,7 +41,7 @@ def test_each_kind_under_random_strikes(tmp_path, seed):
             plan("occasional generator", 2, turn=5), id="the self-test of two workers", marks=MISSED
         ),
         pytest.param(
-            plan("accumulation", 1, ("function", 10, "worker", 0)) | {"named": [8]},
+            plan("accumulation", 1, ("function", 11, "worker", 0)) | {"named": [8]},
             id="a resume",
             marks=MISSED,
         ),
