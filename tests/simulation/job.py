@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from samestep.core import schedule
 from samestep.core.entries import Policy
 from samestep.core.errors import Exit
-from samestep.protocol import balance, healer, layout
+from samestep.protocol import balance, healer, layout, pace
 
 from . import program
 from .consensus import small_blocks
@@ -29,6 +29,7 @@ class Home:
     address: str
     workers: int
     job: int = 0
+    slowness: float = 1.0
     files: dict = field(default_factory=dict)
     full_until: float = 0.0
     reads_hang: bool = False
@@ -210,6 +211,7 @@ def shrunk(random):
     stack = ExitStack()
     stack.enter_context(small_blocks())
     stack.enter_context(patch.object(balance, "_STEPS", 1))
+    stack.enter_context(patch.multiple(pace, _WINDOW_STEPS=1, _SLOW_WINDOWS=1))
     stack.enter_context(patch.object(schedule, "BALANCED_SLICE_BYTES", 256))
     for module, name, choices in [
         (schedule, "MIN_SLICE_BYTES", [256, 512, 65536]),
@@ -242,12 +244,14 @@ def simulate(world):
             workers=[random.choice([1, 1, 2, 3]) for _ in range(machines + random.randint(0, 2))],
             policy=policy,
             steps=random.choice([5, 7, 10]),
-            slots=random.choice([None, None, 2, 7]),
+            slots=random.choice([None, None, 2, 7, 16]),
             compute_s=random.choice([0.002, 0.05, 0.2]),
             stateless=random.random() < 0.15,
         )
         job.unseeded = random.random() < 0.3 and not job.start.settings.stateless
         job.splits_grad = random.random() < 0.3
+        job.start = replace(job.start, balance=bool(job.slots) and random.random() < 0.5)
+        random.choice(list(job.homes.values())).slowness = random.choice([1, 1, 2])
         job.habits = program.Habits(
             period=random.choice([1, 1, 4]),
             breaks_at=random.choice([None, None, 1, 4, 5]),

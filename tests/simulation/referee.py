@@ -57,6 +57,7 @@ class Referee:
                 self._committed(entry)
             case View():
                 self._world.events[f"View from {entry.source.name}"] += 1
+                self._world.events["slow machine swapped"] += "stayed slow" in entry.reason
                 last = history.view.number if history.view else 0
                 require(entry.number == last + 1, f"view {entry.number} follows view {last}")
                 require(entry.start <= history.cursor, "a view starts past the cursor")

@@ -100,6 +100,7 @@ class Agent(Process):
         def lost():
             self.after(self.world.duration(1), self.member.unreachable, machine, "lost")
 
+        self.world.events["uneven counts"] += bool(self.member.standing.counts)
         self.world.events["uneven shares"] += bool(self.member.standing.shares)
         payload = None if payload is None else payload.copy()
         self.world.send(

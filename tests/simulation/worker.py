@@ -10,6 +10,7 @@ from samestep.core.messages import Findings, Task
 from samestep.core.worker_messages import (
     Admit,
     Began,
+    Claim,
     Committed,
     Contribution,
     Donate,
@@ -20,6 +21,7 @@ from samestep.core.worker_messages import (
     Leaving,
     Left,
     Result,
+    Slots,
     Waiting,
 )
 
@@ -82,6 +84,9 @@ class Worker(Process):
                     self._say(Donation(self.step), self.state)
                 case Go():
                     self._begin(message)
+                case Slots() if self.go and message.run == self.go.run:
+                    self._more = message
+                    self._resume()
                 case Result():
                     self._take(message.spec, data)
                     self._resume()
@@ -124,7 +129,8 @@ class Worker(Process):
     @property
     def _packs(self):
         """As in the library, only if no rank is idle. So a retry may pack otherwise."""
-        return self.go.assignment.slots >= self.go.assignment.world_size
+        task = self.go.assignment
+        return task.slots >= task.world_size if task.shared is None else task.all_work
 
     def _begin(self, go):
         require(go.assignment.step == self.step, f"{self.address} was told to run another step")
@@ -144,11 +150,16 @@ class Worker(Process):
     def _run(self, go):
         task, random = go.assignment, self.world.random
         if task.task is Task.RUN:
-            held = tree.cut(task.slots, task.world_size, task.rank)
+            held = []
+            for slots in self._claims(go):
+                if slots is None:
+                    yield None
+                    continue
+                held += slots
+                for key in random.sample(["seen", "grad"], 2):
+                    yield self.job.compute_s * random.random() * self.agent.home.slowness
+                    self._contribute(key, slots)
             odd = [slot for slot in held if slot % 2]
-            for key in random.sample(["seen", "grad"], 2):
-                yield self.job.compute_s * random.random()
-                self._contribute(key, held)
             if self.job.splits_grad:
                 yield from self._wait("head")
                 yield from self._wait("tail")
@@ -166,8 +177,25 @@ class Worker(Process):
             return
         self.job.referee.done(self)
         due = go.thorough or go.check or self._names or not self.step % self.job.habits.period
+        busy_us = round(self.job.compute_s * self.agent.home.slowness * 1e6)
         state = {"weights": checksum(self.state)} if due else {}
-        self._say(Done(go.run, Findings(state, (), self._names, self._proof(task)), 0, 0))
+        self._say(Done(go.run, Findings(state, (), self._names, self._proof(task)), 0, busy_us))
+
+    def _claims(self, go):
+        """Yields its slots as it gets them, and None while it waits for more."""
+        task, self._more = go.assignment, go.first
+        if go.first is None:
+            yield tree.cut(task.slots, task.world_size, task.rank)
+            return
+        while True:
+            more, self._more = self._more, None
+            yield [slot for span in more.spans for slot in range(*span)]
+            if more.last:
+                return
+            self.world.events["claim"] += 1
+            self._say(Claim(go.run, settle=self.world.random.random() < 0.1))
+            while self._more is None:
+                yield None
 
     def _proof(self, task):
         if task.task is not Task.RUN or task.proof is None:

@@ -44,6 +44,7 @@ class Start(Record, frozen=True, tag=1):
     sources: tuple[tuple[int, float, bool], ...] = ()
     code: dict[str, int] = {}  # A digest of each of the program's own files, by its name.
     values: dict[str, str] = {}  # The first plain values of the state, before any restore.
+    balance: bool = False  # Whether workers may stand in for other ranks in order to go faster.
 
 
 class Policy(Record, frozen=True):

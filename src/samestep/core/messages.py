@@ -45,6 +45,7 @@ class Standing(Record, frozen=True, tag=True):
     vouched: bool = False  # Restored workers need no witness at this step. See `proofs`.
     proof: int | None = None  # Otherwise, they and a witness hash this rank's contributions.
     restart: int | None = None  # Replace this rank's worker, for the self-test.
+    counts: tuple[int, ...] | None = None  # With `balance`, each place's slots. Empty means even.
 
 
 class Briefing(Record, frozen=True, tag=True):
@@ -96,6 +97,7 @@ class Vote(Record, frozen=True, tag=True):
     checked: bool = False  # Every one of them digested its state.
     dispute: str = ""  # How their proofs differ.
     arrivals: dict[int, list[float]] = field(default_factory=dict)  # See `balance`.
+    busy_s: dict[int, float] = field(default_factory=dict)  # By place, its slowest worker's time.
 
 
 class Stall(Record, frozen=True):
@@ -106,6 +108,7 @@ class Stall(Record, frozen=True):
     returned: tuple[int, ...]  # Ranks whose body has returned.
     exited: tuple[int, ...]  # Ranks that have left the loop.
     healing: bool
+    held: dict[int, Spans]  # Each rank's slots.
 
 
 class Saved(Record, frozen=True):

@@ -10,6 +10,7 @@ from samestep.core.evaluation import Answer, Evaluated, Grant, Wanted
 from samestep.core.meeting import Meet, Met
 from samestep.core.messages import Farewell, Findings, Task
 from samestep.core.spec import Name, Spec
+from samestep.core.tree import Span, Spans
 
 
 class Assignment(Record, frozen=True):
@@ -24,6 +25,16 @@ class Assignment(Record, frozen=True):
     pass_done: bool = False  # See `Standing`.
     last: bool = False
     proof: int | None = None  # Hash this rank's contributions, computing them if need be.
+    shared: Spans | None = None  # With `balance`, the machine's slots, which its workers claim.
+    all_work: bool = False  # With `balance`, whether every rank of the job gets a slot.
+
+
+class Slots(Record, frozen=True, tag=True):
+    """With `balance`: these slots are the worker's too."""
+
+    run: int
+    spans: Spans
+    last: bool  # It need not ask again.
 
 
 class Go(Record, frozen=True, tag=True):
@@ -33,6 +44,8 @@ class Go(Record, frozen=True, tag=True):
     assignment: Assignment
     check: bool = False  # Digest the state, even if it is not due.
     thorough: bool = False  # Also look for changes that the body makes, and for unsaved objects.
+    first: Slots | None = None  # With `balance`, the first slots,
+    likely: Span = (0, 0)  # and those that are worth reading ahead.
 
 
 class Result(Record, frozen=True, tag=True):
@@ -87,6 +100,13 @@ class Contribution(Record, frozen=True, tag=True):
     listing: bytes = b""  # If it is a pack of keys: see `packing`.
 
 
+class Claim(Record, frozen=True, tag=True):
+    """With `balance`: the worker is ready for more slots."""
+
+    run: int
+    settle: bool  # It must know all of its slots now, so it takes the rest of its own share.
+
+
 class Waiting(Record, frozen=True, tag=True):
     run: int
     name: Name
@@ -117,7 +137,7 @@ class Crashing(Record, frozen=True, tag=True):
     traceback: str = ""
 
 
-ToWorker = Go | Result | Committed | Donate | Admit | Farewell | Grant | Answer | Met
-OfRun = Contribution | Waiting | Done
+ToWorker = Go | Slots | Result | Committed | Donate | Admit | Farewell | Grant | Answer | Met
+OfRun = Contribution | Claim | Waiting | Done
 OfLoop = Began | Meet | Leaving | Left
 FromWorker = Joined | OfRun | OfLoop | Donation | Unhurried | Crashing | Wanted | Evaluated

@@ -55,7 +55,8 @@ class Agreement:
 
 def require_same(first: Start, one: str, second: Start, other: str) -> None:
     """`one` and `other` say where each program runs. Raises `Verdict` if they differ."""
-    for name, ours, theirs in _differences(first, second):
+    balance = [("balance", first.balance, second.balance)] * (first.balance != second.balance)
+    for name, ours, theirs in (*_differences(first, second), *balance):
         raise Verdict(
             Exit.USAGE,
             f"the ranks disagree on {name}: {one} has {ours!r}, and {other} has {theirs!r}",

@@ -52,7 +52,7 @@ class Attempt:
         self._outcomes: dict[Spec, Outcome] = {}
         self._undelivered: list[list[_Result]] = [[] for _ in layout.ranks]
         self._pending: set[Spec] = set()
-        self._recomputed: list[int] = []
+        self._recomputed: list[Seat] = []
         self._contributed_at = self._completed_at = 0.0
         self._team = vote_team(layout.place, len(layout.view.machines))
         self._tally = Tally(layout.view.number, step)
@@ -71,9 +71,7 @@ class Attempt:
         self.try_vote()
 
     def began(self, seat: Seat) -> None:
-        self._recomputed += (
-            s for run in self.layout.slots_by_seat[seat.index] for s in range(*run)
-        )
+        self._recomputed.append(seat)
 
     def from_body(self, seat: Seat, message: Contribution | Waiting | Done, data: Bytes) -> None:
         """The seat's run has noted the message already."""
@@ -120,6 +118,7 @@ class Attempt:
         own = Tally(self._tally.view, self.step)
         own.machines.add(self.layout.place)
         own.outcomes, own.arrivals = self._outcomes, self.exchange.arrivals
+        own.busy_s[self.layout.place] = max(each.read_us + each.compute_us for each in dones) / 1e6
         reduce_us = max(0, round((self._completed_at - self._contributed_at) * 1e6))
         try:
             for rank, done in zip(self.layout.ranks, dones, strict=True):
@@ -150,8 +149,9 @@ class Attempt:
         contributed: dict[Spec, dict[int, bool]] = {}
         awaited: dict[Name, set[int]] = {spec.name: set() for spec in self._pending}
         seats = self._crew.seats
+        held = {seat.rank: self._crew.slots_of(seat) for seat in seats}
         for rank, run in ((seat.rank, seat.run) for seat in seats if seat.run is not None):
-            slots = self.layout.slots_by_seat[rank - self.layout.ranks.start]
+            slots = held[rank]
             sent: Counter[Spec] = Counter()
             for contribution, _ in run.contributions:
                 sent.update(dict.fromkeys(_specs(contribution), len(range(*contribution.span))))
@@ -165,6 +165,7 @@ class Attempt:
             returned=tuple(seat.rank for seat in seats if seat.run and seat.run.done),
             exited=tuple(seat.rank for seat in seats if seat.exited or seat.left),
             healing=any(seat.run is None and not seat.exited for seat in seats),
+            held=held,
         )
 
     def _completed(self, spec: Spec, data: Bytes, checksum: int) -> None:
@@ -189,7 +190,8 @@ class Attempt:
         self.try_vote()
 
     def _not_reproducible(self, name: Name) -> Verdict:
-        slots = self._recomputed
+        spans = (span for seat in self._recomputed if seat.run for span in seat.run.slots)
+        slots = [slot for span in spans for slot in range(*span)]
         where = f" Slots computed again on this machine: {spell(slots)}." if slots else ""
         return Verdict(
             Exit.NOT_REPRODUCIBLE,

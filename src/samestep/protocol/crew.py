@@ -16,16 +16,21 @@ from samestep.core.evaluation import Ask
 from samestep.core.meeting import Meet
 from samestep.core.messages import Standing, Task
 from samestep.core.spec import Name
+from samestep.core.tree import Spans, joined
 from samestep.core.worker_messages import (
     Assignment,
+    Claim,
     Contribution,
     Crashing,
     Done,
     Go,
     Leaving,
+    Slots,
     Waiting,
 )
 from samestep.protocol.agreement import require_same
+from samestep.protocol.dealer import Dealer
+from samestep.protocol.layout import Layout
 from samestep.protocol.ports import Workers
 from samestep.protocol.tally import Verdict
 
@@ -40,6 +45,8 @@ class Run:
 
     number: int
     assignment: Assignment
+    slots: Spans  # With `balance`, those that it has claimed so far.
+    claiming: bool = False  # Whether it will ask for more.
     contributions: list[tuple[Contribution, Bytes]] = field(default_factory=list)
     delivered: set[Name] = field(default_factory=set)
     waiting: Name | None = None
@@ -134,6 +141,7 @@ class Crew:
         self.rewind = False  # The program failed in a pass, so all workers must go back before it.
         self._workers = workers
         self._started = False
+        self._dealer = Dealer(0)
         self._world_size = self._runs = 0
         self._deaths: Counter[tuple[int | None, int, bool]] = Counter()
 
@@ -156,7 +164,7 @@ class Crew:
         if not self.seats or not ranks:
             self.dismiss()
             self.seats = [self._spawn(index, rank) for index, rank in enumerate(ranks)]
-            self._started = True
+            self._started, self._dealer = True, Dealer(len(ranks))
             return
         trusted = continuous and view.source is not Source.FRESH
         for index, rank in enumerate(ranks):
@@ -180,13 +188,25 @@ class Crew:
             return not any(seat.needs_witness for seat in self.seats)
         return not witness or any(seat.proven for seat in self.seats)
 
-    def assign(self, step: int, standing: Standing, *, thorough: bool, witness: bool) -> list[Seat]:
+    def assign(
+        self,
+        step: int,
+        standing: Standing,
+        layout: Layout,
+        now: float,
+        *,
+        thorough: bool,
+        witness: bool,
+        fresh: bool,
+    ) -> list[Seat]:
         """Starts the body on each worker that is at this step, unless its last run still serves.
 
         With `witness`, one proven worker of this machine takes part in the standing's proof.
+        `fresh` if the attempt is only now beginning.
         """
-        started = []
         chosen = next((seat for seat in self.seats if seat.proven), None) if witness else None
+        claims = layout.counts is not None and standing.task is Task.RUN
+        due: list[tuple[Seat, Assignment]] = []
         for seat in self.seats:
             if seat.step != step or seat.exited or seat.finished:
                 continue
@@ -200,13 +220,44 @@ class Crew:
                 standing.pass_done,
                 standing.last,
                 standing.proof if seat.needs_witness or seat is chosen else None,
+                layout.own_slots if claims else None,
+                claims and layout.all_work,
             )
             if seat.run is None or not _serves(seat.run.assignment, assignment):
-                self._runs += 1
-                seat.run = Run(self._runs, assignment)
-                self._workers.send(seat.index, Go(self._runs, assignment, standing.check, thorough))
-                started.append(seat)
-        return started
+                fresh |= seat.run is not None
+                seat.run = None
+                due.append((seat, assignment))
+        if claims and fresh:
+            runs = {seat.index: seat.run for seat in self.seats if seat.run is not None}
+            closed = [index for index, run in runs.items() if not run.claiming]
+            self._dealer.deal(layout.own_slots, {at: run.slots for at, run in runs.items()}, closed)
+        for seat, assignment in due:
+            self._runs += 1
+            seat.run = Run(
+                self._runs, assignment, () if claims else layout.slots_by_seat[seat.index]
+            )
+            go = Go(self._runs, assignment, standing.check, thorough)
+            if claims:
+                likely = self._dealer.likely(seat.index)
+                go = replace(go, first=self._grant(seat, now, settle=False), likely=likely)
+            self._workers.send(seat.index, go)
+        return [seat for seat, _ in due]
+
+    def claim(self, seat: Seat, claim: Claim, now: float) -> None:
+        if seat.run is not None and seat.run.number == claim.run:
+            self._workers.send(seat.index, self._grant(seat, now, settle=claim.settle))
+
+    def slots_of(self, seat: Seat) -> Spans:
+        """All that it has claimed, or will if no other worker does."""
+        if seat.run is None or seat.run.assignment.shared is None:
+            return seat.run.slots if seat.run else ()
+        return joined((*seat.run.slots, *self._dealer.share(seat.index)))
+
+    def _grant(self, seat: Seat, now: float, *, settle: bool) -> Slots:
+        assert seat.run is not None
+        spans, last = self._dealer.claim(seat.index, now, settle=settle)
+        seat.run.slots, seat.run.claiming = joined((*seat.run.slots, *spans)), not last
+        return Slots(seat.run.number, spans, last)
 
     def dismiss(self) -> None:
         for seat in self.seats:

@@ -11,13 +11,12 @@ from collections.abc import Collection, Sequence
 from samestep.core.errors import Exit
 from samestep.core.messages import Stall
 from samestep.core.spec import KEY_LIST, Name, Spec, label, spell
-from samestep.protocol.layout import slots_by_rank
 from samestep.protocol.tally import Verdict
 
 _MAX_NAMED = 5
 
 
-def diagnose(stalls: Sequence[Stall], *, step: int, slots: int, world_size: int) -> None:
+def diagnose(stalls: Sequence[Stall], *, step: int) -> None:
     """Raises `Verdict` if the ranks' reductions can never match."""
     if any(stall.healing for stall in stalls):
         return
@@ -37,9 +36,7 @@ def diagnose(stalls: Sequence[Stall], *, step: int, slots: int, world_size: int)
     for name, variants in sorted(specs.items()):
         if len(variants) > 1:
             raise Verdict(Exit.MISMATCH, f"step {step}: {_disagreement(name, variants)}")
-    held = {
-        rank: slots_by_rank(slots, world_size, range(rank, rank + 1)) for rank in range(world_size)
-    }
+    held = {rank: slots for stall in stalls for rank, slots in stall.held.items()}
     returned = {rank for stall in stalls for rank in stall.returned}
     complaints, hopeless, coming = [], False, False
     for name, waiting in sorted(awaited.items()):

@@ -1,10 +1,11 @@
 """What a view means for one machine: its ranks, its slots, and its place in each tree."""
 
+from collections.abc import Sequence
 from itertools import accumulate
 
 from samestep.core import tree
 from samestep.core.entries import Machine, View
-from samestep.core.tree import Spans
+from samestep.core.tree import Span, Spans
 
 VOTE_FAN_IN = 32
 CHECKPOINT_COPIES = 3
@@ -36,14 +37,50 @@ def slots_by_rank(slots: int, world_size: int, ranks: range) -> Spans:
     return tree.joined([(first.start, last.stop)])
 
 
+def even_counts(slots: int, machines: Sequence[Machine]) -> tuple[int, ...]:
+    """Slots for each machine in proportion to its workers. No machine gets two that are over."""
+    world_size = sum(machine.workers for machine in machines)
+    counts = [slots * machine.workers // world_size for machine in machines]
+    over = slots - sum(counts)
+    return tuple(count + (place < over) for place, count in enumerate(counts))
+
+
+def aligned_slots(counts: Sequence[int]) -> list[Spans]:
+    """That many slots for each machine, in one whole subtree for each binary digit of its count.
+
+    A machine sends a vector for each of its subtrees, and no choice of slots could make fewer.
+    """
+    found: list[list[Span]] = [[] for _ in counts]
+    start = 0
+    for power in reversed(range(max(counts).bit_length())):
+        for spans, count in zip(found, counts, strict=True):
+            if size := count & 1 << power:
+                spans.append((start, start + size))
+                start += size
+    return [tree.joined(spans) for spans in found]
+
+
 class Layout:
-    def __init__(self, view: View, place: int, slots: int) -> None:
-        self.view, self.place, self.slots = view, place, slots
+    """`counts` is the standing's. With them, a machine's workers claim its slots as they go."""
+
+    def __init__(
+        self, view: View, place: int, slots: int, counts: tuple[int, ...] | None = None
+    ) -> None:
+        self.view, self.place, self.slots, self.counts = view, place, slots, counts
         self.world_size = view.world_size
         ranks = ranks_by_place(view)
         self.ranks = ranks[place]
-        self.slots_by_place = [slots_by_rank(slots, self.world_size, run) for run in ranks]
+        if counts is None:
+            self.slots_by_place = [slots_by_rank(slots, self.world_size, run) for run in ranks]
+        else:
+            self.slots_by_place = aligned_slots(counts or even_counts(slots, view.machines))
         self.own_slots = self.slots_by_place[place]
+        sizes = zip(self.slots_by_place, ranks, strict=True)
+        self.all_work = all(tree.size(spans) >= len(run) for spans, run in sizes)
+        # The slots that each worker may come to hold, and so whose groups' results it gets.
         self.slots_by_seat = [
-            slots_by_rank(slots, self.world_size, range(rank, rank + 1)) for rank in self.ranks
+            self.own_slots
+            if counts is not None
+            else slots_by_rank(slots, self.world_size, range(rank, rank + 1))
+            for rank in self.ranks
         ]

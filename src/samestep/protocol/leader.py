@@ -20,6 +20,7 @@ from samestep.core.entries import (
     Source,
     Start,
     StateCheck,
+    Timing,
     Trial,
     View,
 )
@@ -33,6 +34,7 @@ from samestep.protocol.diagnosis import diagnose
 from samestep.protocol.history import History
 from samestep.protocol.layout import vote_heads
 from samestep.protocol.notices import closing_words, notices
+from samestep.protocol.pace import Pace
 from samestep.protocol.ports import LeaderPort
 from samestep.protocol.recovery import latest_restore, newest_checkpoint, slow_donor
 from samestep.protocol.roll_call import RollCall
@@ -52,6 +54,7 @@ class Leader:
         )
         self._port, self._history = port, history
         self._watch, self._saving, self._balance = Watch(), Saving(history), Balance()
+        self.pace = Pace()
         self._tally = Tally(0, 0)
         self._members: dict[int, Machine] = {}
         self._exited: set[int] = set()
@@ -259,8 +262,21 @@ class Leader:
             return None
         if standing.task is Task.SKIP:
             return commit
+        if self._swap_slow_machines(view):
+            return None
         self._dispute = tally.dispute
         return proofs.trial_of(commit, tally.dispute, history, self.roster.policy) or commit
+
+    def _swap_slow_machines(self, view: View) -> bool:
+        """Every rank has voted, so none is in the loop's pass, and the others lose no work."""
+        slow = self.pace.to_swap(self._port.now() - self.roster.policy.machine_timeout_s)
+        if self._tally.dispute or self._history.trial or not slow:
+            return False
+        if leaving := self.roster.relieve(slow, view.machines):
+            self.pace.swapped(leaving)
+            addresses = ", ".join(machine.address for machine in leaving)
+            self._call_roll(f"a spare took over from {addresses}, which stayed slow")
+        return bool(leaving)
 
     def _must_save_first(self, view: View) -> bool:
         """Whether a checkpoint of this step has yet to be written, and no fault may skip it."""
@@ -363,7 +379,7 @@ class Leader:
             self._announce(replace(standing, inquire=True))
             self._tell_all()
         elif len(stalls) == len(beats):
-            diagnose(stalls, step=standing.step, slots=standing.slots, world_size=self._world)
+            diagnose(stalls, step=standing.step)
 
     # Telling the agents.
 
@@ -373,6 +389,14 @@ class Leader:
         self.roster.forgive()
         if self.standing.task is Task.RUN:
             self._proof = None
+            self.pace.learn(
+                self._tally.busy_s,
+                self._port.now() - self._opened_at,
+                (self._tally.timing or Timing()).reduce_us / 1e6,
+                self._port.now(),
+                slots=self.standing.slots,
+                balance=self._balances,
+            )
         self._balance.learn(self._tally.arrivals)
         if self._resizing and step + 1 == self._history.cursor:
             self._announce(replace(self.standing, step=step + 1))
@@ -422,6 +446,7 @@ class Leader:
             last=step == history.limit,
             vouched=vouched,
             proof=None if vouched else self._proof,
+            counts=self.pace.counts if self._balances else None,
         )
 
     def _call_roll(self, reason: str, *, resize: bool = False, planned: bool = False) -> None:
@@ -475,6 +500,7 @@ class Leader:
 
     def _choose_policy(self) -> None:
         view = self._history.view
+        self.roster.may_shrink = self._balances
         self.roster.choose_policy(view.policy if view else None, self._members)
 
     def _missed_halt(self, beat: Beat) -> Farewell | None:
@@ -498,6 +524,7 @@ class Leader:
         self._members = {machine.id: machine for machine in view.machines} if view else {}
         self._world = view.world_size if view else 0
         self._balance.seat(view.machines if view else ())
+        self.pace.seat(view)
         self._exited.clear()
         self._agreement = Agreement(self._history, self._members)
         self._resizing = self._admitting = False
@@ -506,6 +533,10 @@ class Leader:
     def _may_admit(self) -> bool:
         waiting = self.standing.task is Task.WAIT
         return self._agreement.complete and not self._admitting and not waiting
+
+    @property
+    def _balances(self) -> bool:
+        return self._history.start is not None and self._history.start.balance
 
     def _lasting(self, step: int) -> bool:
         every = self.roster.policy.keep_every

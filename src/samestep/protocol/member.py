@@ -34,6 +34,7 @@ from samestep.core.messages import (
 from samestep.core.spec import Name
 from samestep.core.worker_messages import (
     Began,
+    Claim,
     Committed,
     Contribution,
     Crashing,
@@ -299,14 +300,23 @@ class Member:
         if standing.admit and not self.crew.can_prove(standing, witness=witness):
             self._abort("a restored worker has no witness")
             return
-        if self._plans is None or self._plans.layout.slots != standing.slots:
-            self._plans = Plans(Layout(view, place, standing.slots))
+        wanted = standing.slots, standing.counts
+        if self._plans is None or (self._plans.layout.slots, self._plans.layout.counts) != wanted:
+            self._plans = Plans(Layout(view, place, *wanted))
         plans, attempt = self._plans, self._attempt
         if attempt is None:
             plans.share_out(standing.shares)
             attempt = Attempt(self._port, self.crew, plans, self.step, self._earlier, self.fail)
         thorough = standing.save or self.step - view.start < FULLY_CHECKED_STEPS
-        for seat in self.crew.assign(self.step, standing, thorough=thorough, witness=witness):
+        for seat in self.crew.assign(
+            self.step,
+            standing,
+            plans.layout,
+            self._port.now(),
+            thorough=thorough,
+            witness=witness,
+            fresh=self._attempt is None,
+        ):
             attempt.began(seat)
         if self._attempt is None:
             self._attempt = attempt
@@ -378,6 +388,8 @@ class Member:
             case Contribution() | Waiting() | Done():
                 if seat.run is not None and seat.run.note(message, data) and self._attempt:
                     self._attempt.from_body(seat, message, data)
+            case Claim():
+                self.crew.claim(seat, message, self._port.now())
             case Meet():
                 self._meetings.arrive(seat, message)
             case Began():

@@ -6,6 +6,7 @@ A wrong guess costs time and nothing else, since an evicted agent is fenced by t
 
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from itertools import takewhile
 
 from samestep.core.entries import Machine, Policy
 from samestep.core.messages import Beat
@@ -23,6 +24,9 @@ class Roster:
         self._began_at = self._arrival_at = self._now = now
         self._bad_links: Counter[frozenset[int]] = Counter()
         self._failed_attempts = 0
+        self.may_shrink = False  # Whether the program balances, so survivors cover for the lost.
+        self._slow: set[int] = set()  # Agents that gave, or are to give, their place to a spare.
+        self._leaving: set[int] = set()
         self._benched_at: dict[int, float] = {}  # Agents that were dropped for their bad links.
 
     def hear(self, beat: Beat, now: float) -> bool:
@@ -82,14 +86,17 @@ class Roster:
         taken = {machine.id for machine in members}
         blame = self._blame() + Counter(self._benched_at.keys())
         free = (beat.machine for agent, beat in self.beats.items() if agent not in taken)
-        return sorted(free, key=lambda each: (blame[each.id], len(each.home), each.home))
+        return sorted(
+            free,
+            key=lambda each: (blame[each.id], each.id in self._slow, len(each.home), each.home),
+        )
 
     def should_resize(self, members: Sequence[Machine], wanted: int) -> bool:
         if wanted <= len(members):
             return wanted < len(members)
         benched = self._benched_at.keys() - {machine.id for machine in members}
         available = len(self.beats.keys() - benched)
-        elastic = self.policy.min_machines is not None and self._quiet
+        elastic = (self.policy.min_machines is not None or self.may_shrink) and self._quiet
         return available >= wanted or (elastic and available > len(members))
 
     def staff(
@@ -101,11 +108,24 @@ class Roster:
         """
         suspect = self._suspect()
         if suspect is not None:
-            without = self._fill(members, wanted, resize, suspect)
+            without = self._fill(members, wanted, resize, {suspect})
             if not isinstance(without, str):
                 self._benched_at[suspect] = self._now
                 return without
-        return self._fill(members, wanted, resize, None)
+        if self._leaving:
+            without = self._fill(members, wanted, resize, self._leaving)
+            if not isinstance(without, str) and len(without) >= len(members):
+                return without
+        return self._fill(members, wanted, resize, set())
+
+    def relieve(self, slow: Sequence[Machine], members: Sequence[Machine]) -> list[Machine]:
+        """The slow members whose places will go to spares of their size in the next view."""
+        spares = [each for each in self.spares(members) if each.id not in self._slow]
+        pairs = zip(slow, spares, strict=False)
+        leaving = [old for old, _ in takewhile(lambda p: p[0].workers == p[1].workers, pairs)]
+        self._leaving = {machine.id for machine in leaving}
+        self._slow |= self._leaving
+        return leaving
 
     def count_bad_links(self) -> None:
         """Counts the links that failed in the last attempt although both ends are alive."""
@@ -120,6 +140,7 @@ class Roster:
 
     def forgive(self) -> None:
         self._bad_links.clear()
+        self._leaving = set()
         self._failed_attempts = 0
 
     @property
@@ -145,13 +166,14 @@ class Roster:
         return ranked[0] if ranked and self._failed_attempts >= 2 else None
 
     def _fill(
-        self, members: Sequence[Machine], wanted: int, resize: bool, suspect: int | None
+        self, members: Sequence[Machine], wanted: int, resize: bool, left_out: set[int]
     ) -> tuple[Machine, ...] | str:
-        staying = {each.id for each in members if each.id in self.beats and each.id != suspect}
-        spares = [each for each in self.spares(members) if each.id != suspect]
+        staying = {each.id for each in members if each.id in self.beats} - left_out
+        spares = [each for each in self.spares(members) if each.id not in left_out]
         available = len(staying) + len(spares)
         goal = len(members) if staying and not resize else wanted
-        floor = min(wanted, self.policy.min_machines or wanted, len(members) if staying else wanted)
+        least = self.policy.min_machines or (1 if self.may_shrink and staying else wanted)
+        floor = min(wanted, least, len(members) if staying else wanted)
         if available < floor or (available < goal and not staying and not self._quiet):
             return f"{goal - available} more of {goal} machines"
         places: list[Machine] = []

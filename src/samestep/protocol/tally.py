@@ -26,6 +26,7 @@ class Tally:
         self.dispute = ""
         self.timing: Timing | None = None
         self.arrivals: dict[int, list[float]] = {}
+        self.busy_s: dict[int, float] = {}
         self._ranks: dict[str, int] = {}
 
     def add(self, vote: Vote) -> None:
@@ -43,6 +44,7 @@ class Tally:
                 )
         self.machines.update(vote.machines)
         self.arrivals.update(vote.arrivals)
+        self.busy_s.update(vote.busy_s)
         self.checked &= vote.checked
         self.dispute = self.dispute or vote.dispute
         self.timing = _slower(self.timing, vote.timing) if self.timing else vote.timing
@@ -66,6 +68,7 @@ class Tally:
             self.checked,
             self.dispute,
             self.arrivals,
+            self.busy_s,
         )
 
     def _merge(self, theirs: Findings, ranks: dict[str, int]) -> None:

@@ -36,12 +36,16 @@ def join(
     epochs: int | None = None,
     steps: int | None = None,
     slots: int | None = None,
+    balance: bool = False,
 ) -> "Job":
     """Joins the job, and returns once `state` has been restored, in place, to the current step's.
 
     The job ends after `epochs` or `steps`, whichever comes first, or after one epoch. With `slots`
-    fixed, the result is the same at every world size.
+    fixed, the result is the same at every world size, and with `balance` workers that are free
+    also stand in for those that are slow.
     """
+    if balance and slots is None:
+        raise UsageError("balance needs slots: a few for each worker, so that some can move")
     corpus = manifest if isinstance(manifest, Manifest) else Manifest.load(manifest)
     order = Order(corpus, seed=seed, global_batch=global_batch, slots=slots)
     if (order.slots or 0) > MAX_SLOTS or not -(2**63) <= order.seed < 2**64:
@@ -64,6 +68,7 @@ def join(
         sources,
         own_code(),
         plain_values(kept.values),
+        bool(balance),
     )
     return Job(link, start, order, Feed(corpus, order), kept)
 

@@ -175,9 +175,10 @@ class Loop:
             audit.look()
         if go.assignment.task is Task.RUN:
             rank = self._rank_to_prove(run)
-            run.work = {_RAISED: 0} if rank == step.rank else None
+            own = rank == step.rank and go.first is None
+            run.work = {_RAISED: 0} if own else None
             value = self._run_body(body, step, run)
-            if rank is not None and rank != step.rank:
+            if rank is not None and not own:
                 run.work = self._stand_in(body, run, rank)
         now = None
         if go.thorough or go.check or audit.due(step.number):
@@ -185,7 +186,7 @@ class Loop:
             why = "A body may run twice"
             now = audit.require_unchanged("the body", why) if go.thorough else audit.look()
         busy_s = time.perf_counter() - self._resumed_at - link.waited_s
-        has_records = any(slot < self._order.size(step.number) for slot in run.held[:1])
+        has_records = any(start < self._order.size(step.number) for start, _ in run.held.spans[:1])
         computed = go.assignment.task is Task.RUN and has_records
         run.finish(audit.findings(now, run.work, computed=computed), busy_s)
         link.step_took(time.perf_counter() - self._resumed_at)
@@ -193,12 +194,12 @@ class Loop:
         return value
 
     def _run_body(self, body: Body, step: Step, run: Run) -> Any:
-        self._feed.expect(step.number, run.held, step.slots)
+        self._feed.expect(step.number, run.held.likely, step.slots)
         try:
             return body(step, run)
         except Exception as error:
             slot = step.parts.seeded_slot
-            for each in [slot] if slot >= 0 else run.held[:8]:
+            for each in [slot] if slot >= 0 else run.held.slots[:8]:
                 ids = self._order.slot_ids(step.number, each, step.slots)
                 listed = np.array2string(ids, separator=", ", threshold=1000, max_line_width=10**9)
                 error.add_note(f"at step {step.number}, slot {each} has the record ids {listed}")
@@ -209,6 +210,8 @@ class Loop:
         task = run.assignment
         if task.proof is None:
             return None
+        if task.shared is not None:
+            return 0
         slots = cut(task.slots, task.world_size, task.proof)
         return task.proof if slots and slots.start < self._order.size(task.step) else 0
 

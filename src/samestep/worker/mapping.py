@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Callable, Mapping
+from itertools import count, takewhile
 from typing import Any
 
 import numpy as np
@@ -9,7 +10,6 @@ import numpy as np
 from samestep.core.errors import UsageError
 from samestep.core.order import Order
 from samestep.core.spec import KEY_LIST
-from samestep.core.tree import cut
 from samestep.worker.run import Run
 from samestep.worker.step import Part, Step, name_of
 
@@ -22,9 +22,11 @@ def map_slots(
     Empty slots come last, so leaving them out of the tree is the same as adding nothing.
     """
     filled = range(min(step.slots, order.size(step.number)))
-    all_ranks_work = cut(step.slots, step.world_size, step.world_size - 1).start in filled
+    all_ranks_work = run.held.all_ranks_in(filled)
     keys: list[str] | None = None
-    for index, slot in enumerate(range(run.held.start, min(run.held.stop, filled.stop))):
+    for index in takewhile(run.has_slot, count()):
+        if (slot := run.held.slots[index]) not in filled:
+            continue
         keys = _contribute(run, slot, function(step.parts[index]), filled)
         if slot == 0 and not all_ranks_work:
             listing = np.frombuffer(json.dumps(keys).encode(), np.uint8)

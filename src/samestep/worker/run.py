@@ -6,7 +6,7 @@ The body may call from several threads, and they take turns: copies and sums rel
 import math
 import threading
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -18,10 +18,20 @@ from samestep.core.errors import UsageError
 from samestep.core.messages import Findings
 from samestep.core.packing import Pack
 from samestep.core.spec import Name, Op, Spec, label
-from samestep.core.tree import Span, cut
-from samestep.core.worker_messages import Committed, Contribution, Done, Go, Result, Waiting
+from samestep.core.tree import Span
+from samestep.core.worker_messages import (
+    Claim,
+    Committed,
+    Contribution,
+    Done,
+    Go,
+    Result,
+    Slots,
+    Waiting,
+)
 from samestep.transport import memory
 from samestep.transport.memory import Bytes
+from samestep.worker.holding import Holding
 from samestep.worker.packer import SMALL_BYTES, Packer, unpack
 from samestep.worker.session import Abandoned, Session
 from samestep.worker.state_digest import array_digest
@@ -47,15 +57,14 @@ def dtype_name(name: Name, array: NDArray[Any]) -> str:
 
 class Run:
     def __init__(self, session: Session, go: Go) -> None:
-        self.assignment = assignment = go.assignment
-        self.held = cut(assignment.slots, assignment.world_size, assignment.rank)
+        self.assignment = go.assignment
+        self.held = Holding(go)
         self.open = True
         self.read_s = 0.0
         self.work: dict[str, int] | None = None  # If set, it gathers a digest of each key.
         self._session, self._number = session, go.run
         self._turn = threading.RLock()
         self._abandoned = self._more_results = False
-        self._last_rank = cut(assignment.slots, assignment.world_size, assignment.world_size - 1)
         self._packer = Packer(session.pool)
         self._packs: dict[Name, Pack] = {}
         self._first_packs: dict[int, Spec] = {}  # By number.
@@ -65,6 +74,18 @@ class Run:
         self._given: defaultdict[Name, set[int]] = defaultdict(set)  # The slots, by key.
         self._buffers: dict[tuple[int, int], Bytes] = {}  # By address and size.
         self._results: dict[Name, tuple[NDArray[Any], bool]] = {}  # And if it is a tensor.
+
+    def has_slot(self, index: int) -> bool:
+        """Whether the rank gets as many slots as that. With `balance`, it asks for more."""
+        while index >= len(self.held.slots) and not self.held.complete:
+            self._claim(settle=False)
+        return index < len(self.held.slots)
+
+    def all_slots(self) -> Sequence[int]:
+        """With `balance`, the rank settles for its own share."""
+        if not self.held.complete:
+            self._claim(settle=True)
+        return self.held.slots
 
     def buffer(self, shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[Any]:
         with self._turn:
@@ -109,7 +130,7 @@ class Run:
             self._hash(slot, name, array)
             tensor = array is not value and is_tensor(value)
             # All ranks must choose alike, and one that contributes nothing could not read a pack.
-            from_all = not members and self._last_rank.start in leaves
+            from_all = not members and self.held.all_ranks_in(leaves)
             if 0 < size < SMALL_BYTES and op in OPS and from_all:
                 field = name[1], array.shape, tensor
                 self._packer.add(slot, (op, dtype, len(leaves)), field, array)
@@ -160,6 +181,19 @@ class Run:
         self._sums, self._buffers, self._results = {}, {}, {}
         self._packer = Packer(self._session.pool)
 
+    def _claim(self, *, settle: bool) -> None:
+        with self._turn:
+            if self.held.complete:
+                return  # Another thread has had the last answer meanwhile.
+            self._check_open()
+            self._session.queue(Claim(self._number, settle))
+            while not (isinstance(more := self._receive(), Slots) and more.run == self._number):
+                pass
+            self.held.add(more)
+            for variants in self._sums.values():
+                for spec, sums in variants.items():
+                    sums.expect(spec.leaves_of(more.spans))
+
     def _hash(self, slot: int, name: Name, array: NDArray[Any]) -> None:
         if self.work is not None:  # A sum, so that the order of the calls does not matter.
             key, digest = label(name), digest_of((slot, array_digest(array)))
@@ -189,7 +223,7 @@ class Run:
             def send(span: Span, data: Bytes) -> None:
                 session.queue(Contribution(number, spec, span, listing), data)
 
-            own = spec.leaves_of(((self.held.start, self.held.stop),))
+            own = spec.leaves_of(self.held.spans)
             variants[spec] = Subtrees(spec, own, session.pool, send)
         return variants[spec]
 

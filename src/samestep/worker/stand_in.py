@@ -8,7 +8,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from samestep.core.spec import Name, Op
-from samestep.core.worker_messages import Go
+from samestep.core.worker_messages import Go, Slots
 from samestep.worker.run import Run
 from samestep.worker.session import Session
 from samestep.worker.tensors import as_array
@@ -19,10 +19,14 @@ class OutOfReach(BaseException):
 
 
 class StandIn(Run):
-    """It reads the results of `real`, this worker's own run of the same step."""
+    """It reads the results of `real`, this worker's own run of the same step.
+
+    With `balance`, no rank's slots are fixed, so it computes slot 0.
+    """
 
     def __init__(self, session: Session, real: Run, rank: int) -> None:
-        super().__init__(session, Go(0, replace(real.assignment, rank=rank)))
+        first = None if real.assignment.shared is None else Slots(0, ((0, 1),), last=True)
+        super().__init__(session, Go(0, replace(real.assignment, rank=rank), first=first))
         self.work: dict[str, int] = {}
         self._real = real
         self._reachable = {""}  # The names of groups.
@@ -37,8 +41,8 @@ class StandIn(Run):
         leaves: range,
     ) -> None:
         with self._turn:
-            own, array = self._real.held, as_array(value)
-            if any(max(start, own.start) < min(stop, own.stop) for start, stop in members):
+            own, array = self._real.held.spans, as_array(value)
+            if any(max(a[0], b[0]) < min(a[1], b[1]) for a in own for b in members):
                 self._reachable.add(name[0])
             self._hash(slot, name, array)
             self._buffers.pop((array.ctypes.data, array.nbytes), None)

@@ -4,6 +4,7 @@ import operator
 import time
 from collections.abc import Iterator, Sequence
 from functools import cached_property
+from itertools import count, takewhile
 from typing import Any, overload
 
 import numpy as np
@@ -46,7 +47,7 @@ class Step:
     def result(self, key: str, *, group: Group | None = None) -> Any:
         """Waits for a reduction. An array is read-only, and a tensor is this rank's own copy."""
         name = name_of(key, group)
-        if group is not None and not any(slot in group for slot in self._run.held):
+        if group is not None and not any(slot in group for slot in self._run.all_slots()):
             raise UsageError(
                 f"rank {self.rank} holds no slot of group {group.name!r}, so it gets no {key!r}"
             )
@@ -62,7 +63,7 @@ class Parts(Sequence["Part"]):
         self._run, self._seed, self._feed = run, seed, feed
 
     def __len__(self) -> int:
-        return len(self._run.held)
+        return len(self._run.all_slots())
 
     @overload
     def __getitem__(self, index: int) -> "Part": ...
@@ -71,12 +72,13 @@ class Parts(Sequence["Part"]):
     def __getitem__(self, index: int | slice) -> "Part | list[Part]":
         if isinstance(index, slice):
             return [self[each] for each in range(len(self))[index]]
-        slot = self._run.held[index]
+        known = self._run.held.slots
+        slot = (known if 0 <= index < len(known) else self._run.all_slots())[index]
         self.seed_for(slot)
         return Part(self, self._run, self._feed, slot)
 
     def __iter__(self) -> Iterator["Part"]:
-        for index in range(len(self)):
+        for index in takewhile(self._run.has_slot, count()):
             yield self[index]
         self.seed_for(AFTER_PARTS)
 

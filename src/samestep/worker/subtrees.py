@@ -33,8 +33,12 @@ class Subtrees:
     ) -> None:
         self._spec, self._pool, self._send = spec, pool, send
         self._dtype = arithmetic.DTYPES[spec.dtype]
-        self._final = tree.cover_all(own, spec.leaves)
+        self._final = set(tree.cover_all(own, spec.leaves))
         self._waiting: list[_Node] = []
+
+    def expect(self, more: Spans) -> None:
+        """The worker has been given these leaves too."""
+        self._final.update(tree.cover_all(more, self._spec.leaves))
 
     def add(self, leaf: int, array: NDArray[Any], frozen: Bytes | None) -> None:
         """`frozen` is the array's bytes, if they are in shared memory and can no longer change."""

@@ -1,0 +1,159 @@
+"""Which machines hold the job up, and what the leader does about them. It cannot change a bit.
+
+A machine that stays slow changes places with a spare. With `balance`, it first gives slots to the
+others. Each further subtree that a machine holds is one more vector for it to send, and how its
+time grows with its slots depends on its cores. So new counts are tried, and kept only if they pay.
+"""
+
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core import tree
+from samestep.core.entries import Machine, View
+from samestep.protocol.layout import even_counts, ranks_by_place
+
+Times = NDArray[np.float64]
+
+_WINDOW_STEPS = 5  # Their median ignores the odd step, such as a checkpoint's.
+_SLOW = 1.25  # Times the usual machine's time for the same work.
+_LEAST_COST = 0.1  # Of a step, and in seconds, for a machine to count as slow.
+_LEAST_COST_S = 0.01
+_SLOW_WINDOWS = 3
+_MOST_SWAPS = 2  # For one place. If its machines stay slow, the cause is its ranks' work.
+_LEAST_GAIN = 0.03  # Of a step, for new counts to be tried or kept.
+_LONGEST_REST = 64  # Windows.
+_MOST_CHOICES = 1 << 18
+
+
+class Slow(NamedTuple):
+    machine: Machine
+    cost_s: float  # How much longer it works in each step than it would at the usual speed.
+    since: float
+    windows: int
+
+
+class Pace:
+    def __init__(self) -> None:
+        self.counts: tuple[int, ...] = ()  # By place. Empty means even.
+        self.slow: dict[int, Slow] = {}  # By place.
+        self._view: View | None = None
+        self._busy: list[list[float]] = []
+        self._steps: list[tuple[float, float]] = []  # Each one's time, and its exchange's.
+        self._before: tuple[tuple[int, ...], float] | None = None  # The counts and time to beat.
+        self._rest, self._next_rest = 0, 2
+        self._swaps: Counter[int] = Counter()
+
+    def seat(self, view: View | None) -> None:
+        if not (view and self._view and view.machines == self._view.machines):
+            self.counts, self.slow, self._before = (), {}, None
+            self._rest, self._next_rest = 0, 2
+        self._view, self._busy, self._steps = view, [], []
+
+    def learn(
+        self,
+        busy_s: Mapping[int, float],
+        step_s: float,
+        exchange_s: float,
+        now: float,
+        *,
+        slots: int,
+        balance: bool,
+    ) -> None:
+        """Call only between steps, since all machines must lay an attempt out alike."""
+        view = self._view
+        if view is None or not 1 < len(view.machines) == len(busy_s):
+            return
+        self._busy.append([busy_s[place] for place in range(len(busy_s))])
+        self._steps.append((step_s, exchange_s))
+        if len(self._busy) < _WINDOW_STEPS:
+            return
+        busy, (step_s, exchange_s) = np.median(self._busy, axis=0), np.median(self._steps, axis=0)
+        self._busy, self._steps = [], []
+        counts = self.counts or even_counts(slots, view.machines)
+        if balance:
+            loads = np.array(counts) / [machine.workers for machine in view.machines]
+        else:
+            firsts = (ranks[0] for ranks in ranks_by_place(view))
+            loads = np.array(
+                [len(tree.cut(slots, view.world_size, rank)) for rank in firsts], float
+            )
+        self._note_slow(view.machines, busy, loads, step_s, now)
+        if balance and min(counts):
+            self._rebalance(counts, busy, step_s, exchange_s / 2)
+
+    def to_swap(self, since: float) -> list[Machine]:
+        """Those that have been slow from `since` on, the slowest first."""
+        stayed = [
+            slow
+            for place, slow in self.slow.items()
+            if slow.since <= since
+            and slow.windows >= _SLOW_WINDOWS
+            and self._swaps[place] < _MOST_SWAPS
+        ]
+        return [slow.machine for slow in sorted(stayed, key=lambda slow: -slow.cost_s)]
+
+    def swapped(self, machines: Sequence[Machine]) -> None:
+        places = [place for place, slow in self.slow.items() if slow.machine in machines]
+        self._swaps.update(places)
+        self.slow = {place: slow for place, slow in self.slow.items() if place not in places}
+
+    def _note_slow(
+        self, machines: Sequence[Machine], busy: Times, loads: Times, step_s: float, now: float
+    ) -> None:
+        working = loads > 0
+        usual = loads * np.quantile(busy[working] / loads[working], 0.5, method="lower")
+        costs, least = busy - usual, max(_LEAST_COST * step_s, _LEAST_COST_S)
+        old, self.slow = self.slow, {}
+        for place in np.flatnonzero(working & (busy > _SLOW * usual) & (costs > least)).tolist():
+            since, windows = (old[place].since, old[place].windows) if place in old else (now, 0)
+            self.slow[place] = Slow(machines[place], float(costs[place]), since, windows + 1)
+
+    def _rebalance(
+        self, counts: tuple[int, ...], busy: Times, step_s: float, send_s: float
+    ) -> None:
+        before, self._before = self._before, None
+        if before is not None and step_s > (1 - _LEAST_GAIN) * before[1]:
+            self.counts, self._rest = before[0], self._next_rest
+            self._next_rest = min(2 * self._next_rest, _LONGEST_REST)
+        elif self._rest:
+            self._rest -= 1
+        else:
+            slot_s, now = np.maximum(busy, 1e-6) / counts, np.array(counts)
+            best = best_counts(slot_s, send_s, sum(counts))
+            if best is not None:
+                gain_s = _times(slot_s, send_s, now).max() - _times(slot_s, send_s, best).max()
+                if gain_s > _LEAST_GAIN * step_s:
+                    self._before, self.counts = (self.counts, step_s), tuple(best.tolist())
+
+
+def best_counts(slot_s: Times, send_s: float, slots: int) -> NDArray[np.int64] | None:
+    """At least one slot for each machine, so that the last would end as early as it can.
+
+    None if there are too many choices to weigh between two steps.
+    """
+    machines = len(slot_s)
+    unit = min(slots & -slots, 1 << max((slots // machines // 16).bit_length() - 1, 0))
+    choices = np.arange(unit, min(slots, 4 * -(-slots // machines)) + 1, unit)
+    if len(choices) * machines > _MOST_CHOICES:
+        return None
+    times = _times(slot_s[:, None], send_s, choices[None, :])
+
+    def most_within(limit_s: float) -> NDArray[np.int64]:
+        return np.asarray(np.where(times <= limit_s, choices, unit).max(axis=1))
+
+    limits = np.unique(times)
+    enough = bisect_left(limits, slots, key=lambda limit_s: int(most_within(limit_s).sum()))
+    counts = most_within(limits[min(enough, len(limits) - 1)])
+    while counts.sum() > slots:  # Take each back where that saves the most.
+        fewer = np.where(counts > unit, _times(slot_s, send_s, counts - unit), np.inf)
+        counts[np.argmin(fewer - _times(slot_s, send_s, counts))] -= unit
+    return counts if counts.sum() == slots else None
+
+
+def _times(slot_s: Times, send_s: float, counts: NDArray[np.int64]) -> Times:
+    return np.asarray(slot_s * counts + send_s * (np.bitwise_count(counts) - 1.0))

@@ -1,0 +1,90 @@
+"""Slow workers and machines give their work away, and no bit changes."""
+
+import os
+import re
+import signal
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+PROGRAM = Path(__file__).with_name("programs") / "uneven.py"
+slow = pytest.mark.slow
+
+
+def start(shell, machines, workers, *arguments, options=(), folder=None):
+    layout = "--machines", machines, "--workers", workers, "--coordinators", 1, *options
+    folder = folder or f"run-{len(shell.commands)}"
+    return shell.start("run", "--dir", folder, *layout, PROGRAM, *arguments)
+
+
+def digest(command):
+    return command.ends_with(0).out.split()[-1]
+
+
+def slots_by_rank(command, step):
+    return Counter(map(int, re.findall(rf"\[rank (\d+)\] computed {step} ", command.out)))
+
+
+@pytest.mark.parametrize("form", ["map_reduce", "rounds", pytest.param("listed", marks=slow)])
+@pytest.mark.parametrize("machines", [1, pytest.param(3, marks=slow)])
+def test_balance_changes_no_bit_through_a_kill(shell, form, machines):
+    balanced = start(shell, machines, 3, form, "--balance", "--slow", 1, "--die-at", 7)
+    assert digest(balanced) == digest(start(shell, 1, 2, form))
+    assert (shell.folder / "died").exists()
+
+
+def test_a_slow_worker_computes_fewer_slots_only_with_balance(shell):
+    fixed, balanced = (start(shell, 1, 3, "rounds", "--slow", 1, *on) for on in ([], ["--balance"]))
+    assert digest(fixed) == digest(balanced)
+    assert slots_by_rank(fixed, 9) == {0: 8, 1: 8, 2: 8}
+    assert slots_by_rank(balanced, 9)[1] < 8
+    assert slots_by_rank(balanced, 9).total() == 24
+
+
+@slow
+def test_a_slow_machine_gives_slots_to_the_others(shell):
+    arguments = "map_reduce", "--steps", 40
+    balanced = start(shell, 3, 1, *arguments, "--balance", "--slow", "agent-1")
+    assert digest(balanced) == digest(start(shell, 1, 2, *arguments))
+    assert slots_by_rank(balanced, 38)[1] < 8
+
+
+@slow
+def test_survivors_cover_a_lost_machine_evenly_and_it_comes_back(shell):
+    arguments = "map_reduce", "--steps", 150
+    job = start(
+        shell, 4, 2, *arguments, "--balance", options=["--machine-timeout", 2], folder="run"
+    )
+    lost = shell.status_when(lambda now: now.committed_steps > 5).agents[0].pid
+    os.kill(lost, signal.SIGSTOP)
+    shrunk = shell.status_when(lambda now: now.machines == 3).committed_steps
+    shell.status_when(lambda now: now.committed_steps > shrunk + 3)
+    os.kill(lost, signal.SIGCONT)
+    shell.status_when(lambda now: now.machines == 4)
+    assert digest(job) == digest(start(shell, 1, 4, *arguments))
+    step = next(each for each in (shrunk + 2, shrunk + 3) if each % 6 != 5)  # Not a short one.
+    counts = slots_by_rank(job, step)
+    assert [counts[rank] + counts[rank + 1] for rank in (0, 2, 4)] == [8, 8, 8]
+
+
+@slow
+def test_a_machine_that_stays_slow_changes_places_with_a_spare(shell):
+    arguments, options = ("map_reduce", "--steps", 60), ["--machine-timeout", 2, "--spares", 1]
+    job = start(shell, 3, 1, *arguments, "--slow", "agent-1", options=options, folder="run")
+    before = shell.status_when(lambda now: now.slow_machines)
+    ((address, cost_s),) = before.slow_machines
+    assert (cost_s > 0, address) == (
+        True,
+        next(a for a in before.agents if "-1" in a.home[-2:]).address,
+    )
+    after = shell.status_when(lambda now: now.faults)
+    assert after.faults[0].reason == f"a spare took over from {address}, which stayed slow"
+    assert [agent.address for agent in after.agents if agent.spare] == [address]
+    assert digest(job) == digest(start(shell, 1, 4, *arguments))
+
+
+@slow
+def test_a_body_that_leaves_slots_unclaimed_is_stopped(shell):
+    error = start(shell, 1, 2, "unfinished", "--balance").ends_with(3).err
+    assert "not from every slot" in error
