@@ -26,6 +26,7 @@ from samestep.protocol.history import History
 from samestep.protocol.leader import Leader
 
 _PHASES = "read", "compute", "wait", "reduce", "commit"
+_MOST_SLOW = 5
 _HALTED: dict[Exit, State] = {Exit.FINISHED: "finished", Exit.STOPPED: "stopped"}
 
 
@@ -92,6 +93,8 @@ def _live(history: History, leader: Leader, request: StatusRequest) -> Status:
         else:
             status.state = "replaying" if standing.replayed else "running"
             status.step = standing.step
+    slow = sorted(leader.pace.slow.values(), key=lambda each: -each.cost_s)
+    status.slow_machines = [(each.machine.address, each.cost_s) for each in slow[:_MOST_SLOW]]
     placed = {machine.id for machine in machines}
     for id_, beat in beats.items():
         it = beat.machine

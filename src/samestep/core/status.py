@@ -68,6 +68,7 @@ class Status(Struct, kw_only=True):
     steps_per_s: float | None
     step_time_s: dict[str, float]  # The mean of each phase over recent steps.
     slowest_ranks: list[tuple[int, int]]  # With the number of recent steps in which each was.
+    slow_machines: list[tuple[str, float]] = []  # Each one's address, and its extra seconds a step.
     scalars: dict[str, int | float]  # The last step's.
     checkpoints: list[int]
     named: dict[str, int] = {}  # The step of each checkpoint that the program has named.

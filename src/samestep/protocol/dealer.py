@@ -13,6 +13,9 @@ from samestep.core.spec import runs
 from samestep.core.tree import Span, Spans
 
 _MEMORY = 0.8  # The weight of a worker's past speed, against that of its latest slots.
+_BLOCK = (
+    1 / 2
+)  # The most that one claim takes, of what the worker can expect to do in the time left.
 _SLOW = 1.5  # A worker whose slots take this many times the usual may be told to stop early.
 
 
@@ -84,9 +87,9 @@ class Dealer:
         return self._cost(seat) > max(_SLOW * usual_s, left / sum(rates) + usual_s)
 
     def _take_block(self, seat: int) -> list[int]:
-        """A whole subtree, of at most half of what the seat can expect to do in the time left."""
+        """A whole subtree, from its own share or else from the one that would take longest."""
         rate = sum(1 / self._cost(each) for each in self._open | {seat})
-        most = max(int(sum(map(len, self._shares)) / self._cost(seat) / rate / 2), 1)
+        most = max(int(sum(map(len, self._shares)) / self._cost(seat) / rate * _BLOCK), 1)
         if own := self._shares[seat]:
             size = 1
             while 2 * size <= min(most, len(own)) and _is_subtree(

@@ -6,7 +6,7 @@ time grows with its slots depends on its cores. So new counts are tried, and kep
 """
 
 from bisect import bisect_left
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -44,6 +44,7 @@ class Pace:
         self._view: View | None = None
         self._busy: list[list[float]] = []
         self._steps: list[tuple[float, float]] = []  # Each one's time, and its exchange's.
+        self._slot_s: deque[Times] = deque(maxlen=4 * _WINDOW_STEPS)  # Each step's, by place.
         self._before: tuple[tuple[int, ...], float] | None = None  # The counts and time to beat.
         self._rest, self._next_rest = 0, 2
         self._swaps: Counter[int] = Counter()
@@ -52,6 +53,7 @@ class Pace:
         if not (view and self._view and view.machines == self._view.machines):
             self.counts, self.slow, self._before = (), {}, None
             self._rest, self._next_rest = 0, 2
+            self._slot_s.clear()
         self._view, self._busy, self._steps = view, [], []
 
     def learn(
@@ -73,8 +75,9 @@ class Pace:
         if len(self._busy) < _WINDOW_STEPS:
             return
         busy, (step_s, exchange_s) = np.median(self._busy, axis=0), np.median(self._steps, axis=0)
-        self._busy, self._steps = [], []
         counts = self.counts or even_counts(slots, view.machines)
+        self._slot_s.extend(np.array(self._busy) / np.maximum(counts, 1))
+        self._busy, self._steps = [], []
         if balance:
             loads = np.array(counts) / [machine.workers for machine in view.machines]
         else:
@@ -84,7 +87,7 @@ class Pace:
             )
         self._note_slow(view.machines, busy, loads, step_s, now)
         if balance and min(counts):
-            self._rebalance(counts, busy, step_s, exchange_s / 2)
+            self._rebalance(counts, step_s, exchange_s / 2)
 
     def to_swap(self, since: float) -> list[Machine]:
         """Those that have been slow from `since` on, the slowest first."""
@@ -113,9 +116,7 @@ class Pace:
             since, windows = (old[place].since, old[place].windows) if place in old else (now, 0)
             self.slow[place] = Slow(machines[place], float(costs[place]), since, windows + 1)
 
-    def _rebalance(
-        self, counts: tuple[int, ...], busy: Times, step_s: float, send_s: float
-    ) -> None:
+    def _rebalance(self, counts: tuple[int, ...], step_s: float, send_s: float) -> None:
         before, self._before = self._before, None
         if before is not None and step_s > (1 - _LEAST_GAIN) * before[1]:
             self.counts, self._rest = before[0], self._next_rest
@@ -123,7 +124,7 @@ class Pace:
         elif self._rest:
             self._rest -= 1
         else:
-            slot_s, now = np.maximum(busy, 1e-6) / counts, np.array(counts)
+            slot_s, now = _steady_costs(np.array(self._slot_s)), np.array(counts)
             best = best_counts(slot_s, send_s, sum(counts))
             if best is not None:
                 gain_s = _times(slot_s, send_s, now).max() - _times(slot_s, send_s, best).max()
@@ -148,11 +149,24 @@ def best_counts(slot_s: Times, send_s: float, slots: int) -> NDArray[np.int64] |
 
     limits = np.unique(times)
     enough = bisect_left(limits, slots, key=lambda limit_s: int(most_within(limit_s).sum()))
-    counts = most_within(limits[min(enough, len(limits) - 1)])
-    while counts.sum() > slots:  # Take each back where that saves the most.
-        fewer = np.where(counts > unit, _times(slot_s, send_s, counts - unit), np.inf)
-        counts[np.argmin(fewer - _times(slot_s, send_s, counts))] -= unit
+    limit_s = limits[min(enough, len(limits) - 1)]
+    counts = most_within(limit_s)
+    while (over := counts.sum() - slots) > 0:
+        # Take slots back from the busiest machine that can give some and stay within the limit.
+        cuts = counts[:, None] - choices
+        fits = (cuts > 0) & (cuts <= over)
+        allowed = fits & (times <= max(limit_s, times[fits].min()))
+        place = np.argmax(np.where(allowed.any(axis=1), _times(slot_s, send_s, counts), -1))
+        counts[place] = choices[allowed[place]][-1]
     return counts if counts.sum() == slots else None
+
+
+def _steady_costs(samples: Times) -> Times:
+    """Each machine's seconds for a slot. A difference that may be chance counts as none."""
+    means = np.median(samples, axis=0)
+    usual = np.quantile(means, 0.5, method="lower")
+    chance = 3 * np.median(samples.std(axis=0)) / np.sqrt(len(samples))
+    return np.maximum(np.where(abs(means - usual) > chance, means, usual), 1e-9)
 
 
 def _times(slot_s: Times, send_s: float, counts: NDArray[np.int64]) -> Times:

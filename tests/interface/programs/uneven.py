@@ -29,7 +29,7 @@ def gradient(part):
     if (state["step"], part.slot) == (args.die_at, 5) and not os.path.exists("died"):
         open("died", "w").close()
         os.kill(os.getpid(), 9)
-    scale = np.float32(np.random.random() + part.ids.sum())
+    scale = np.float32(part.ids.sum() + np.random.random())
     return {"grad": ramp * scale * state["weights"], "count": len(part.ids)}
 
 
