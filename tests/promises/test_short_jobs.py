@@ -55,6 +55,11 @@ def test_each_kind_under_random_strikes(tmp_path, seed):
             id="a kill of the only rank that draws",
             marks=MISSED,
         ),
+        pytest.param(
+            plan("late generator", 4, ("before the update", 9, "worker", 1), turn=10),
+            id="a proof that takes the first draw",
+            marks=MISSED,
+        ),
     ],
 )
 def test_latent_state_never_gives_another_model(tmp_path, latent):
