@@ -1,11 +1,14 @@
 """The production `Member` and `Leader`, with every port filled by the simulated world."""
 
+from contextlib import nullcontext
+
 import numpy as np
 
 from samestep.core import entries
 from samestep.core.arithmetic import checksum
 from samestep.core.entries import Machine
 from samestep.core.messages import Beat, FromLeader, Vote
+from samestep.core.peer_messages import Chunk
 from samestep.protocol.history import History
 from samestep.protocol.leader import Leader
 from samestep.protocol.member import Member
@@ -26,6 +29,7 @@ class Agent(Process):
         self.network, self.workers, self.disk = self, self, Disk(self)
         self.machine = Machine(next(job.ids), home.address, home.workers, home.address)
         self.crew = {}
+        self.inline = self.threads = DataPath(self)
         self.member = Member(self, self.machine, job.policy)
         job.addresses_by_id[self.machine.id] = self.address
         self.after(0, self.member.beat)
@@ -41,13 +45,23 @@ class Agent(Process):
             lost()
         elif isinstance(message, FromLeader):
             self.member.from_leader(message)
+        elif isinstance(message, Chunk):
+            self._receive_chunk(message, payload)
         elif payload is None:
             self.member.from_peer(message)
         else:
-            place = self.member.place_for(message)
+            self.member.from_peer(message, payload)
+
+    def _receive_chunk(self, chunk, payload):
+        """The attempt may end between a chunk's header and the last of its payload."""
+        place = self.member.chunks.place(chunk)
+
+        def arrived():
             if place is not None:
                 place[:] = payload
-            self.member.from_peer(message, payload if place is None else place)
+            self.member.chunks.receive(chunk, payload if place is None else place)
+
+        self.threads.run(0, arrived)
 
     def from_worker(self, worker, message, *data):
         if self.crew.get(worker.seat) is worker:
@@ -72,15 +86,15 @@ class Agent(Process):
     def now(self):
         return self.world.now + self.machine.id  # No two clocks agree.
 
-    def allocate(self, size, *, reused):
+    def step_began(self):
+        pass
+
+    def allocate(self, size):
         return np.full(size, 0xA5, np.uint8)
 
-    def compute(self, work, size, then):
+    def compute(self, work, then):
         self._check_workers()
-        if self.world.random.random() < 0.7:
-            then(work())
-        else:
-            self.after(self.world.duration(0.01), lambda: then(work()))
+        self.after(self.world.duration(0.01), lambda: then(work()))
 
     def leave(self, farewell):
         self.world.note("agent leaves", self.address, farewell)
@@ -125,6 +139,32 @@ class Agent(Process):
         if worker := self.crew.get(seat):
             self.world.announce(self.address, worker.address, message)
             worker.after(0, worker.hear, message, data)
+
+
+class DataPath:
+    """Both of an agent's paths. Each piece of work runs at once or a little later, at random."""
+
+    lock = nullcontext
+
+    def __init__(self, agent):
+        self.now, self.allocate, self._agent = agent.now, agent.allocate, agent
+
+    def run(self, stripe, work):
+        world = self._agent.world
+        if world.random.random() < 0.8:
+            work()
+        else:
+            self._agent.after(world.duration(0.01), work)
+
+    def send(self, machine, stripe, make):
+        def link_has_room():
+            if parcel := make():
+                self._agent.to_peer(machine, parcel.chunk, parcel.payload)
+
+        self.run(stripe, link_has_room)
+
+    def report(self, then):
+        self.run(0, then)
 
 
 class Disk:

@@ -13,14 +13,15 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from samestep.agent.data_paths import InlinePath, ThreadedPath
 from samestep.agent.disk import BackgroundDisk
 from samestep.agent.network import TcpNetwork
-from samestep.agent.threads import Threads
 from samestep.agent.workers import WorkerProcesses
 from samestep.core.entries import Machine, Policy
 from samestep.core.errors import Exit, without_traceback
 from samestep.core.messages import Beat, Farewell
 from samestep.protocol.member import Member
+from samestep.protocol.ports import Value
 from samestep.storage.lock import lock_folder
 from samestep.transport import memory
 from samestep.transport.loop import SteadyClock, run
@@ -28,7 +29,6 @@ from samestep.transport.memory import Bytes
 from samestep.transport.vigil import Vigil
 
 log = logging.getLogger(__name__)
-_INLINE_BYTES = 2 << 20  # Smaller sums take less time than waking a thread does.
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 
@@ -56,9 +56,13 @@ def serve(
 
     async def main() -> Exit:
         loop = asyncio.get_running_loop()
+        pool = memory.Pool()
+        data = ThreadedPath(pool, loop, secret, policy.machine_timeout_s)
         agent = Agent(
             loop,
-            TcpNetwork(loop, coordinators, secret, listen, policy),
+            pool,
+            data,
+            TcpNetwork(loop, coordinators, secret, listen, policy, data),
             WorkerProcesses(loop, command, seats=workers, threads=threads),
             BackgroundDisk(loop, folder, checkpoint_dir),
         )
@@ -79,20 +83,22 @@ class Agent:
     def __init__(
         self,
         loop: asyncio.AbstractEventLoop,
+        pool: memory.Pool,
+        threads: ThreadedPath,
         network: TcpNetwork,
         workers: WorkerProcesses,
         disk: BackgroundDisk,
     ) -> None:
         self.network, self.workers, self.disk = network, workers, disk
         self.now = SteadyClock()
-        self._loop = loop
-        self._threads, self._vigil = Threads(loop), Vigil(loop)
-        self._pool, self._pool_step = memory.Pool(), 0
+        self.inline, self.threads = InlinePath(pool, network), threads
+        self._loop, self._pool, self._vigil = loop, pool, Vigil(loop)
         self._farewell: asyncio.Future[Farewell] = loop.create_future()
 
     async def serve(self, me: Machine, policy: Policy, began_at: float, *, quiet_end: bool) -> Exit:
         self._member = member = Member(self, me, policy)
         self.workers.connect(member)
+        self.threads.connect(member)
         self.network.connect(member, me, partial(self._completed, began_at))
         self._loop.add_signal_handler(signal.SIGTERM, member.request_stop)
         self._loop.add_signal_handler(signal.SIGINT, self.leave, Farewell(Exit.INTERRUPTED, ""))
@@ -115,19 +121,16 @@ class Agent:
             self.disk.close()
         return farewell.code
 
-    def allocate(self, size: int, *, reused: bool) -> Bytes:
-        if self._pool_step != self._member.step:
-            self._pool_step = self._member.step
-            self._pool.age()
-            self._vigil.step_passed()
-        return self._pool.allocate(size) if reused else memory.allocate(size)
+    def step_began(self) -> None:
+        self._pool.age()
+        self._vigil.step_passed()
 
-    def compute(self, work: Callable[[], int], size: int, then: Callable[[int], None]) -> None:
-        if size < _INLINE_BYTES:
-            then(work())
-        else:
-            self._vigil.rest()
-            self._threads.submit(work, then)
+    def allocate(self, size: int) -> Bytes:
+        return memory.allocate(size)
+
+    def compute(self, work: Callable[[], Value], then: Callable[[Value], None]) -> None:
+        self._vigil.rest()
+        self._loop.run_in_executor(None, work).add_done_callback(lambda done: then(done.result()))
 
     def leave(self, farewell: Farewell) -> None:
         if not self._farewell.done():

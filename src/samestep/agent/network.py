@@ -1,39 +1,24 @@
 """An agent's connections: one line to each coordinator, and links to the peers that it sends to.
 
-Large payloads have links of their own, so a vote or a small key never waits behind them, and a
-heartbeat shares a connection with neither. The links for chunks share one budget of unacknowledged
-bytes, so that many senders cannot flood one receiver.
+Copies of the state have links of their own, so a vote or a small key never waits behind them, and a
+heartbeat shares a connection with neither. The links for large chunks belong to the data threads.
 """
 
 from asyncio import AbstractEventLoop
 from collections.abc import Callable
 from functools import partial
-from typing import Any
 
 import numpy as np
 
+from samestep.agent.data_paths import ThreadedPath
 from samestep.core.entries import Machine, Policy, View
-from samestep.core.messages import (
-    Beat,
-    BetweenAgents,
-    Briefing,
-    Chunk,
-    FromLeader,
-    Greeting,
-    OfAttempt,
-    Standing,
-    ToLeader,
-)
-from samestep.core.schedule import team_size
+from samestep.core.messages import Beat, Briefing, FromLeader, Standing, ToLeader
+from samestep.core.peer_messages import BetweenAgents, Chunk, Greeting, OfAttempt, Piece
 from samestep.protocol.member import NOTHING, Member
-from samestep.transport.frames import BadFrame
 from samestep.transport.link import Link
 from samestep.transport.memory import Bytes
-from samestep.transport.tcp import Endpoint, Line, limit_in_flight, own_host, split_address
+from samestep.transport.tcp import Endpoint, Line, own_host, split_address
 
-_BULK_BYTES = 32 << 10
-_IN_FLIGHT_BYTES = 4 << 20  # Enough for 4 GB/s at a round trip of a millisecond.
-_LEAST_SHARE_BYTES = 128 << 10
 _MISSED_REPLIES = 3
 
 
@@ -45,14 +30,15 @@ class TcpNetwork:
         secret: bytes,
         listen: str | None,
         policy: Policy,
+        threads: ThreadedPath,
     ) -> None:
+        self._threads = threads
         self._loop, self._coordinators, self._secret = loop, coordinators, secret
         self._timeout_s = policy.machine_timeout_s
         self._lines: list[Line] = []
         self._leader = 0
         self._unanswered = 0
-        self._share_bytes = _IN_FLIGHT_BYTES
-        self._links: dict[tuple[int, type | None], Link] = {}  # By agent id, and kind of bulk.
+        self._links: dict[tuple[int, bool], Link] = {}  # By agent id, and whether for the state.
         self._peers: dict[Link, Machine] = {}
         self._greeted: set[Link] = set()
         self._endpoint = Endpoint(
@@ -62,7 +48,7 @@ class TcpNetwork:
             self._from_peer,
             self._closed,
             timeout_s=self._timeout_s,
-            place=self._place,
+            place=lambda _message, size: np.empty(size, np.uint8).data,
         )
         host, port = split_address(listen) if listen else (own_host(coordinators), 0)
         self._server = self._endpoint.listen(f"{host}:{port}")
@@ -103,26 +89,21 @@ class TcpNetwork:
                 line.send(self._complete(message))
 
     def to_peer(
-        self, machine: Machine, message: OfAttempt | Standing, payload: Bytes | None = None
+        self, machine: Machine, message: OfAttempt | Standing | Chunk, payload: Bytes | None = None
     ) -> None:
-        bulk = type(message) if payload is not None and len(payload) >= _BULK_BYTES else None
-        link = self._links.get((machine.id, bulk))
+        key = machine.id, isinstance(message, Piece)
+        link = self._links.get(key)
         if link is None:
-            link = self._links[machine.id, bulk] = self._endpoint.dial(machine.address)
+            link = self._links[key] = self._endpoint.dial(machine.address)
             self._peers[link] = machine
             link.send(Greeting(machine.id))
-            if bulk is Chunk:
-                limit_in_flight(link, self._share_bytes)
         link.send(message, None if payload is None else payload.data)
 
     def enter(self, view: View) -> None:
         wanted = {machine.id for machine in view.machines + view.donors}
-        peers = max(team_size(len(view.machines)) - 1, 1)
-        share = max(_IN_FLIGHT_BYTES // peers, _LEAST_SHARE_BYTES)
-        resized, self._share_bytes = share != self._share_bytes, share
+        self._threads.enter(view)
         for key, link in list(self._links.items()):
-            stale = key[0] not in wanted or (resized and key[1] is Chunk)
-            if stale or link.closed or link.queued_bytes:
+            if key[0] not in wanted or link.closed or link.queued_bytes:
                 link.close()
                 del self._links[key], self._peers[link]
 
@@ -132,21 +113,27 @@ class TcpNetwork:
             self._leader, self._unanswered = index, 0
         self._member.from_leader(message)
 
-    def _place(self, message: Any, size: int) -> memoryview:
-        target = self._member.place_for(message)
-        if target is not None and len(target) != size:
-            raise BadFrame("a chunk has the wrong size")
-        return (np.empty(size, np.uint8) if target is None else target).data
-
     def _from_peer(self, link: Link, message: BetweenAgents, payload: memoryview | None) -> None:
+        data = NOTHING if payload is None else np.asarray(payload)
         if isinstance(message, Greeting) and message.recipient == self._me.id:
-            self._greeted.add(link)
+            self._greet(link, message)
         elif isinstance(message, Greeting) or link not in self._greeted:
             link.close()  # It meant an agent that had this port before, perhaps in another job.
+        elif isinstance(message, Chunk):
+            self._member.chunks.receive(message, data)
         elif isinstance(message, Standing):
             self._member.from_leader(message)
         else:
-            self._member.from_peer(message, NOTHING if payload is None else np.asarray(payload))
+            self._member.from_peer(message, data)
+
+    def _greet(self, link: Link, greeting: Greeting) -> None:
+        if greeting.stripe is None:
+            self._greeted.add(link)
+            return
+        link.send(greeting)
+        link.flush()
+        if not link.closed:
+            self._threads.accept(link.detach(), *greeting.stripe)
 
     def _closed(self, link: Link, reason: str) -> None:
         self._greeted.discard(link)

@@ -172,7 +172,8 @@ static PyObject *py_fold(PyObject *module, PyObject *args) {
     struct fold job = {
         .out = out.buf, .inputs = inputs, .types = types, .merges = merges, .count = count,
         .length = out.len / SIZE[result], .result = result, .op = op, .offset = offset,
-        .divisor = op == MEAN ? leaves : 0, .stream = out.len >= STREAM_BYTES,
+        .divisor = op == MEAN ? leaves : 0,
+        .stream = leaves && out.len >= STREAM_BYTES, /* A partial result is sent at once. */
     };
     for (size_t i = 0; i < count; i++) {
         if (!open_array(PyTuple_GetItem(arrays, i), codes, PyBUF_SIMPLE, &views[i], &types[i]))

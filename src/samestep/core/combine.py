@@ -31,12 +31,35 @@ class Adding:
         self.elements = math.prod(spec.shape)
         self.itemsize = self._result.itemsize
 
-    def payload_bytes(self, route: Route) -> int:
-        return len(route.subtrees) * (route.stop - route.start) * self._partial.itemsize
+    def result(self, out: Bytes, route: Route, own: Parts, received: Payloads) -> int:
+        """Fills `out` with the owner's chunk of the result, and returns its checksum."""
+        inputs, leaves = self._inputs(route, own, received), self._spec.leaves
+        return arithmetic.fold(
+            out.view(self._result),
+            list(inputs.values()),
+            tree.merges(tuple(inputs), leaves),
+            self._spec.op,
+            leaves=leaves,
+            offset=route.start * self.itemsize,
+        )
 
-    def combine(self, out: Bytes, route: Route, own: Parts, received: Payloads) -> int:
-        """Fills `out`, with the result if the route is the owner's, and returns its checksum."""
-        leaves, op = self._spec.leaves, self._spec.op
+    def payload(self, route: Route, own: Parts, received: Payloads) -> tuple[Bytes, int]:
+        """What to send to the parent, and its checksum."""
+        inputs = self._inputs(route, own, received)
+        if len(inputs) == 1 and (only := inputs[route.subtrees[0]]).dtype == self._partial:
+            return only.view(np.uint8), arithmetic.checksum(only)  # There is nothing to add.
+        row_bytes = (route.stop - route.start) * self._partial.itemsize
+        out = np.empty(len(route.subtrees) * row_bytes, np.uint8)
+        for (start, stop), row in self._rows(route.subtrees, out).items():
+            inside = tuple(span for span in inputs if start <= span[0] < stop)
+            program = tree.merges(inside, self._spec.leaves)
+            total = arithmetic.fold(row, [inputs[span] for span in inside], program, self._spec.op)
+        return out, total if len(route.subtrees) == 1 else arithmetic.checksum(out)
+
+    def _inputs(
+        self, route: Route, own: Parts, received: Payloads
+    ) -> dict[Span, NDArray[np.generic]]:
+        """This chunk of each subtree that is at hand, from left to right."""
         inputs = {
             span: data.view(self._dtype if span[1] - span[0] == 1 else self._partial)[
                 route.start : route.stop
@@ -45,16 +68,7 @@ class Adding:
         }
         for subtrees, payload in received.items():
             inputs.update(self._rows(subtrees, payload))
-        spans = tuple(sorted(inputs))
-        if route.parent is None:
-            arrays, program = [inputs[span] for span in spans], tree.merges(spans, leaves)
-            offset = route.start * self.itemsize
-            result = out.view(self._result)
-            return arithmetic.fold(result, arrays, program, op, leaves=leaves, offset=offset)
-        for (start, stop), row in self._rows(route.subtrees, out).items():
-            inside = tuple(span for span in spans if start <= span[0] < stop)
-            arithmetic.fold(row, [inputs[span] for span in inside], tree.merges(inside, leaves), op)
-        return arithmetic.checksum(out)
+        return {span: inputs[span] for span in sorted(inputs)}
 
     def _rows(self, subtrees: Spans, payload: Bytes) -> dict[Span, NDArray[np.generic]]:
         values = payload.view(self._partial)
@@ -71,11 +85,18 @@ class Copying:
         self.elements = spec.result_bytes
         self._leaf_bytes = self.elements // spec.leaves
 
-    def payload_bytes(self, route: Route) -> int:
-        return sum(len(self._overlap(span, route)) for span in route.subtrees)
+    def result(self, out: Bytes, route: Route, own: Parts, received: Payloads) -> int:
+        """Fills `out` with the owner's chunk of the result, and returns its checksum."""
+        np.concatenate(self._pieces(route, own, received), out=out)
+        return arithmetic.checksum(out, route.start)
 
-    def combine(self, out: Bytes, route: Route, own: Parts, received: Payloads) -> int:
-        """Fills `out`, with the result if the route is the owner's, and returns its checksum."""
+    def payload(self, route: Route, own: Parts, received: Payloads) -> tuple[Bytes, int]:
+        """What to send to the parent, and its checksum."""
+        pieces = self._pieces(route, own, received)
+        out = pieces[0] if len(pieces) == 1 else np.concatenate(pieces)
+        return out, arithmetic.checksum(out)
+
+    def _pieces(self, route: Route, own: Parts, received: Payloads) -> list[Bytes]:
         pieces = {}
         for subtrees, payload in received.items():
             for span in subtrees:
@@ -84,8 +105,7 @@ class Copying:
         for span, data in own.items():
             overlap, first = self._overlap(span, route), span[0] * self._leaf_bytes
             pieces[span] = data[overlap.start - first :][: len(overlap)]
-        np.concatenate([pieces[span] for span in sorted(pieces)], out=out)
-        return arithmetic.checksum(out, route.start if route.parent is None else 0)
+        return [pieces[span] for span in sorted(pieces)]
 
     def _overlap(self, span: Span, route: Route) -> range:
         start, stop = (leaf * self._leaf_bytes for leaf in span)

@@ -12,7 +12,6 @@ from samestep.core.entries import Machine, Policy, Record, Start, Timing, View
 from samestep.core.errors import Exit
 from samestep.core.evaluation import Answer, Ask, Grant
 from samestep.core.spec import Name, Spec
-from samestep.core.tree import Spans
 
 
 class Task(IntEnum):
@@ -158,23 +157,6 @@ class Beat(Record, frozen=True, tag=True):
     looping: bool = False  # A rank that began the loop's last pass has not left the loop.
 
 
-class Greeting(Record, frozen=True, tag=True):
-    """Opens a link between agents, so that no frame reaches another job on a reused port."""
-
-    recipient: int
-
-
-class Chunk(Record, frozen=True, tag=True):
-    """Part of a reduction. The payload is the sums of `subtrees`, or the result."""
-
-    view: int
-    step: int
-    spec: Spec
-    index: int
-    subtrees: Spans | None  # None marks a chunk of the result.
-    checksum: int
-
-
 class Packed(Record, frozen=True, tag=True):
     """The sender's pack `number` has this key. With None, ranks differ from that pack on."""
 
@@ -194,16 +176,6 @@ class Fetch(Record, frozen=True, tag=True):
     shares: int
 
 
-class Piece(Record, frozen=True, tag=True):
-    """Some bytes of that state. `size` and `digest` describe all of it."""
-
-    view: int
-    step: int
-    size: int
-    digest: int
-    offset: int
-
-
 class StopRequest(Record, frozen=True, tag=True):
     """From the command line. The leader answers with `Accepted`."""
 
@@ -220,5 +192,3 @@ class Accepted(Record, frozen=True, tag=True):
 
 ToLeader = Beat | Vote | Ask
 FromLeader = Standing | Briefing | Evict | Farewell | Grant | Answer
-OfAttempt = Chunk | Packed | Vote | Fetch | Piece
-BetweenAgents = Greeting | Standing | OfAttempt

@@ -16,6 +16,10 @@ DIRECT_MACHINES = 64
 MIN_SLICE_BYTES = 64 << 10  # So a small vector has few owners.
 BALANCED_SLICE_BYTES = 256 << 10  # Smaller slices wait for hops, not for the wire.
 CHUNK_BYTES = 256 << 10
+_LONG_CHUNK = 4  # A long slice has chunks of up to this many times that.
+_WAVES = 4  # It is still cut into this many, so that its sums and sends overlap.
+_MOST_STRIPES = 8
+_MOST_LINKS = 32  # A machine gets several stripes to each peer only while they add up to this.
 LOCAL_CHUNK_BYTES = 8 << 20  # With one machine, chunks only spread a copy over threads.
 _GRAIN = 64  # Elements. Chunks start on multiples of it, as checksums need.
 
@@ -26,6 +30,7 @@ class Route:
 
     start: int
     stop: int
+    stripe: int  # Chunks with the same number, modulo the count of stripes, share a connection.
     parent: int | None  # None for the owner.
     children: tuple[int, ...]
     sources: int  # How many of the children have leaves below them.
@@ -48,14 +53,35 @@ def routes(
     """
     machines, size = len(spans), elements * itemsize
     slices = min(max(size // MIN_SLICE_BYTES, 1), machines)
-    chunk_bytes = LOCAL_CHUNK_BYTES if machines == 1 else CHUNK_BYTES
+    chunk_bytes = min(max(size // (slices * _WAVES), CHUNK_BYTES), _LONG_CHUNK * CHUNK_BYTES)
+    if machines == 1:
+        chunk_bytes = LOCAL_CHUNK_BYTES
     waves = max(1, -(-size // (slices * chunk_bytes)))
     owners = [(salt + i * machines // slices) % machines for i in range(slices)]
     roles = [_role(spans, leaves, me, owner) for owner in owners]
     ends = [0, *accumulate([shares[owner] if shares else 1 for owner in owners] * waves)]
     grains = -(-elements // _GRAIN)
     bounds = [min(grains * end // ends[-1] * _GRAIN, elements) for end in ends]
-    return [Route(bounds[i], bounds[i + 1], *roles[i % slices]) for i in range(waves * slices)]
+    return [
+        Route(bounds[i], bounds[i + 1], salt % _MOST_STRIPES + i // slices, *roles[i % slices])
+        for i in range(waves * slices)
+    ]
+
+
+def order(routes: Sequence[Route], me: int, machines: int) -> list[int]:
+    """Wave by wave. Each machine begins with another owner, so none is everyone's first."""
+
+    def turn(index: int) -> tuple[int, int]:
+        parent = routes[index].parent
+        return routes[index].stripe, ((me if parent is None else parent) - me - 1) % machines
+
+    return sorted(range(len(routes)), key=turn)
+
+
+def stripe_count(machines: int) -> int:
+    """How many connections carry large chunks from one machine to another. A power of two."""
+    most = min(max(_MOST_LINKS // machines, 1), _MOST_STRIPES)
+    return 1 << most.bit_length() - 1
 
 
 def can_balance(machines: int, size: int) -> bool:

@@ -10,7 +10,8 @@ from samestep.core.arithmetic import checksum
 from samestep.core.combine import Bytes
 from samestep.core.entries import Machine, Source, View
 from samestep.core.errors import Exit
-from samestep.core.messages import Fetch, Piece
+from samestep.core.messages import Fetch
+from samestep.core.peer_messages import Piece
 from samestep.core.tree import cut
 from samestep.core.worker_messages import Admit, Donate
 from samestep.protocol.crew import Crew, Seat
@@ -53,7 +54,8 @@ class Healer:
         self._asked = False
         self._takers: list[Callable[[Bytes], None]] = []
         self._arriving: Bytes | None = None
-        self._pieces: dict[int, int] = {}
+        self._pieces: dict[int, int] = {}  # The digest that came with each offset.
+        self._unplaced: list[tuple[Piece, Bytes]] = []
 
     @property
     def reading_s(self) -> float:
@@ -83,16 +85,21 @@ class Healer:
         """The worker that was asked for the state can no longer give it."""
         self._asked = False
 
-    def obtained(self, state: Bytes) -> None:
+    def obtained(self, state: Bytes, expected: int | None = None) -> None:
+        """`expected` is the digest that the state must have, if it came over the network."""
+
         def hashed(digest: int) -> None:
             self.loading = False
+            if expected not in (None, digest):
+                self._changed("the state was damaged on its way")
+                return
             self._state, self._digest = state, digest
             while self._takers:
                 self._takers.pop()(state)
             self._changed("")
 
         self.loading = True
-        self._port.compute(lambda: checksum(state), len(state), hashed)
+        self._port.compute(lambda: checksum(state), hashed)
 
     def serve(self, fetch: Fetch) -> None:
         def send(state: Bytes) -> None:
@@ -107,21 +114,41 @@ class Healer:
     def receive(self, piece: Piece, payload: Bytes) -> None:
         if piece.offset in self._pieces:
             return
-        if self._arriving is None:
-            self._arriving = self._port.allocate(piece.size, reused=False)
+        if not self._pieces:  # Taking gigabytes of memory can last longer than a heartbeat.
+            self.loading = True
+            self._port.compute(lambda: self._port.allocate(piece.size), self._allocated)
         if piece.digest != next(iter(self._pieces.values()), piece.digest):
             raise Verdict(
                 Exit.NOT_REPRODUCIBLE,
                 f"step {self._step}: the ranks that were asked for their state gave different "
                 "ones. The state must be the same on all ranks, and change only after a commit.",
             )
-        self._arriving[piece.offset : piece.offset + len(payload)] = payload
         self._pieces[piece.offset] = piece.digest
-        if len(self._pieces) * PIECE_BYTES >= piece.size:
-            if checksum(self._arriving) == piece.digest:
-                self.obtained(self._arriving)
-            else:
-                self._changed("the state was damaged on its way")
+        self._unplaced.append((piece, payload))
+        if self._arriving is not None and not self.loading:
+            self._place_pieces(self._arriving)
+
+    def _allocated(self, memory: Bytes) -> None:
+        self._arriving = memory
+        self._place_pieces(memory)
+
+    def _place_pieces(self, state: Bytes) -> None:
+        """Copies the pieces that have come so far, on another thread."""
+        pieces, self._unplaced = self._unplaced, []
+
+        def copy() -> None:
+            for piece, payload in pieces:
+                state[piece.offset : piece.offset + len(payload)] = payload
+
+        def copied(_: None) -> None:
+            self.loading = False
+            if self._unplaced:
+                self._place_pieces(state)
+            elif len(self._pieces) * PIECE_BYTES >= len(state):
+                self.obtained(state, expected=pieces[0][0].digest)
+
+        self.loading = True
+        self._port.compute(copy, copied)
 
     def _ask(self, admit: bool) -> bool:
         """Returns whether the state is on its way."""

@@ -29,7 +29,7 @@ class Meetings:
         fresh = bool(size) and not any(meet.attached for meet in meets)
         if fresh:
             self._memory = None  # First, so that two are never held for nothing.
-            self._memory = self._port.allocate(size, reused=False)
+            self._memory = self._port.allocate(size)
         for index, (seat, meet) in enumerate(zip(expected, meets, strict=True)):
             seat.meeting, seat.writing = None, meet.writing
             memory = self._memory if meet.size and not meet.attached else None

@@ -5,8 +5,6 @@ newer ones wait until the standing gets there. Workers pass a step only when the
 on from an attempt in which this machine voted.
 """
 
-from typing import Any
-
 import numpy as np
 
 from samestep.core.combine import Bytes
@@ -17,20 +15,18 @@ from samestep.core.meeting import Meet
 from samestep.core.messages import (
     Beat,
     Briefing,
-    Chunk,
     Evict,
     Farewell,
     Fetch,
     FromLeader,
-    OfAttempt,
     Outcome,
     Packed,
-    Piece,
     Saved,
     Standing,
     Task,
     Vote,
 )
+from samestep.core.peer_messages import OfAttempt, Piece
 from samestep.core.spec import Name
 from samestep.core.worker_messages import (
     Began,
@@ -48,8 +44,8 @@ from samestep.core.worker_messages import (
     Waiting,
 )
 from samestep.protocol.attempt import Attempt
+from samestep.protocol.chunk_router import ChunkRouter
 from samestep.protocol.crew import Crew, Seat
-from samestep.protocol.exchange import Garbled
 from samestep.protocol.farm import Errands
 from samestep.protocol.healer import Healer
 from samestep.protocol.layout import Layout, checkpoint_writers, ranks_by_place, vote_team
@@ -66,6 +62,7 @@ NOTHING: Bytes = np.empty(0, np.uint8)
 class Member:
     def __init__(self, port: MemberPort, me: Machine, policy: Policy) -> None:
         self.crew = Crew(port.workers)
+        self.chunks = ChunkRouter(port, self._abort)
         self.view: View | None = None
         self.place: int | None = None  # None for a spare.
         self.standing = Standing(0, 0, 0, 0, Task.WAIT)
@@ -250,6 +247,8 @@ class Member:
         if self._attempt is not None:
             self._attempt.exchange.close()
         self.step, self._attempt, self._healer = step, None, None
+        self.chunks.move_to(self.view.number if self.view else 0, step, None)
+        self._port.step_began()
         self._moved_at = self._port.now()
 
     # Doing whatever the standing allows.
@@ -321,6 +320,7 @@ class Member:
         if self._attempt is None:
             self._attempt = attempt
             attempt.resume(reduces=standing.task is Task.RUN)
+            self.chunks.move_to(view.number, self.step, attempt.exchange)
 
     def _abort(self, trouble: str) -> None:
         self._meetings.review()  # The trouble may be that a worker has gone.
@@ -330,7 +330,7 @@ class Member:
 
     def _waited_s(self) -> float:
         attempt, healer = self._attempt, self._healer
-        if (attempt and attempt.exchange.computing) or (healer and healer.loading):
+        if (attempt and attempt.exchange.has_moved()) or (healer and healer.loading):
             self._moved_at = self._port.now()
         return self._port.now() - self._moved_at
 
@@ -342,15 +342,6 @@ class Member:
 
     # What other agents say.
 
-    def place_for(self, message: Any) -> Bytes | None:
-        """Where a payload that is about to arrive belongs, if that is known."""
-        attempt = self._attempt
-        if attempt is None or not isinstance(message, Chunk):
-            return None
-        if (message.view, message.step) != (self.standing.view, self.step):
-            return None
-        return attempt.exchange.place(message)
-
     def from_peer(self, message: OfAttempt, payload: Bytes = NOTHING) -> None:
         theirs, ours = (message.view, message.step), (self.standing.view, self.step)
         if theirs < ours:
@@ -359,8 +350,6 @@ class Member:
         current = theirs == ours
         try:
             match message:
-                case Chunk() if current and attempt:
-                    attempt.exchange.receive(message, payload)
                 case Packed() if current and attempt:
                     attempt.packs.hear(message)
                 case Vote() if current and attempt:
@@ -373,8 +362,6 @@ class Member:
                 case _:
                     self._early.append((message, payload))
                     return
-        except Garbled as error:
-            self._abort(str(error))
         except Verdict as verdict:
             self.fail(verdict)
         self._moved_at = self._port.now()

@@ -9,6 +9,7 @@ from samestep.core.spec import Spec
 from samestep.protocol.layout import Layout
 
 _MAX_PLANS = 4096
+LARGE_BYTES = 1 << 20  # Reading and writing less than this takes no longer than waking a thread.
 
 
 @dataclass(frozen=True, slots=True)
@@ -19,9 +20,11 @@ class Plan:
     me: int
     own_leaves: int
     routes: list[schedule.Route]
+    order: list[int]  # The chunks, in the order in which this machine begins them.
     combiner: Adding | Copying
     result_bytes: int
     balanced: bool  # Whether all the view's machines own a slice, sized by their shares.
+    large: bool  # Whether it runs on the data threads. All machines agree on this.
 
 
 class Plans:
@@ -54,14 +57,16 @@ class Plans:
         everyone = len(places) == len(layout.view.machines)
         balanced = everyone and schedule.can_balance(len(places), size)
         shares = self._shares if balanced else b""
+        routes = schedule.routes(spans, spec.leaves, me, how.elements, how.itemsize, salt, shares)
+        inputs = 1 if spec.copies else -(-spec.leaves // len(places))
         return Plan(
             machines=[layout.view.machines[place] for place in places],
             me=me,
             own_leaves=tree.size(spans[me]),
-            routes=schedule.routes(
-                spans, spec.leaves, me, how.elements, how.itemsize, salt, shares
-            ),
+            routes=routes,
+            order=schedule.order(routes, me, len(places)),
             combiner=how,
             result_bytes=spec.result_bytes,
             balanced=balanced,
+            large=size * (inputs + 1) >= LARGE_BYTES,
         )

@@ -1,15 +1,20 @@
 """All that the pure state machines can do to the world. Real processes and the simulator fill it.
 
-No method may call back into a state machine before it returns, except `compute`.
+No method may call back into a state machine before it returns, except those of `inline`.
 """
 
 from collections.abc import Callable, Sequence
-from typing import Protocol
+from contextlib import AbstractContextManager
+from dataclasses import dataclass
+from typing import Protocol, TypeVar
 
 from samestep.core.combine import Bytes
 from samestep.core.entries import Entry, Machine, View
-from samestep.core.messages import Farewell, FromLeader, OfAttempt, Standing, ToLeader
+from samestep.core.messages import Farewell, FromLeader, Standing, ToLeader
+from samestep.core.peer_messages import Chunk, OfAttempt
 from samestep.core.worker_messages import ToWorker
+
+Value = TypeVar("Value")
 
 
 class LeaderPort(Protocol):
@@ -36,12 +41,46 @@ class Network(Protocol):
         """The message may be lost."""
 
     def to_peer(
-        self, machine: Machine, message: OfAttempt | Standing, payload: Bytes | None = None
+        self, machine: Machine, message: OfAttempt | Standing | Chunk, payload: Bytes | None = None
     ) -> None:
         """If the message is lost, `Member.unreachable` is called in the end."""
 
     def enter(self, view: View) -> None:
         """Whatever is still unsent belongs to an older view, and may be dropped."""
+
+
+@dataclass(slots=True)
+class Parcel:
+    chunk: Chunk
+    payload: Bytes
+
+
+MakeParcel = Callable[[], Parcel | None]
+"""Gives None if the reduction has been cancelled."""
+
+
+class DataPath(Protocol):
+    """Where a reduction runs. Work with the same `stripe` tends to stay on one thread."""
+
+    def now(self) -> float:
+        """Seconds on a steady clock."""
+
+    def lock(self) -> AbstractContextManager[object]:
+        """Makes a new lock."""
+
+    def allocate(self, size: int) -> Bytes:
+        """Memory for a result. It is not given out again while any view of it exists."""
+
+    def run(self, stripe: int, work: Callable[[], None]) -> None: ...
+
+    def send(self, machine: Machine, stripe: int, make: MakeParcel) -> None:
+        """Calls `make` when the link has room, and sends the parcel to the peer's `ChunkRouter`.
+
+        If it is lost, `Member.unreachable` is called in the end.
+        """
+
+    def report(self, then: Callable[[], None]) -> None:
+        """Calls `then` where the member runs."""
 
 
 class Workers(Protocol):
@@ -86,14 +125,25 @@ class MemberPort(Protocol):
     @property
     def disk(self) -> Disk: ...
 
+    @property
+    def inline(self) -> DataPath:
+        """For small reductions. It runs, sends and reports before it returns."""
+
+    @property
+    def threads(self) -> DataPath:
+        """For large reductions. Any thread may call it."""
+
     def now(self) -> float:
         """Seconds on a steady clock."""
 
-    def allocate(self, size: int, *, reused: bool) -> Bytes:
-        """Memory that can be sent to workers. `reused` if each step will ask for the like."""
+    def step_began(self) -> None:
+        """Called whenever the member moves to another attempt."""
 
-    def compute(self, work: Callable[[], int], size: int, then: Callable[[int], None]) -> None:
-        """Runs `work`, which reads about `size` bytes, at once or on another thread."""
+    def allocate(self, size: int) -> Bytes:
+        """Memory that can be sent to workers, for one use. Any thread may call this."""
+
+    def compute(self, work: Callable[[], Value], then: Callable[[Value], None]) -> None:
+        """Runs `work` on another thread, and `then` where the member runs."""
 
     def leave(self, farewell: Farewell) -> None:
         """Ends this agent."""

@@ -129,6 +129,12 @@ class Link:
             while self.descriptors:
                 socket.close(self.descriptors.pop())
 
+    def detach(self) -> socket.socket:
+        """Ends the link, and gives up its socket. No frame may be half read or half written."""
+        sock = self.socket.dup()
+        self.close()
+        return sock
+
     def fail(self, reason: str) -> None:
         """Closes the link. `on_close` runs later, so that no sender is ever re-entered."""
         if not self.closed:

@@ -8,6 +8,7 @@ import ctypes
 import mmap
 import os
 import resource
+import threading
 import weakref
 from collections import deque
 from collections.abc import Callable
@@ -175,24 +176,32 @@ def allocate(size: int) -> Bytes:
 
 
 class Pool:
-    """Keeps used regions for the next request of their size, until they have idled a while."""
+    """Keeps used regions for the next request of their size, until they have idled a while.
+
+    Any thread may call it.
+    """
 
     def __init__(self) -> None:
         self._free: dict[int, deque[tuple[int, Region]]] = {}
         self._step = 0
+        self._lock = threading.Lock()
 
     def allocate(self, size: int) -> Bytes:
         """Memory that can be sent to another process. It comes back when no view of it is left."""
         if size < MIN_SHARED_BYTES:
             return np.empty(size, np.uint8)
-        free = self._free.setdefault(_whole_pages(size), deque())
-        region = free.pop()[1] if free else Region.create(size)
+        with self._lock:
+            free = self._free.setdefault(_whole_pages(size), deque())
+            used = free.pop()[1] if free else None
+        region = used or Region.create(size)
         return region.lend(size, Lease(lambda: free.append((self._step, region))))
 
     def age(self) -> None:
         """Call once a step."""
         self._step += 1
-        if self._step % _IDLE_STEPS == 0:
+        if self._step % _IDLE_STEPS:
+            return
+        with self._lock:
             for size, free in list(self._free.items()):
                 if not free:
                     continue

@@ -1,0 +1,42 @@
+"""What only agents say to each other: the messages that open a link or carry a payload."""
+
+from samestep.core.entries import Record
+from samestep.core.messages import Fetch, Packed, Standing, Vote
+from samestep.core.spec import Spec
+from samestep.core.tree import Spans
+
+
+class Greeting(Record, frozen=True, tag=True):
+    """Opens a link between agents, so that no frame reaches another job on a reused port.
+
+    With a `stripe`, the link is for the data threads. The recipient then answers with the same
+    greeting, and from there on the link carries only chunks.
+    """
+
+    recipient: int
+    stripe: tuple[int, int] | None = None  # Which one, and out of how many.
+
+
+class Chunk(Record, frozen=True, tag=True):
+    """Part of a reduction. The payload is the sums of `subtrees`, or the result."""
+
+    view: int
+    step: int
+    spec: Spec
+    index: int
+    subtrees: Spans | None  # None marks a chunk of the result.
+    checksum: int
+
+
+class Piece(Record, frozen=True, tag=True):
+    """Some bytes of the state that a `Fetch` asked for. `size` and `digest` describe all of it."""
+
+    view: int
+    step: int
+    size: int
+    digest: int
+    offset: int
+
+
+OfAttempt = Packed | Vote | Fetch | Piece
+BetweenAgents = Greeting | Standing | Chunk | OfAttempt
