@@ -30,10 +30,12 @@ def run_peer(command: Callable[[Options], list[str]], options: Options) -> Repor
         return launch.run(command(replace(options, json=str(report))), report)
 
 
-def run_once(system: str, workers: int, options: Options) -> Report:
+def run_once(system: str, workers: int, options: Options, machines: int = 1) -> Report:
     if system in OURS:
         interface = "buffer" if system == BUFFER else "arrays"
-        return main_job.measure(replace(options, interface=interface), workers)
+        return main_job.measure(
+            replace(options, interface=interface), workers // machines, machines
+        )
     if system == "Gloo":
         return run_peer(partial(launch.gloo, workers=workers), options)
     commands = [partial(launch.mpi, system, workers, in_place) for in_place in (False, True)]
@@ -53,16 +55,28 @@ def figure(value: float) -> str:
     return f"{value:.3g}" if value < 100 else f"{value:,.0f}"
 
 
+def median_p50(runs: list[Report]) -> float:
+    return statistics.median(run.p50_ms for run in runs)
+
+
+def cell(runs: list[Report]) -> str:
+    return f"{figure(median_p50(runs))} ({figure(max(run.p50_ms for run in runs))})"
+
+
 class Comparison:
     def __init__(self, systems: list[str], repeats: int) -> None:
         self.systems, self.repeats = systems, repeats
         self.section = ""
         self.record: list[dict[str, object]] = []
 
-    def measure(self, workers: int, options: Options, systems: list[str]) -> list[list[Report]]:
+    def measure(
+        self, workers: int, options: Options, systems: list[str], machines: int = 1
+    ) -> list[list[Report]]:
         """Systems take turns, so that a busy spell of the machine hits them alike."""
         options = replace(options, steps=steps_for(options.size, workers))
-        turns = [[run_once(s, workers, options) for s in systems] for _ in range(self.repeats)]
+        turns = [
+            [run_once(s, workers, options, machines) for s in systems] for _ in range(self.repeats)
+        ]
         self.record += [
             asdict(run) | {"section": self.section, "system": system, "options": asdict(options)}
             for turn in turns
@@ -72,7 +86,7 @@ class Comparison:
 
     def p50(self, workers: int, options: Options, system: str) -> float:
         (runs,) = self.measure(workers, options, [system])
-        return statistics.median(run.p50_ms for run in runs)
+        return median_p50(runs)
 
     def heading(self, title: str, columns: list[str]) -> None:
         print()
@@ -85,8 +99,8 @@ class Comparison:
             cells, times = [], {}
             measured = self.measure(workers, options, self.systems)
             for system, runs in zip(self.systems, measured, strict=True):
-                times[system] = statistics.median(run.p50_ms for run in runs)
-                cells.append(f"{figure(times[system])} ({figure(max(r.p50_ms for r in runs))})")
+                times[system] = median_p50(runs)
+                cells.append(cell(runs))
             peers = [times[system] for system in times if system not in OURS]
             ratios = [f"{min(peers) / times[s]:.2f}" for s in OURS if peers and s in times]
             line(label, *cells, ", ".join(ratios))
@@ -100,6 +114,15 @@ class Comparison:
         options = Options(refill=True, state=True)
         label = "{} workers, 64 MiB, all written and all applied"
         self.table((label.format(workers), workers, options) for workers in (8, 32))
+
+    def agents(self) -> None:
+        """Each worker has an agent of its own, so that every byte crosses loopback TCP."""
+        self.heading("ms a step, 64 MiB", [BUFFER, "Gloo", "Gloo / samestep"])
+        for agents, keys in product((4, 8), (1, 8)):
+            options = Options(keys=keys, even=True)
+            measured = self.measure(agents, options, [BUFFER, "Gloo"], machines=agents)
+            ours, gloo = map(median_p50, measured)
+            line(f"{agents} agents, keys: {keys}", *map(cell, measured), f"{gloo / ours:.2f}")
 
     def keys(self) -> None:
         self.table((f"8 workers, 64 MiB, keys: {n}", 8, Options(keys=n)) for n in (1, 300))
@@ -132,7 +155,7 @@ class Comparison:
             line(f"{workers} workers, {spell_size(size)}", *map(figure, [*peaks, goal]))
 
 
-SECTIONS = ["main", "touched", "keys", "overlap", "memory", "layouts", "sweep"]
+SECTIONS = ["main", "touched", "agents", "keys", "overlap", "memory", "layouts", "sweep"]
 
 if __name__ == "__main__":
     own = parser(__doc__)

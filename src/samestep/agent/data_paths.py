@@ -27,7 +27,7 @@ from samestep.transport.memory import Bytes, Pool
 from samestep.transport.tcp import Endpoint, limit_in_flight
 
 _IN_FLIGHT_BYTES = 4 << 20  # Enough for 4 GB/s at a round trip of a millisecond.
-_LEAST_SHARE_BYTES = 200 << 20
+_LEAST_SHARE_BYTES = 128 << 10
 
 
 class _Path:
@@ -134,7 +134,7 @@ class ThreadedPath(_Path):
             link = self._endpoint.dial(machine.address)
             self._dialling[link] = machine, sender
             link.send(Greeting(machine.id, (stripe, self._stripes)))
-            links = max(team_size(self._machines) - 1, 1) * self._stripes
+            links = max(team_size(self._machines) - 1, 1)
             limit_in_flight(link, max(_IN_FLIGHT_BYTES // links, _LEAST_SHARE_BYTES))
 
     def _answered(self, link: Link, _greeting: Greeting, _payload: memoryview | None) -> None:

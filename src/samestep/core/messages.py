@@ -12,6 +12,7 @@ from samestep.core.entries import Machine, Policy, Record, Start, Timing, View
 from samestep.core.errors import Exit
 from samestep.core.evaluation import Answer, Ask, Grant
 from samestep.core.spec import Name, Spec
+from samestep.core.tree import Spans
 
 
 class Task(IntEnum):
