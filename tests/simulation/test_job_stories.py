@@ -102,6 +102,7 @@ def test_a_restarted_agent_ends_the_wait_for_its_predecessor_at_once():
 def test_the_leader_knows_when_the_next_time_out_ends():
     job = job_at_step_three(machines=1, spares=0)
     world, roster = job.world, next(iter(job.ledger.running())).leader.roster
+    world.run(TIMEOUT_S)  # A new leader gives every machine one time-out, which ends first.
     next(iter(job.agents())).die()
     world.run(0.5 * TIMEOUT_S)
     due = roster.next_expiry
