@@ -121,17 +121,18 @@ DAMAGES = {
 
 @pytest.mark.parametrize("damage", DAMAGES)
 @pytest.mark.parametrize(
-    ("shared", "spoiled", "replayed"), [(False, 1, 1), (False, 2, 4), (True, 1, 4), (False, 6, 8)]
+    ("shared", "spoiled", "replayed"),
+    [(False, 1, 1), (False, 2, 4), (True, 1, 4), (False, 6, 0), (False, 8, 8)],
 )
 def test_a_bad_checkpoint_falls_back(make, fault_free, damage, shared, spoiled, replayed):
-    """To another copy, then to an older checkpoint, then to the program's own initial state."""
+    """To another copy, an older checkpoint, the one at the cursor, or the initial state."""
     job = make(machines=2)
     job.options["checkpoint_dir"] = job.folder / "shared" if shared else None
     for until in 4, 8:
         job.options["until"] = until
         job.start().ends(Exit.STOPPED)
-    paths = job.checkpoints(7) + job.checkpoints(4) + job.checkpoints(0)
-    assert len(paths) == (3 if shared else 6)
+    paths = [path for step in (7, 4, 0, 8) for path in job.checkpoints(step)]
+    assert len(paths) == (4 if shared else 8)
     for path in paths[:spoiled]:
         DAMAGES[damage](path)
     del job.options["until"]

@@ -17,7 +17,7 @@ def test_survivors_keep_running_and_only_the_witness_computes_twice(make, fault_
     job.kill(trap.pid)
     assert "rank 3 was killed" in job.recovers_from("at step 5").faults[0].reason
     assert job.result() == fault_free(job)
-    for rank, bodies in enumerate([13, 12, 12]):
+    for rank, bodies in enumerate([14, 12, 12]):
         assert job.passed("computing", who=rank) == [job.passed("starting", who=rank)[0]] * bodies
     assert job.passed("computing-for-another") == job.passed("starting", who=3)[1:]
     assert len(job.passed("computing", 5, 3)) == 2

@@ -58,6 +58,35 @@ def test_a_pass_that_fails_runs_again_or_stops_the_job(shell, failure):
     assert "at step 7, 3 times" in run(shell, workers=3, code=1, folder="other").err
 
 
+def test_passing_failures_at_different_steps_do_not_add_up(shell):
+    write(shell, loop="if n % 2 and job.rank == 1 and once(f'failed-{n}'): raise OSError")
+    assert result(run(shell)) == 12
+
+
+def test_a_silent_exit_in_the_loop_is_no_success(shell):
+    write(shell, loop="if n == 6: os._exit(0)")
+    assert "os._exit(0)" in run(shell, code=1).err
+
+
+def hold_the_iterator(shell):
+    script = shell.folder / "train.py"
+    loop = "    for step, total in job.map_reduce(gradient):"
+    held = "    steps = job.map_reduce(gradient)\n    for step, total in steps:"
+    script.write_text(script.read_text().replace(loop, held))
+
+
+def test_a_break_is_noticed_while_the_program_holds_the_iterator(shell):
+    write(shell, loop=GUARDED_BREAK, inside="state['w'] *= 10")
+    hold_the_iterator(shell)
+    assert (result(run(shell)), saved(shell)) == (70, 7)
+
+
+def test_one_iterator_serves_one_loop(shell):
+    write(shell, inside="for _ in steps: pass")
+    hold_the_iterator(shell)
+    assert "a job has one loop" in run(shell, code=2).err
+
+
 def test_a_pass_that_a_kill_cuts_short_is_reported(shell):
     write(shell, loop="if (n, job.rank) == (6, 0): die_once()")
     assert "rank 0 may not have finished the loop's pass for step 6" in run(shell).err

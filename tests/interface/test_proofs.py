@@ -32,11 +32,26 @@ def test_hidden_state_fails_the_self_test(shell, hidden, workers):
     assert status(shell)["committed_steps"] <= 3
 
 
-def test_a_failed_self_test_is_not_forgotten(shell):
-    write(shell, **HIDDEN["in the compute"])
-    for _ in range(2):
-        run(shell, code=4)
+@pytest.mark.parametrize("workers", [1, 3])
+@pytest.mark.parametrize("hidden", HIDDEN)
+def test_running_again_after_a_failed_self_test_gives_no_other_model(shell, hidden, workers):
+    write(shell, **HIDDEN[hidden])
+    assert "The self-test restarted a worker at step 2" in run(shell, workers=workers, code=4).err
+    if (hidden, workers) == ("in the update", 3):  # Step 2 passed, so it begins again from step 0.
+        assert result(run(shell, workers=workers)) == 13 - 2**-12
+    else:
+        run(shell, workers=workers, code=4)
         assert status(shell)["committed_steps"] == 2
+
+
+def test_a_generator_that_is_first_used_at_the_step_of_a_kill(shell):
+    before = """
+        rng = np.random.default_rng(0)
+        gradient = lambda part: {"g": np.ones(2) * (rng.random() if state["w"][0] >= 6 else 1)}
+    """
+    write(shell, before=before, loop="if (n, job.rank) == (5, 1): die_once()")
+    run(shell, workers=4, code=4)
+    assert status(shell)["committed_steps"] == 6
 
 
 @pytest.mark.parametrize("hidden", HIDDEN)
@@ -76,6 +91,23 @@ def test_the_self_test_restarts_one_worker_and_is_no_fault(shell):
     done = run(shell, workers=3)
     assert (result(done), done.out.count("started"), done.out.count("pass")) == (12, 4, 3 * 12)
     assert (done.err, status(shell)["faults"]) == ("", [])
+
+
+@slow
+@pytest.mark.parametrize(("rate", "code"), [("0.5**n", 0), ("group['lr'] / (1 + (n == 3))", 4)])
+def test_plain_sgd_outside_the_state_needs_its_rate_set_at_each_step(shell, rate, code):
+    pytest.importorskip("torch")
+    before = """
+        import torch
+        weight = state["weight"] = torch.zeros(1, requires_grad=True)
+        sgd = torch.optim.SGD([weight], lr=1.0)
+        group = sgd.param_groups[0]
+    """
+    write(
+        shell, before=before, loop=f"group['lr'] = {rate}; weight.grad = torch.ones(1); sgd.step()"
+    )
+    run(shell, "--until", 8, code=75)
+    assert ("such as an optimizer" in run(shell, code=code).err) == bool(code)
 
 
 LATENT = {"before": "held = 0", "loop": "held += 1\nif n % 4 == 3: state['w'] += held; held = 0"}

@@ -149,8 +149,7 @@ class JobFaults(Faults):
 
     def misbehave(self, victim):
         """One worker's compute gives other bits from now on, or its state drifts."""
-        plain = self.job.habits.period == 1 and not self.job.habits.forgets
-        if plain and (worker := self._worker(victim)) and self.random.random() < 0.3:
+        if (worker := self._worker(victim)) and self.random.random() < 0.3:
             self.world.note("nondeterminism", worker.address)
             self.job.referee.excused.add(Exit.NOT_REPRODUCIBLE)
             if self.random.random() < 0.5 or self.job.start.settings.stateless:

@@ -35,6 +35,7 @@ class Referee:
     def __init__(self, job):
         self.history = History()
         self.saved = set()
+        self.restored = False  # Whether any worker was given the state of a step after the first.
         self.ending = None  # The halt after which the operator does not resume the job.
         self.excused = {Exit.FINISHED}  # Faults add the other ways in which the job may halt.
         self._job, self._world = job, job.world
@@ -58,6 +59,9 @@ class Referee:
             case View():
                 self._world.events[f"View from {entry.source.name}"] += 1
                 self._world.events["slow machine swapped"] += "stayed slow" in entry.reason
+                if entry.unproven:
+                    self._world.events["unproven view"] += 1
+                    self.excused.update([_OTHER_BITS] * bool(self._job.habits.forgets))
                 last = history.view.number if history.view else 0
                 require(entry.number == last + 1, f"view {entry.number} follows view {last}")
                 require(entry.start <= history.cursor, "a view starts past the cursor")
@@ -95,7 +99,7 @@ class Referee:
         view = self.history.view
         initial_state_lost = view and view.source is not Source.CHECKPOINT and view.state_digest
         hopeless = self._job.unseeded and initial_state_lost and halt.code is _OTHER_BITS
-        if halt.code is _OTHER_BITS and self._job.habits.forgets:
+        if halt.code is _OTHER_BITS and self._job.habits.forgets and self.restored:
             self._world.events["failed proof"] += 1
             return
         require(halt.code in self.excused or hopeless, f"the job halted: {halt.reason}")
@@ -150,7 +154,9 @@ class Referee:
             for rank in range(end - machine.workers, end)
         ]
         require(all(each is not None for each in states), f"step {step} committed without a rank")
-        require(all(_same(each, states[0]) for each in states), "states differed at a commit")
+        alike = all(_same(each, states[0]) for each in states)
+        due = self._sound or commit.state or not step % self._job.habits.period
+        require(alike or not due, "states differed at a commit")
         require(step < self._job.end, "the job went on after its loop had ended")
         self._require_checkpoints(step)
         if self._sound and step:

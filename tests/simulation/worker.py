@@ -73,6 +73,7 @@ class Worker(Process):
                 case Admit():
                     require(self.step is None, f"{self.address} was admitted twice")
                     self.step, self._forgot = message.step, message.step > 0
+                    self.job.referee.restored |= self._forgot
                     if self._forgot and self.job.habits.forgets == "compute":
                         self.noise = 1
                     if data is not None:

@@ -246,13 +246,13 @@ class Counting:
         self.count = saved["count"]
 
 
-def test_a_rate_that_is_first_lowered_late_stops_the_next_snapshot():
+def test_an_optimizer_that_first_changes_late_stops_the_next_snapshot():
     model = nn.Linear(1, 1)
-    plain = optim.SGD(model.parameters(), lr=0.1)
+    late = optim.SGD(model.parameters(), lr=0.1, momentum=0.9)
+    late.state[model.bias]["momentum_buffer"] = torch.zeros(1)
     with guarded({"model": model}) as state:
         model(torch.ones(1)).backward()
-        plain.step()
-    plain.param_groups[0]["lr"] *= 0.1
+    late.step()
     with pytest.raises(UsageError, match="the SGD optimizer is not in"):
         snapshot(state)
 

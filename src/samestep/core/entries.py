@@ -98,6 +98,7 @@ class View(Record, frozen=True, tag=2):
     time: float
     job: int = 0  # See `History.job`.
     policy: Policy | None = None  # Version 0.2 did not record it.
+    unproven: bool = False  # Only a checkpoint that no replay can test was left.
     planned: bool = False  # No fault ended the view before.
     cut_short: tuple[int, ...] = ()  # Ranks that may have lost the loop's pass before `start`.
 

@@ -25,6 +25,8 @@ from samestep.core.entries import (
 from samestep.core.errors import Exit
 from samestep.core.messages import Farewell
 
+SELF_TEST_AFTER = 2  # Steps. By then the program has made its first updates.
+
 
 def first_job_id(machines: tuple[Machine, ...], time: float) -> int:
     """The id of the job whose first view this is. Agents' ids are random, so it is too."""
@@ -69,6 +71,7 @@ class History:
         self.trial: Trial | None = None  # Until its step is committed, or the job halts.
         self.trial_begun = False  # Whether a view has restarted workers for it.
         self.refuted = False  # The job stopped for other bits, and has committed nothing since.
+        self.self_test: int | None = None  # Its step, if it came since the last halt.
         self.nans: list[TurnedNan] = []
         self.broke_at: int | None = None
         self.finished = False
@@ -164,6 +167,8 @@ class History:
                 self._note_state(entry.step, entry.state)
             case Trial():
                 self.trial, self.trial_begun = entry, False
+                if self.own_steps == SELF_TEST_AFTER:
+                    self.self_test = entry.commit.step
                 self._note_state(entry.commit.step, entry.commit.state)
             case Break():
                 self.broke_at = entry.step
@@ -173,7 +178,7 @@ class History:
                 self.finished, self.edited, self.refuted = True, False, False
             case Halt():
                 self.halt, self.last_halt, self.resize = entry, entry, None
-                self.trial = None
+                self.trial = self.self_test = None
                 self.refuted |= entry.code is Exit.NOT_REPRODUCIBLE
                 farewell = Farewell(entry.code, entry.reason)
                 # A machine that was replaced may wake later, and must not resume the job.

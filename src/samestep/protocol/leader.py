@@ -192,7 +192,8 @@ class Leader:
             # A spare that is silent now must not take the job up again when it wakes.
             known = self.roster.known - self._history.farewells.keys()
             agents = tuple(self._members.keys() | self.roster.beats.keys() | known)
-            entry = Halt(verdict.farewell.code, verdict.farewell.reason, agents, self._port.date())
+            reason = proofs.explained(verdict.farewell, self._history)
+            entry = Halt(verdict.farewell.code, reason, agents, self._port.date())
         if entry is not None:
             self._appending, self._appended_at = True, self._port.now()
             self._port.append(entry)
@@ -223,7 +224,8 @@ class Leader:
         if start := self._agreement.to_record():
             return start
         latest = latest_restore(self._history, self.roster.policy)
-        if view.source is not Source.LIVE and view.start > latest:
+        excused = view.source is Source.LIVE or (view.unproven and not self._history.edited)
+        if view.start > latest and not excused:
             self._call_roll("the changed program must reproduce the last steps", planned=True)
         else:
             self._admitting = True

@@ -424,6 +424,8 @@ class Member:
         """`how` is None if it exited 0. `killed` if the signal was SIGKILL."""
         seat = self.crew.seats[index]
         self._moved_at = self._port.now()
+        if how is None and seat.passed and not seat.finished:
+            how = "exited in its loop without a word, as `os._exit(0)` does,"
         if how is not None:
             try:
                 self._abort(self.crew.died(seat, how, killed=killed))

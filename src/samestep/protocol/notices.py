@@ -13,6 +13,11 @@ def notices(history: History, entry: Entry, nans_before: int) -> Iterator[str]:
     match entry:
         case Start() if found := changes(history):
             yield f"this is not the program that last ran this job: {'; '.join(found)}"
+        case View() if entry.unproven:
+            yield (
+                f"no checkpoint before that of step {entry.start} is left, so the restored "
+                "workers cannot prove themselves on a replay"
+            )
         case View() if entry.cut_short:
             yield (
                 f"rank {spell(entry.cut_short)} may not have finished the loop's pass for step "

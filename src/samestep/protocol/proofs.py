@@ -14,19 +14,22 @@ A new job puts one of its first steps on trial too. That is the self-test.
 from collections.abc import Mapping, Sequence
 
 from samestep.core.entries import Commit, Policy, Restart, Source, Trial, View
-from samestep.core.errors import Exit
-from samestep.core.messages import Beat
+from samestep.core.errors import Exit, without_traceback
+from samestep.core.messages import Beat, Farewell
 from samestep.protocol.agreement import changes
-from samestep.protocol.history import History
+from samestep.protocol.history import SELF_TEST_AFTER, History
 from samestep.protocol.layout import ranks_by_place
 from samestep.protocol.tally import Verdict
 
-SELF_TEST_AFTER = 2  # Steps. By then the program has made its first updates.
-
 
 def vouched(history: History, step: int) -> bool:
-    """Whether the ledger holds this step's results, or a worker has no past to be missing."""
-    return step < history.cursor or history.trial is not None or not history.own_steps
+    """Whether the ledger holds this step's results, or a worker has no past to be missing.
+
+    A view that has nothing to prove itself on is excused.
+    """
+    view = history.view
+    excused = view is not None and view.unproven and history.last_run < view.start
+    return step < history.cursor or history.trial is not None or not history.own_steps or excused
 
 
 def rank_to_prove(view: View, beats: Mapping[int, Beat]) -> int | None:
@@ -75,6 +78,21 @@ def rank_to_restart(history: History) -> int | None:
     return min(view.world_size, trial.commit.slots) - 1
 
 
+def explained(farewell: Farewell, history: History) -> str:
+    """A stop's reason, with a word on the self-test if that may have brought the cause to light."""
+    if history.self_test is None or farewell.code in (Exit.FINISHED, Exit.STOPPED):
+        return farewell.reason
+    lasting = farewell.code in (Exit.MISMATCH, Exit.NOT_REPRODUCIBLE)
+    if not lasting and history.cursor > history.self_test + 1:
+        return farewell.reason
+    words = without_traceback(farewell.reason)
+    return (
+        f"{words.removesuffix('.')}. The self-test restarted a worker at step {history.self_test}, "
+        "which then had only what is in `state`. Is a counter, a best value or the index of "
+        "`enumerate` kept outside it, or does a result hold a timing?"
+    ) + farewell.reason.removeprefix(words)
+
+
 def refuted(history: History, step: int, what: str, beats: Sequence[Beat]) -> Verdict:
     """The stop for a step that did not come out as recorded, with its likely cause."""
     then = history.first_start.environment if history.first_start else {}
@@ -87,8 +105,9 @@ def refuted(history: History, step: int, what: str, beats: Sequence[Beat]) -> Ve
     if history.edited:
         causes.update(changes(history))
     cause = "; ".join(sorted(causes)) or (
-        "the program's compute is not deterministic, something that it depends on has changed or "
-        "is missing from `state`, or it changes `state` only when `step.replayed` is false"
+        "the program's compute is not deterministic, or something that it depends on has changed "
+        "or is missing from `state`, such as an optimizer, or it changes `state` only when "
+        "`step.replayed` is false"
     )
     remedy = " To go on with a changed program, use `samestep fork`." * history.edited
     return Verdict(Exit.NOT_REPRODUCIBLE, f"step {step}: {what}. Likely cause: {cause}.{remedy}")

@@ -19,6 +19,7 @@ class Recovery(NamedTuple):
     state_digest: int | None
     donors: tuple[Machine, ...]
     needy: tuple[int, ...]
+    unproven: bool = False
 
 
 def latest_start(history: History, policy: Policy) -> int:
@@ -42,8 +43,8 @@ def latest_restore(history: History, policy: Policy) -> int:
 
 def _begins_again(history: History) -> bool:
     """Whether only workers that have run every step can be trusted, and that is affordable."""
-    if history.trial and history.trial.restart is Restart.FROM_ORIGIN:
-        return True
+    if history.trial is not None:
+        return history.trial.restart is Restart.FROM_ORIGIN
     return history.refuted and history.cursor - history.origin <= _YOUNG_STEPS
 
 
@@ -103,6 +104,12 @@ def plan_recovery(
         return plan(last, Source.FRESH, None, [machines[0]])
     if patient and history.cursor:
         return None
+    if not history.edited and not _begins_again(history):
+        found = newest_checkpoint(history, beats, last, latest_start(history, policy))
+    if found:
+        checkpoint, keepers = found
+        recovery = plan(checkpoint.step, Source.CHECKPOINT, checkpoint.digest, keepers)
+        return recovery._replace(unproven=True)
     if history.origin:
         raise Verdict(
             Exit.FAILED,

@@ -79,7 +79,7 @@ class RollCall:
         return View(
             self._standing.view + 1,
             machines,
-            *recovery,
+            **recovery._asdict(),
             dismissed=tuple(sorted(machine.id for machine in leavers)),
             reason=self._full_reason(),
             time=date,

@@ -17,6 +17,7 @@ from samestep.worker.environment import describe, own_code, started_as
 from samestep.worker.evaluation import Evaluator, Function
 from samestep.worker.loop import Loop
 from samestep.worker.mapping import map_slots
+from samestep.worker.one_loop import one_loop
 from samestep.worker.run import Run
 from samestep.worker.session import Session, is_success, session
 from samestep.worker.state import State
@@ -108,6 +109,7 @@ class Job:
         finally:
             self._feed.close()
 
+    @one_loop
     def steps(self, body: Callable[[Step], Value]) -> Iterator[tuple[Step, Value]]:
         """Yields each committed step with what `body` returned. It must not change `state`."""
 
@@ -117,6 +119,7 @@ class Job:
 
         return self._loop.steps(seeded, lambda value, _run: value)
 
+    @one_loop
     def map_reduce(
         self, function: Callable[[Part], Mapping[str, Any]]
     ) -> Iterator[tuple[Step, dict[str, Any]]]:

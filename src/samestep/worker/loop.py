@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from samestep.core.errors import JobFailed, UsageError
+from samestep.core.errors import JobFailed
 from samestep.core.messages import Findings, Task
 from samestep.core.order import Order
 from samestep.core.tree import cut
@@ -22,6 +22,7 @@ from samestep.data.feed import Feed
 from samestep.transport import memory
 from samestep.worker.audit import Audit
 from samestep.worker.evaluation import Evaluator
+from samestep.worker.one_loop import second_loop
 from samestep.worker.run import Run
 from samestep.worker.seeding import loop_seed, seed_generators
 from samestep.worker.session import Abandoned, Session
@@ -31,7 +32,7 @@ from samestep.worker.step import Step
 
 Value = TypeVar("Value")
 Body = Callable[[Step, Run], Any]
-_RAISED = "(an exception)"  # The key of a proof that says whether the body raised one.
+_FAILED = "(a failure)"  # In a proof. It is 0 unless the body raised, or gave two answers.
 
 
 class Loop:
@@ -59,10 +60,7 @@ class Loop:
         self, body: Body, collect: Callable[[Any, Run], Value]
     ) -> Iterator[tuple[Step, Value]]:
         if self._begun:
-            raise UsageError(
-                "a job has one loop, since a restarted worker could not tell which of several to "
-                "begin in. Pass `epochs` to `join`, and choose the phase by `step.number`"
-            )
+            raise second_loop()
         self._begun = True
         try:
             why = "Every restart runs it again"
@@ -176,10 +174,13 @@ class Loop:
         if go.assignment.task is Task.RUN:
             rank = self._rank_to_prove(run)
             own = rank == step.rank and go.first is None
-            run.work = {_RAISED: 0} if own else None
+            run.work = {_FAILED: 0} if own else None
             value = self._run_body(body, step, run)
-            if rank is not None and not own:
-                run.work = self._stand_in(body, run, rank)
+            if rank is not None:
+                # The witness does so too, in case its first run was unlike any later one.
+                first, run.work = run.work, self._stand_in(body, run, rank)
+                if first is not None and first != run.work:
+                    run.work = first | {_FAILED: step.rank + 1}
         now = None
         if go.thorough or go.check or audit.due(step.number):
             link.flush()
@@ -218,7 +219,7 @@ class Loop:
     def _stand_in(self, body: Body, real: Run, rank: int) -> dict[str, int]:
         """The digests of what `rank` contributes to this step, as this worker computes it."""
         run, own_rank = StandIn(self._session, real, rank), self.rank
-        self.rank, run.work[_RAISED] = rank, 0
+        self.rank, run.work[_FAILED] = rank, 0
         try:
             body(Step(run, self._order, self._feed), run)
         except OutOfReach:
@@ -226,7 +227,7 @@ class Loop:
         except JobFailed:
             raise
         except Exception:  # The program may hold only its own rank's data. A replay settles it.
-            run.work[_RAISED] = own_rank + 1
+            run.work[_FAILED] = own_rank + 1
         finally:
             self.rank = own_rank
             run.release()

@@ -9,6 +9,7 @@ and a model that is trained on its own, such as a probe.
 """
 
 import gc
+import traceback
 import weakref
 from collections import Counter
 from collections.abc import Iterator
@@ -20,6 +21,7 @@ import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
 from samestep.core.errors import UsageError
+from samestep.worker.own_code import is_own
 from samestep.worker.state_digest import array_digest
 from samestep.worker.state_parts import parts
 from samestep.worker.state_tree import CONTAINERS, Flattener, array_of, is_array, is_stateful
@@ -108,7 +110,11 @@ class _Saved:
         if getattr(value, "samestep_scratch", False) or _is_metric(value):
             return True
         if is_optimizer(value):
-            return value not in self.optimizers
+            # A program may work out a plain SGD's rate at each step. If not, the proofs see it.
+            scheduled = any(
+                vars(x).get("optimizer") is value for x in self._live if hasattr(x, "last_epoch")
+            )
+            return value not in self.optimizers or not (scheduled or any(value.state.values()))
         if is_module(value):
             own = list(value.parameters())
             trains = any(x.grad is not None or id(x) in self._optimized for x in own)
@@ -198,6 +204,13 @@ def _parameters(optimizer: Any) -> list[Any]:
     return [parameter for group in optimizer.param_groups for parameter in group["params"]]
 
 
+def _variable_of(value: Any) -> str | None:
+    """What the program calls it, in the code that is running."""
+    frames = (frame for frame, _ in traceback.walk_stack(None) if is_own(frame.f_code))
+    scopes = (scope for frame in frames for scope in (frame.f_locals, frame.f_globals))
+    return next((name for scope in scopes for name, x in scope.items() if x is value), None)
+
+
 def _left_out(value: Any) -> UsageError:
     if is_tensor(value):
         what, key = f"a parameter of shape {list(value.shape)}", "parameter"
@@ -207,6 +220,7 @@ def _left_out(value: Any) -> UsageError:
         what, key = f"the {type(value).__name__}", "model" if is_module(value) else "name"
         if hasattr(value, "last_epoch"):
             key = "scheduler"
+    key = _variable_of(value) or key
     hint = (
         ""
         if is_tensor(value)
