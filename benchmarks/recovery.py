@@ -1,8 +1,10 @@
-"""Measures what a fault costs: the longest gap between two steps on rank 0, which is never hit.
+"""Measures what a fault costs: the time that rank 0, which is never hit, loses over the next steps.
 
-Workers import torch and keep weights of the vector's size, and every answer is still checked.
+The `vector` program imports torch, keeps weights of the vector's size, and checks every answer.
+The others train a model with AdamW: see `adamw_worker.py` and `llama_worker.py`.
 """
 
+import argparse
 import contextlib
 import json
 import random
@@ -20,8 +22,12 @@ import psutil
 from options import Options, parse_size, parser, positive
 from report import family, read_ticks
 
-SETTLED_STEPS = 10
+SETTLED_STEPS = 6  # A fault slows the three steps after it, and the one that it hits.
 PATIENCE_S = 120
+TORCHRUN = (
+    *(sys.executable, "-m", "torch.distributed.run", "--max-restarts=1000"),
+    *("--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1"),
+)
 
 
 class Job:
@@ -81,7 +87,7 @@ def the_leader(job: Job) -> list[psutil.Process]:
 def gaps(
     job: Job, choose: Callable[[Job], list[psutil.Process]], fault: signal.Signals, rest_s: float
 ) -> Iterator[tuple[float, float]]:
-    """For fault after fault: the normal step before it, and the longest step after it."""
+    """For fault after fault: the normal step before it, and the time lost after it."""
     job.wait_for_steps(SETTLED_STEPS)
     while True:
         time.sleep(rest_s)
@@ -92,15 +98,35 @@ def gaps(
         before = job.ticks()
         send(victims, fault)
         job.wait_for_steps(SETTLED_STEPS)
-        normal_s = np.median(np.diff(before[-SETTLED_STEPS:]))
-        yield float(normal_s), float(np.diff(job.ticks()[len(before) - 1 :]).max())
+        normal_s = float(np.median(np.diff(before[-SETTLED_STEPS:])))
+        periods_s = np.diff(job.ticks()[len(before) - 1 :])
+        last = periods_s.argmax() + SETTLED_STEPS  # Quick steps may pass before the signal lands.
+        slowed_s = periods_s[max(last - SETTLED_STEPS - 1, 0) : last]
+        yield normal_s, float((slowed_s - normal_s).sum())
         send(victims, signal.SIGCONT)  # A silent machine comes back, as the next spare.
+
+
+def scripts(given: argparse.Namespace, times: Path) -> tuple[list[str], list[str]]:
+    """The script and its arguments, for samestep and for torchrun."""
+    if given.program == "vector":
+        batch = launch.RECORDS_A_WORKER * given.workers
+        options = Options(
+            size=given.size, steps=10**6, state=True, torch=True, times=str(times), batch=batch
+        )
+        names, arguments = ("worker.py", "torchrun_worker.py"), options.arguments()
+    else:
+        names = (f"{given.program}_worker.py",) * 2
+        arguments = [f"--times={times}", *[f"--weights={given.weights}"] * bool(given.weights)]
+    ours, theirs = ([str(launch.HERE / name), *arguments] for name in names)
+    return ours, theirs
 
 
 def main() -> None:
     names = ["worker", "torchrun", "machine", "leader"]
     own = parser(__doc__)
     own.add_argument("--faults", nargs="+", choices=names, default=names, help="what to hit")
+    own.add_argument("--program", choices=["vector", "adamw", "llama"], default="vector")
+    own.add_argument("--weights", help="for `llama`: a hub name or a folder to load them from")
     own.add_argument("--workers", type=positive, default=8, help="in all")
     own.add_argument("--size", type=parse_size, default="64MiB", help="of the vector and the state")
     own.add_argument("--repeats", type=positive, default=5, help="faults of each kind")
@@ -111,20 +137,20 @@ def main() -> None:
     print("| Fault | Normal step, s | Median gap, s | Every gap, s |\n| --- | --- | --- | --- |")
     for name in given.faults:
         with launch.scratch() as folder:
-            times = str(folder / "times")
-            options = Options(size=given.size, steps=10**6, state=True, torch=True, times=times)
-            plain = launch.samestep(options, folder, given.workers)
-            spare = ["--spares=1", f"--machine-timeout={given.machine_timeout}"]
+            script, peer_script = scripts(given, folder / "times")
+            run = [launch.SAMESTEP, "run", f"--dir={folder / 'run'}", "--checkpoint-every=3600"]
+            plain = [*run, f"--workers={given.workers}", *script]
+            halves = [f"--workers={max(given.workers // 2, 1)}", "--machines=2", "--spares=1"]
             label, command, choose = {
                 "worker": ("A worker is killed", plain, a_worker),
                 "torchrun": (
                     "The same under torchrun, loading no checkpoint",
-                    launch.torchrun(options, given.workers),
+                    [*TORCHRUN, f"--nproc-per-node={given.workers}", *peer_script],
                     a_torchrun_worker,
                 ),
                 "machine": (
                     f"One of 2 machines is silent, time-out {given.machine_timeout:g} s, one spare",
-                    launch.samestep(options, folder, max(given.workers // 2, 1), 2, *spare),
+                    [*run, *halves, f"--machine-timeout={given.machine_timeout}", *script],
                     a_machine,
                 ),
                 "leader": ("The leader is killed", plain, the_leader),
