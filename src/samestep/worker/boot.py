@@ -13,11 +13,18 @@ import signal
 import socket
 import sys
 import time
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn
 
 from samestep.storage import sources
 from samestep.transport.linux import die_with
-from samestep.worker import imports
+from samestep.worker import ahead, imports
 from samestep.worker.program import Program
+
+# A process tells these to the new interpreter with which it replaces itself.
+_NEW_INTERPRETER = "SAMESTEP_RESTARTED"
+_GROUPS_AHEAD = "SAMESTEP_GROUPS_AHEAD"
 
 
 def main() -> None:
@@ -29,12 +36,11 @@ def main() -> None:
     faulthandler.register(signal.SIGUSR2)
     log = int(os.environ[sources.VARIABLE])
     program = Program(sys.argv, sources.Sources(log))
-    if not os.environ.pop("SAMESTEP_RESTARTED", None):
-        _serve(program, int(agent))
+    if not os.environ.pop(_NEW_INTERPRETER, None):
+        _serve(program, int(agent), log)
     del os.environ[sources.VARIABLE]  # What the program starts is no part of this job.
     os.set_inheritable(log, False)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
-    os.environ.update(json.loads(sys.stdin.read() or "{}"))  # Empty if the agent has gone.
     try:
         program.run()
     except BaseException as error:
@@ -49,34 +55,78 @@ def _end(error: BaseException | None) -> None:
     end_program(error)
 
 
-def _serve(program: Program, agent: int) -> None:
-    """Forks on each request. Returns only in a fork."""
-    requests, at_start = socket.socket(fileno=os.dup(0)), _holdings()
-    imports.load_shared(program.statements)
+def _serve(program: Program, agent: int, log: int) -> None:
+    """Returns only in a fork, once it has its rank."""
+    groups = int(os.environ.pop(_GROUPS_AHEAD, sys.maxsize))
+    first_variables, at_start = dict(os.environ), _holdings()
+    libraries = imports.opening_libraries(program.statements)
+    imports.load_shared(libraries)
+    forkable, watched = _holdings() == at_start, set()
+    wanted = ahead.groups_for(program.statements, libraries)[:groups] if forkable else []
+    for count, modules in enumerate(wanted):
+        try:
+            watched |= ahead.load(modules, program.statements)
+            if _holdings() != at_start:
+                raise ahead.TooEarly
+        except ahead.TooEarly:  # No import can be undone.
+            os.execve(sys.executable, sys.orig_argv, first_variables | {_GROUPS_AHEAD: str(count)})
     gc.freeze()  # Or each fork's first collection would write to, and so copy, every object.
-    forkable = _holdings() == at_start
-    while True:
-        request, descriptors, _, _ = socket.recv_fds(requests, 100, 4)
-        if not request:
-            os._exit(0)
-        if _fork_for(agent):
-            break
-        for descriptor in descriptors:
-            os.close(descriptor)
-    requests.close()
-    *streams, link = descriptors
-    for number, stream in enumerate(streams):
-        os.dup2(stream, number)
-        os.close(stream)
-    os.environ["SAMESTEP_AGENT_FD"] = str(link)
-    os.write(0, b"%d" % os.getpid())
+    own_variables = {"SAMESTEP_AGENT_FD": str(_fork_on_request(agent))}
+    own_variables |= json.loads(sys.stdin.read() or "{}")  # Empty if the agent has gone.
+    os.environ.update(own_variables)
+
+    def start_again() -> NoReturn:
+        os.chdir(program.directory)
+        os.set_inheritable(log, True)
+        variables = first_variables | own_variables | {_NEW_INTERPRETER: "1"}
+        os.execve(sys.executable, sys.orig_argv, variables)
+
+    def on_change(name: str) -> None:
+        print(
+            f"samestep: {name} is read by a module that is loaded already, so this worker starts "
+            "again without it. Set it before `import torch` to start sooner.",
+            file=sys.stderr,
+        )
+        _end_children()
+        start_again()
+
     if not forkable:
-        os.execve(sys.executable, sys.orig_argv, os.environ | {"SAMESTEP_RESTARTED": "1"})
+        start_again()
+    if watched:
+        ahead.watch(watched, on_change)
     # Each process would have seeded these from the system. Python reseeds its own.
     if numpy_random := sys.modules.get("numpy.random"):
         numpy_random.seed()
     if torch := sys.modules.get("torch"):
         torch.default_generator.seed()
+
+
+def _fork_on_request(agent: int) -> int:
+    """Returns only in a fork, with the descriptor of its link to the agent."""
+    with socket.socket(fileno=os.dup(0)) as requests:
+        while True:
+            request, descriptors, _, _ = socket.recv_fds(requests, 100, 4)
+            if not request:
+                os._exit(0)
+            if _fork_for(agent):
+                break
+            for descriptor in descriptors:
+                os.close(descriptor)
+    *streams, link = descriptors
+    for number, stream in enumerate(streams):
+        os.dup2(stream, number)
+        os.close(stream)
+    os.write(0, b"%d" % os.getpid())
+    return link
+
+
+def _end_children() -> None:
+    """Those that the program has started so far, since it is going to start them again."""
+    for listing in Path("/proc/self/task").glob("*/children"):
+        with suppress(OSError):
+            for child in map(int, listing.read_text().split()):
+                os.kill(child, signal.SIGKILL)
+                os.waitpid(child, 0)
 
 
 def _holdings() -> int:

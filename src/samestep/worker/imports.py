@@ -15,17 +15,20 @@ from samestep.worker.own_code import is_own_file
 
 SHARED = "numpy", "torch"
 """With samestep itself. Any other library might keep a file, a random name or its rank from the
-time of its import, so each worker imports its own."""
+time of its import, so each worker imports its own, but for those that `ahead` checks."""
 
 
-def load_shared(script: list[ast.stmt]) -> None:
-    """Imports those of `SHARED` that the script imports before any code could configure them."""
-    known = {*sys.stdlib_module_names, *SHARED, "samestep"}
+def opening_libraries(script: list[ast.stmt]) -> list[str]:
+    """The packages that the script imports before any code could configure them."""
+    known = {*sys.stdlib_module_names, *SHARED, "samestep", "transformers"}
     early = takewhile(
         lambda name: name.partition(".")[0] in known and _is_library(name), _leading(script)
     )
-    packages = (name.removeprefix("samestep.").partition(".")[0] for name in early)
-    if shared := [name for name in packages if name in SHARED]:
+    return [name.removeprefix("samestep.").partition(".")[0] for name in early]
+
+
+def load_shared(libraries: list[str]) -> None:
+    if shared := [name for name in libraries if name in SHARED]:
         for name in *shared, "numpy.random", "samestep.worker.job":
             with suppress(Exception, SystemExit):  # The program will meet it too, and report it.
                 importlib.import_module(name)

@@ -23,6 +23,7 @@ from samestep.transport.channel import Channel
 from samestep.transport.memory import Bytes
 from samestep.transport.post import Envelope, Post
 from samestep.transport.vigil import SHORT_STEP_S
+from samestep.worker import ahead
 from samestep.worker.state import State
 
 
@@ -147,6 +148,7 @@ def session() -> Session:
             "this program must be started by samestep: samestep run --workers 4 --dir RUN "
             + Path(sys.argv[0]).name
         )
+    ahead.stop_watching()
     return Session(int(descriptor))
 
 
