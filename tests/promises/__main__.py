@@ -79,6 +79,7 @@ def run_twin(cluster, folder, pace):
     for trap in cluster.traps.iterdir():
         trap.unlink()
     program = [*cluster.program, "--steps", cluster.steps, "--records", folder / "twin-records"]
+    program.append("--no-balance")
     run = [*SAMESTEP, "run", "--workers", "4", "--dir", folder / "twin", *map(str, program)]
     subprocess.run(run, check=True, capture_output=True, timeout=60 + cluster.steps / 5 / pace)
     status = [*SAMESTEP, "status", "--json", "--dir", folder / "twin"]
@@ -119,6 +120,7 @@ def main():
     cluster.program = [WORKER, "--records", cluster.records, "--manifest", manifest]
     cluster.program += ["--seed", args.seed, "--slots", slots, "--traps", cluster.traps]
     cluster.program += ["--mix", args.mix, "--ballast", ballast, "--name-every", name_every]
+    cluster.program += ["--balance"] * (args.seed % 6 == 1)
     kinds = [kind for kind in WEIGHTS if args.mix != "varied" or kind not in NOT_IN_VARIED]
     nemesis = Nemesis(cluster, random.Random(args.seed), args.faults or kinds)
     finished = False

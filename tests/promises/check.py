@@ -40,7 +40,7 @@ def check(files, *, skew_s=0.0, finished=True):
     steps = list(reference.run(*specs, [history.slots[s] for s in range(history.length)]))
     return [
         *check_complete(history, finished),
-        *check_against_reference(history, steps),
+        *check_against_reference(history, steps, *specs),
         *check_exactly_once(history, steps),
         *check_repeatable(history),
         *check_not_early(history, skew_s),
@@ -62,20 +62,22 @@ def check_complete(history, finished):
         yield "complete", f"no worker's loop ended at the limit of {limit} steps"
 
 
-def check_against_reference(history, steps):
+def check_against_reference(history, steps, spec):
     for who, event in history.of(Began, Read, Sent, Got, Yielded, records.Evaluated, Ended):
         number = event.steps - 1 if isinstance(event, Ended) else event.step
         if number >= len(steps):
             continue  # Never committed, which check_complete judges.
-        for rule, what, actual, expected in comparisons(event, steps[number]):
+        for rule, what, actual, expected in comparisons(event, steps[number], spec):
             if actual != expected:
                 yield rule, f"step {number}, {who}: {what} is {actual}, not {expected}"
 
 
-def comparisons(event, step):
+def comparisons(event, step, spec):
     match event:
         case Began():
             share = reference.cut(range(event.slots), event.world_size)[event.rank]
+            if spec.balance:  # Any slots will do, each once.
+                share = [slot for slot in dict.fromkeys(event.held) if 0 <= slot < event.slots]
             yield "slices", f"rank {event.rank} of {event.world_size}'s share", event.held, share
             yield "slices", "the epoch", event.epoch, step.epoch
             yield "model", "the state on entry", event.state, step.state_before

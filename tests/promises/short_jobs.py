@@ -80,6 +80,8 @@ def draw(seed, kinds):
             *("--machines", machines, "--workers", workers, "--machine-timeout", 3),
             *("--checkpoint-every", rng.choice([0.01, 300]), "--keep-every", KEEP_EVERY),
         ],
+        # With hidden state, even the twin's model would depend on who took which slot.
+        "balance": rng.random() < 1 / 3 and kind not in HIDDEN + LATENT,
     }
 
 
@@ -154,10 +156,18 @@ def judge(folder, plan):
         if code == 4:
             return code
     expect(code == 0, f"it exited {code}")
-    calm = plan | {"strikes": [], "kind": "limit" if kind in ON_ONE_RANK else kind}
+    if kind in ON_ONE_RANK:
+        # If every other rank died in that pass, nothing can show that they would have gone on.
+        broke = kind == "lonely break" and job.status()["committed_steps"] == plan["turn"] + 1
+        plan = plan | {"kind": "break" if broke else "limit"}
+    calm = plan | {"strikes": [], "balance": False}
     twin = Job(folder / "twin", calm, "--no-self-test")
     expect(twin.run() == 0, "the twin failed")
     check_finished(job, twin, plan)
+    if kind in CORRECT:
+        check_passes(job, twin, plan)
+        expect(job.run() == 0, "it failed when it was run again")
+        check_finished(job, twin, plan)
     return code
 
 
@@ -176,15 +186,16 @@ def check_finished(job, twin, plan):
     outcome, twins = job.outcome(plan), twin.outcome(plan)
     expect(outcome == twins, f"it differs in {[k for k in twins if outcome.get(k) != twins[k]]}")
     expect(outcome["the steps"] == (turn + 1 if kind in BREAKS else plan["steps"]), "other steps")
-    if kind in CORRECT:
-        if missing := sorted(twin.marked("passed") - job.marked("passed")):
-            victims = {each["victim"] for each in plan["strikes"]}
-            expect(victims - {"exception"}, f"an exception cost {missing}")
-            expect("may not have finished" in job.output, f"it lost {missing} in silence")
-        expect(job.run() == 0 and job.outcome(plan) == twins, "it did not stay ended")
     if kind == "nan":
         expect("NaN" in job.output, "it did not report the NaN")
         job.saved(max(step for step in job.status()["checkpoints"] if step <= turn))
+
+
+def check_passes(job, twin, plan):
+    if missing := sorted(twin.marked("passed") - job.marked("passed")):
+        victims = {each["victim"] for each in plan["strikes"]}
+        expect(victims - {"exception"}, f"an exception cost {missing}")
+        expect("may not have finished" in job.output, f"it lost {missing} in silence")
 
 
 def attempt(folder, seed, kinds):

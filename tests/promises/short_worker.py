@@ -103,7 +103,8 @@ def mark_model():
 
 
 data = samestep.Manifest.from_counts([211])
-with samestep.join(data, seed=1, global_batch=8, slots=4, steps=plan["steps"], state=state) as job:
+settings = {"steps": plan["steps"], "balance": plan.get("balance", False)}
+with samestep.join(data, seed=1, global_batch=8, slots=4, state=state, **settings) as job:
     for step, total in job.map_reduce(gradient):
         strike("before the update", step.number)
         if kind == "break before the update" and step.number == turn:

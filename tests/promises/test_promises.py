@@ -134,7 +134,7 @@ def namespaces():
 @pytest.mark.slow
 @pytest.mark.usefixtures("namespaces")
 @pytest.mark.parametrize(
-    ("seed", "mix"), [(2, "varied"), (3, "varied"), (4, "layers"), (5, "brief")]
+    ("seed", "mix"), [(2, "varied"), (3, "varied"), (4, "layers"), (5, "brief"), (7, "varied")]
 )
 def test_promises_hold_under_random_faults(seed, mix):
     done = run_module("tests.promises", "--seed", seed, "--mix", mix, "--seconds", 40)

@@ -12,6 +12,7 @@ import functools
 import os
 import random
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -33,7 +34,7 @@ class Program:
         self.kept = collections.deque()
 
     def body(self, step):
-        held = [part.slot for part in step.parts]
+        held = self.claim(step)
         self.record(
             records.Began(
                 step.number,
@@ -75,6 +76,15 @@ class Program:
             result(name)
         self.record(records.Returning(step.number, held, step.replayed, step.rank))
         return {name: value for name, value in results.items() if not mine[name].group}
+
+    def claim(self, step):
+        """The worker's slots. With `balance`, one that dawdles loses some to the others."""
+        held, dawdles = [], self.spec.balance and self.whim.random() < 0.3
+        for part in step.parts:
+            held.append(part.slot)
+            if dawdles:
+                time.sleep(0.002)
+        return held
 
     def manner(self, step):
         """How the ranks call in this step. They agree on that, but not on who departs from it."""
@@ -214,9 +224,16 @@ def main():
         "--name-every", type=int, default=0, help="name checkpoints, and some evaluations"
     )
     parser.add_argument("--end", choices=ENDS, default="limit", help="what ends it after --steps")
+    parser.add_argument("--balance", action=argparse.BooleanOptionalAction, default=False)
     args = parser.parse_args()
     spec = workload.Spec(
-        args.seed, args.slots or None, args.large, args.mix, args.ballast, args.name_every
+        args.seed,
+        args.slots or None,
+        args.large,
+        args.mix,
+        args.ballast,
+        args.name_every,
+        args.balance,
     )
     record = records.Recorder(args.records, "worker")
     if args.traps:
@@ -233,6 +250,7 @@ def main():
         state=program.state,
         steps=args.steps + (args.end != "limit") * 20,
         slots=spec.slots,
+        **({"balance": True} if spec.balance else {}),  # A release may not know the option.
     ) as job:
         for step, results in job.steps(program.body):
             program.apply(step, results)

@@ -29,6 +29,7 @@ class Spec(msgspec.Struct, frozen=True):
     mix: str = "varied"
     ballast: int = 0  # Further floats in the state, which make it too large to digest in one step.
     name_every: int = 0  # Steps between calls of `job.checkpoint`, or 0 for none.
+    balance: bool = False
 
     def evaluates_after(self, step):
         return step % (300 if self.mix == "brief" else 6) == 0
