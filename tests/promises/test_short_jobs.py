@@ -58,7 +58,6 @@ def test_each_kind_under_random_strikes(tmp_path, seed):
         pytest.param(
             plan("late generator", 4, ("before the update", 9, "worker", 1), turn=10),
             id="a proof that takes the first draw",
-            marks=MISSED,
         ),
     ],
 )
