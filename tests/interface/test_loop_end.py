@@ -31,6 +31,14 @@ def test_a_kill_around_a_break_changes_nothing(shell, where, workers):
     assert (shell.folder / "died").exists()
 
 
+@pytest.mark.parametrize("workers", [1, 3])
+def test_a_restarted_worker_takes_the_break_itself(shell, workers):
+    loop = "if n == 6 and not step.replayed: early = True; break"
+    after = "if job.rank == 0: die_once()\nstate['w'] *= 10 if early else 0"
+    write(shell, before="early = False", loop=loop, after=after)
+    assert [result(run(shell, workers=workers)) for _ in range(2)] == [70, 70]
+
+
 def test_an_exit_with_success_is_a_break(shell):
     write(shell, loop="if n == 6: sys.exit()")
     run(shell)

@@ -90,7 +90,30 @@ def test_the_self_test_restarts_one_worker_and_is_no_fault(shell):
     write(shell, before="print('started')", loop="print('pass', n)")
     done = run(shell, workers=3)
     assert (result(done), done.out.count("started"), done.out.count("pass")) == (12, 4, 3 * 12)
-    assert (done.err, status(shell)["faults"]) == ("", [])
+    assert "the self-test restarts rank 2 at step 2" in done.err
+    assert (len(done.err.splitlines()), status(shell)["faults"]) == (1, [])
+
+
+COPIES = {
+    "average": ("kept = np.zeros(2)", "kept += state['w']"),
+    "best": ("kept = None", "if n < 5: kept = {'w': state['w'].copy()}"),
+    "attribute": ("kept = type('Holder', (), {})(); kept.w = None", "kept.w = state['w'].copy()"),
+}
+
+
+@pytest.mark.parametrize("copy", COPIES)
+def test_a_copy_of_the_model_outside_the_state_is_stopped_only_if_it_is_used(shell, copy):
+    before, loop = COPIES[copy]
+    write(shell, before=before, loop=loop, after="print(kept or kept.w)")
+    assert "keeps a copy of the model in `kept" in run(shell, code=2).err
+    write(shell, before=before, loop=loop, after="kept = 1; print(kept)")
+    assert result(run(shell, folder="unused")) == 12
+
+
+def test_a_record_of_training_or_an_alias_is_no_copy_of_the_model(shell):
+    before = "w, first, path = state['w'], state['w'].copy(), []"
+    write(shell, before=before, loop="path.append(w.copy())", after="print(w, first, path, total)")
+    assert result(run(shell)) == 12
 
 
 @slow

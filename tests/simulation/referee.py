@@ -45,6 +45,7 @@ class Referee:
         self._done = {}  # The state that each (agent, step, rank, world size) finished with.
         self._applied = {}
         self._finishers = set()
+        self._finished_at = None  # A paused worker may hear of it while the others replay.
 
     @property
     def _sound(self):
@@ -76,6 +77,7 @@ class Referee:
             case Finish():
                 require(entry.step == history.cursor == self._job.end, "finished too soon")
                 self._require_checkpoints(entry.step)
+                self._finished_at = entry.step
                 require(entry.step in history.checkpoints, "finished without a checkpoint")
             case Break():
                 require(entry.step == history.cursor == self._job.end, "the loop had not ended")
@@ -108,7 +110,9 @@ class Referee:
         step, task = worker.step, worker.go.assignment
         require(step <= self.history.cursor, f"{worker.address} is past the cursor")
         if task.task is Task.FINISH:
-            require(self.history.finished and step == self._job.end, "left the loop early")
+            require(step == self._finished_at == self._job.end, "left the loop early")
+            took_break = worker.left or self.history.broke_at is None or self.history.view.unproven
+            require(took_break, "a worker went past a `break` that it had not taken")
             self._finishers.add((step, task.rank))
         sure = self._job.habits.forgets != "update" or task.task is Task.FINISH
         if self._sound and sure and step:  # A fresh initial state is on trial until step 0 passes.

@@ -38,7 +38,7 @@ class Worker(Process):
         self.noise = 0  # Set by a fault, to make it compute other bits.
         self.dies_when_done = self.fails_in_pass = False
         self._names = None
-        self._left = self._forgot = False
+        self.left = self._forgot = False
         self._results, self._listings = {}, {}
         self._inbox = deque()
         self._busy = False
@@ -78,7 +78,7 @@ class Worker(Process):
                         self.noise = 1
                     if data is not None:
                         self.state = data.view(np.float32).copy()
-                case Donate() if self._left and self.seat:
+                case Donate() if self.left and self.seat:
                     pass  # Only the first worker keeps its state after the loop.
                 case Donate():
                     require(message.step == self.step, f"{self.address} lacks the state asked for")
@@ -108,7 +108,7 @@ class Worker(Process):
             self.world.note("failure in a pass", self.address)
             self.crash("exited with code 1")
         elif fresh and self.step == habits.breaks_at:
-            self._left = True
+            self.left = True
             self._say(Leaving(can_donate=not self.seat))
             self._work(self.world.duration(0.3), self._say, Left())
         else:
@@ -139,7 +139,7 @@ class Worker(Process):
         self.job.referee.entered(self)
         if go.assignment.task is Task.FINISH:
             self._work(self.world.duration(0.3), self.agent.after, 0, self.agent.exited, self, None)
-        elif go.assignment.last or not self._left:
+        elif go.assignment.last or not self.left:
             self._body = self._run(go)
             self._resume()
 

@@ -223,7 +223,7 @@ class Leader:
         """The members run one program. Once the ledger has it, their workers may get the state."""
         if start := self._agreement.to_record():
             return start
-        latest = latest_restore(self._history, self.roster.policy)
+        latest = latest_restore(self._history, self.roster.policy, self._member_beats())
         excused = view.source is Source.LIVE or (view.unproven and not self._history.edited)
         if view.start > latest and not excused:
             self._call_roll("the changed program must reproduce the last steps", planned=True)
@@ -330,7 +330,7 @@ class Leader:
         self._resizing = self.roster.should_resize(view.machines, self.wanted_machines)
         if checkpoint := self._saving.review(view, self.roster.beats, policy, self._port.date()):
             return checkpoint
-        latest = latest_restore(self._history, policy)
+        latest = latest_restore(self._history, policy, self._member_beats())
         if standing.replayed and newest_checkpoint(
             self._history, self.roster.beats, standing.step + 1, latest
         ):
@@ -430,6 +430,7 @@ class Leader:
         if task in (Task.CLOSE, Task.FINISH) or not history.begun:
             self._saving.insist(step, self.roster.beats, self._port.date())
         recorded, vouched = self._recorded(step), proofs.vouched(history, step)
+        decisive = step + 1 in history.evaluations or step + 1 == history.broke_at
         testing = proofs.steps_to_self_test(history, self.roster.policy) is not None
         return Standing(
             self.standing.term,
@@ -443,8 +444,8 @@ class Leader:
             save=self._saving.step == step,
             shares=self._balance.shares,
             check=testing or self._lasting(step) or self._recorded_state(step) is not None,
-            # A pass that evaluated may have acted on the sums, so it is never one to skip.
-            pass_done=step < history.checked and step + 1 not in history.evaluations,
+            # A pass that evaluated or left the loop made a decision, so none of it is skipped.
+            pass_done=step < history.checked and not decisive,
             last=step == history.limit,
             vouched=vouched,
             proof=None if vouched else self._proof,

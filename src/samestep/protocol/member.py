@@ -138,6 +138,7 @@ class Member:
             cut_short=tuple(self.crew.cut_short),
             rewind=self.crew.rewind,
             left=any(seat.left for seat in seats),
+            all_left=bool(seats) and all(seat.left for seat in seats),
             looping=any(seat.passed and not seat.left for seat in seats),
         )
 

@@ -6,10 +6,16 @@ from samestep.core.entries import Checkpoint, Commit, Entry, Start, Trial, View
 from samestep.core.spec import spell
 from samestep.protocol.agreement import changes
 from samestep.protocol.history import History, TurnedNan
+from samestep.protocol.proofs import rank_to_restart
 
 
 def notices(history: History, entry: Entry, nans_before: int) -> Iterator[str]:
     """About an entry that the history has just applied, which had `nans_before` NaNs until then."""
+    if isinstance(entry, Trial) and (rank := rank_to_restart(history)) is not None:
+        yield (
+            f"the self-test restarts rank {rank} at step {entry.commit.step}, which loses whatever "
+            "it keeps outside `state` (--no-self-test turns this off)"
+        )
     match entry:
         case Start() if found := changes(history):
             yield f"this is not the program that last ran this job: {'; '.join(found)}"

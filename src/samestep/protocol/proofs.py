@@ -47,9 +47,10 @@ def rank_to_prove(view: View, beats: Mapping[int, Beat]) -> int | None:
 
 
 def steps_to_self_test(history: History, policy: Policy) -> int | None:
-    """0 if the step at the cursor is the one. None if it is over, or switched off."""
+    """0 if the step at the cursor is the one. None if it is over, or there is none."""
     ahead = SELF_TEST_AFTER - history.own_steps
-    return ahead if policy.self_test and ahead >= 0 else None
+    has_state = history.start is None or not history.start.settings.stateless
+    return ahead if policy.self_test and has_state and ahead >= 0 else None
 
 
 def trial_of(commit: Commit, dispute: str, history: History, policy: Policy) -> Trial | None:
@@ -89,7 +90,8 @@ def explained(farewell: Farewell, history: History) -> str:
     return (
         f"{words.removesuffix('.')}. The self-test restarted a worker at step {history.self_test}, "
         "which then had only what is in `state`. Is a counter, a best value or the index of "
-        "`enumerate` kept outside it, or does a result hold a timing?"
+        "`enumerate` kept outside it, does a result hold a timing, or can the script not start "
+        "twice?"
     ) + farewell.reason.removeprefix(words)
 
 

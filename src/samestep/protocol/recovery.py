@@ -27,9 +27,10 @@ def latest_start(history: History, policy: Policy) -> int:
     return history.cursor if bound is None else min(bound, history.cursor)
 
 
-def latest_restore(history: History, policy: Policy) -> int:
-    """The last step at which every worker may be a restored one, and still prove itself."""
+def latest_restore(history: History, policy: Policy, beats: Sequence[Beat]) -> int:
+    """The last step at which these members' workers may all be restored, and prove themselves."""
     ended = history.cursor == history.limit and history.cursor in history.checkpoints
+    ended &= not _must_break_again(history, beats)
     if _begins_again(history):
         provable = history.origin
     elif ended and not history.edited:
@@ -39,6 +40,11 @@ def latest_restore(history: History, policy: Policy) -> int:
     else:
         provable = history.provable
     return min(latest_start(history, policy), max(provable, history.origin))
+
+
+def _must_break_again(history: History, beats: Sequence[Beat]) -> bool:
+    """A new worker must take the `break` itself, since the code that follows may depend on it."""
+    return history.broke_at is not None and not all(beat.all_left for beat in beats)
 
 
 def _begins_again(history: History) -> bool:
@@ -87,7 +93,7 @@ def plan_recovery(
         needy = tuple(machine.id for machine in machines if machine.id not in ids)
         return Recovery(start, source, digest, tuple(have[:_MAX_DONORS]), needy)
 
-    last = latest_restore(history, policy)
+    last = latest_restore(history, policy, [beats[each.id] for each in machines])
     live, holders = _live_state(history, machines, beats, policy)
     stateless = history.start is not None and history.start.settings.stateless
     if found := newest_checkpoint(history, beats, max(live + 1, last if stateless else 0), last):
@@ -132,6 +138,8 @@ def _live_state(
     old = {each.id for each in view.machines}
     answers = [beats[each.id] for each in machines if each.id in old]
     last = latest_start(history, policy)
+    if _must_break_again(history, [beats[each.id] for each in machines]):
+        last = min(last, history.cursor - 1)
     steps = [beat.holds for beat in answers if beat.holds is not None and beat.holds <= last]
     live = max(steps, default=-1)
     holding = [beat for beat in answers if beat.holds == live]

@@ -50,7 +50,7 @@ class Loop:
         self.in_pass = False
         self._session, self._order, self._feed, self._state = link, order, feed, state
         self._evaluator, self._step = evaluator, admit.step
-        self._begun = self._over = False
+        self._begun = self._computed = self._over = False
         self._failure: Exception | None = None
         self._parting: Findings | None = None  # Set when the program lets go of the loop.
         self._resumed_at, link.waited_s = time.perf_counter(), 0.0
@@ -176,6 +176,9 @@ class Loop:
             own = rank == step.rank and go.first is None
             run.work = {_FAILED: 0} if own else None
             value = self._run_body(body, step, run)
+            if not self._computed:
+                self._computed = True
+                self._state.end_first_body()
             if rank is not None:
                 # The witness does so too, in case its first run was unlike any later one.
                 first, run.work = run.work, self._stand_in(body, run, rank)

@@ -58,6 +58,10 @@ class State:
         self._modes.begin()
         self._guard = Guard(self.values)
 
+    def end_first_body(self) -> None:
+        if self._guard is not None:
+            self._guard.excuse_body()
+
     def end_pass(self) -> None:
         """Call after each pass of the loop, before any snapshot of the step that follows."""
         self._memory.end_pass()

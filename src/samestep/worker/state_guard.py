@@ -21,6 +21,7 @@ import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
 from samestep.core.errors import UsageError
+from samestep.worker.model_copies import ModelCopies
 from samestep.worker.own_code import is_own
 from samestep.worker.state_digest import array_digest
 from samestep.worker.state_parts import parts
@@ -35,13 +36,32 @@ class Guard:
         self._values = values
         # By id, how each object was when first seen. None once the state is known to keep it.
         self._seen: dict[int, tuple[weakref.ref[Any], Counter[Leaf] | None]] = {}
+        self._copies: ModelCopies | None = None
         self.check()
+
+    def excuse_body(self) -> None:
+        """Call after the first body. A model that it changed is one that it fills or works in.
+
+        If the results depend on what such a model held before, the proofs see that at once.
+        """
+        watched = [ref() for ref, first in self._seen.values() if first is not None]
+        if models := list(filter(is_module, watched)):
+            saved = _Saved(self._values, [])
+            for model in models:
+                ref, first = self._seen[id(model)]
+                if saved.leaves_outside(model) != first:
+                    self._seen[id(model)] = ref, None
 
     def check(self) -> None:
         """Raises `UsageError` for an object that has changed since the first check that saw it."""
-        if not (live := _live_objects()):
-            return
+        live, is_first = _live_objects(), self._copies is None
         saved = _Saved(self._values, live)
+        self._copies = self._copies or ModelCopies(saved.arrays, saved.holds)
+        if name := self._copies.first_changed(saved.holds):
+            raise UsageError(
+                f"the loop keeps a copy of the model in `{name}`, which the code after the loop "
+                "reads, but a restarted worker would lose it; keep it in the job's state instead"
+            )
         outside = [each for each in live if id(each) not in saved.objects]
         outside += [x for each in saved.optimizers for x in _parameters(each) if not saved.holds(x)]
         self._seen = {key: seen for key, seen in self._seen.items() if seen[0]() is not None}
@@ -49,6 +69,8 @@ class Guard:
             if saved.is_side_work(each):
                 continue
             if id(each) not in self._seen:
+                if not is_first and is_optimizer(each) and any(each.state.values()):
+                    raise _left_out(each)  # It was made during training, and has changed already.
                 with suppress(TypeError):  # It has `__slots__`, and cannot be told from the next.
                     self._seen[id(each)] = weakref.ref(each), saved.leaves_outside(each)
                 continue
@@ -72,7 +94,7 @@ class _Saved:
             for each in live:
                 self._note_next_call(each, undo)
             flattener.flatten(values, "")
-        self._arrays = flattener.arrays  # This keeps their addresses from being reused.
+        self.arrays = flattener.arrays  # This keeps their addresses from being reused.
         self._spans = [byte_bounds(array) for array in flattener.arrays.values()]
         self._starts = {start for start, _ in self._spans}
         optimizers = list(filter(is_optimizer, live))
