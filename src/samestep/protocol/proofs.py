@@ -88,7 +88,7 @@ def explained(farewell: Farewell, history: History) -> str:
         return farewell.reason
     words = without_traceback(farewell.reason)
     return (
-        f"{words.removesuffix('.')}. The self-test restarted a worker at step {history.self_test}, "
+        f"{words}{'' if words[-1:] in '.?' else '.'} The self-test restarted a worker at step {history.self_test}, "
         "which then had only what is in `state`. Is a counter, a best value or the index of "
         "`enumerate` kept outside it, does a result hold a timing, or can the script not start "
         "twice?"
