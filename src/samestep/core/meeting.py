@@ -4,16 +4,15 @@ from samestep.core.entries import Record
 
 
 class Meet(Record, frozen=True, tag=True):
-    """From a worker: it waits for the others that are in this pass."""
+    """From a worker: it waits for the others that are in this pass. It may come with memory."""
 
-    writing: bool  # From this meeting to the next, they write to the machine's memory.
-    size: int = 0  # It needs the machine's memory, of this size.
-    attached: bool = False  # It has that memory already, and its state lives there.
+    note: bytes = b""
+    writing: bool = False  # It is ready to write to the memory that they share.
 
 
 class Met(Record, frozen=True, tag=True):
-    """All have come. It comes with the machine's memory, to a worker that asked for it."""
+    """All have come. It comes with the memory that another of them brought, if one did."""
 
-    index: int  # This worker's number among those that came,
-    count: int  # and how many did.
-    fresh: bool  # Nobody was attached, so the memory is new, and holds nothing yet.
+    notes: tuple[bytes, ...]  # One from each worker that came,
+    index: int  # and which of them is this worker's.
+    writing: bool  # All were ready. They write from now on, and then must meet again.

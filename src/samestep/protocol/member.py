@@ -379,9 +379,10 @@ class Member:
             case Claim():
                 self.crew.claim(seat, message, self._port.now())
             case Meet():
-                self._meetings.arrive(seat, message)
+                self._meetings.arrive(seat, message, data)
             case Began():
                 seat.in_pass = False
+                self._meetings.review()
             case Leaving():
                 seat.leaving = message
                 if seat.donating and not message.can_donate:

@@ -6,6 +6,6 @@ so neither depends on which rank ran which slot.
 """
 
 from samestep.torch.body import LossFunction
-from samestep.torch.loop import backward
+from samestep.torch.loop import backward, train
 
-__all__ = ["LossFunction", "backward"]
+__all__ = ["LossFunction", "backward", "train"]

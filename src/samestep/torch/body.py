@@ -15,11 +15,12 @@ from torch import Tensor, nn
 
 from samestep import Part, Step
 from samestep.core.errors import UsageError
-from samestep.torch.buckets import Means, Sender, plan_buckets
+from samestep.torch.buckets import Sender, plan_buckets
 from samestep.torch.buffers import Buffers, Values
 from samestep.torch.extras import SlotExtras, StepExtras, exchange_extras
 from samestep.torch.inventory import Inventory
 from samestep.torch.leftovers import Leftovers
+from samestep.torch.means import Means
 from samestep.torch.outcome import Outcome
 from samestep.torch.unshared import UnsharedLeaves
 
@@ -36,8 +37,11 @@ _LOSS = "loss"  # The mean itself, so that the ledger keeps it for `status` and 
 class Body:
     """The function that `job.steps` calls for each run of a step."""
 
-    def __init__(self, model: nn.Module, loss: LossFunction, state: dict[Any, Any]) -> None:
+    def __init__(
+        self, model: nn.Module, loss: LossFunction, state: dict[Any, Any], *, whole_gradients: bool
+    ) -> None:
         self.model, self.loss, self.state = model, loss, state
+        self.whole_gradients = whole_gradients
         self.leftovers = Leftovers()
         self.unshared = UnsharedLeaves()
 
@@ -96,7 +100,7 @@ class _Pass:
         mean_loss = total_loss / total_weight if total_weight else float("nan")
         for part in step.parts:
             part.broadcast(_LOSS, mean_loss, root=0)
-        means = Means(total_weight or 1.0)
+        means = Means(total_weight or 1.0, ahead=self._body.whole_gradients)
         means.receive(step, self._buckets)
         has_extras, counts = np.divmod(self._result(_USED), _HAS_EXTRAS)
         extras = StepExtras()

@@ -1,25 +1,22 @@
-"""Gradients on their way into a step's sums and out of them, in a few large vectors.
+"""Gradients on their way into a step's sums, in a few large vectors.
 
-Each slot sends its gradient times its weight, and each rank divides the sum by the total weight.
+Each slot sends its gradient times its weight.
 """
 
-from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 from typing import Any
 
-import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from samestep import Part, Step
+from samestep import Part
 from samestep.core.errors import UsageError
 from samestep.torch.inventory import Names
-from samestep.worker.tensors import as_array, as_dtype, empty_tensor, tensor_view
+from samestep.worker.tensors import as_dtype, tensor_view
 
 _BUCKET_BYTES = 8 << 20
-_THREADED_BYTES = 1 << 20  # A smaller copy takes less time than starting a thread does.
 # A gradient times its slot's weight could overflow float16.
 _WIDER = {torch.float16: torch.float32, torch.complex32: torch.complex64}
 
@@ -45,11 +42,15 @@ class Bucket:
     def view(self, vector: Tensor, parameter: Tensor) -> Tensor:
         if self.dtype.is_complex:
             vector = vector.view(self.dtype)
-        # Optimizers expect a gradient to be laid out like its parameter, channels-last included.
-        strides = parameter.stride()
-        if not parameter.is_contiguous():
-            strides = torch.empty_like(parameter, device="meta").stride()
-        return vector[self.offsets[parameter] :].as_strided(parameter.shape, strides)
+        return shaped_like(vector[self.offsets[parameter] :], parameter)
+
+
+def shaped_like(vector: Tensor, parameter: Tensor) -> Tensor:
+    """Optimizers expect a gradient to be laid out like its parameter, channels-last included."""
+    strides = parameter.stride()
+    if not parameter.is_contiguous():
+        strides = torch.empty_like(parameter, device="meta").stride()
+    return vector.as_strided(parameter.shape, strides)
 
 
 def plan_buckets(parameters: Names, key_prefix: str) -> list[Bucket]:
@@ -121,44 +122,3 @@ class Sender:
         self._missing[bucket].remove(parameter)
         if not self._missing[bucket]:
             self._part.contribute(bucket.key, self._vectors.pop(bucket))
-
-
-class Means:
-    """Private copies of the buckets' sums, divided on the way.
-
-    The vote does not depend on them, so a thread makes the large ones while the step commits.
-    """
-
-    def __init__(self, weight: float) -> None:
-        self._weight = weight
-        self._gradients: dict[Tensor, Tensor] = {}
-        self._copies: list[Future[None]] = []
-
-    def receive(self, step: Step, buckets: list[Bucket]) -> None:
-        thread = ThreadPoolExecutor(1)
-        try:
-            for bucket in buckets:
-                total = step.result(bucket.key)
-                vector = empty_tensor(total.shape, total.dtype)
-                if total.nbytes < _THREADED_BYTES:
-                    _divide(total, self._weight, vector)
-                else:
-                    self._copies.append(thread.submit(_divide, total, self._weight, vector))
-                self._gradients |= {each: bucket.view(vector, each) for each in bucket.offsets}
-        finally:
-            thread.shutdown(wait=False)
-
-    def take(self) -> dict[Tensor, Tensor]:
-        """Lets go of them, so that the next step can reuse their memory."""
-        for copy in self._copies:
-            copy.result()
-        gradients, self._gradients = self._gradients, {}
-        return gradients
-
-
-def _divide(total: NDArray[Any], weight: float, vector: Tensor) -> None:
-    if vector.dtype is torch.bfloat16:  # NumPy's arithmetic on these is not vectorized.
-        np.copyto(as_array(vector), total)
-        vector.div_(weight)
-    else:
-        np.divide(total, weight, out=as_array(vector))

@@ -1,6 +1,6 @@
 """Checks of the program's update, for mistakes that would otherwise end in a useless model."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
@@ -86,23 +86,22 @@ class NanCheck:
         self._last_step = 0
         self._last_trained: Names = {}
 
-    def after_update(self, step: Step, trained: Names) -> None:
-        self._last_step, self._last_trained = step.number, trained
-        self._refuse_nan(_share(trained, step.rank, step.world_size))
+    def before_update(self, number: int, trained: Names) -> None:
+        self._last_step, self._last_trained = number, trained
 
-    def after_loop(self) -> None:
-        """No commit follows the last step, so each rank must check all before it exports."""
-        self._refuse_nan(self._last_trained)
-
-    def _refuse_nan(self, pieces: Iterable[Tensor]) -> None:
-        if any(map(_has_nan, pieces)):
-            names = [name for each, name in self._last_trained.items() if _has_nan(each)]
-            others = f" and {len(names) - 1} more" if len(names) > 1 else ""
-            raise UsageError(
-                f"parameter {names[0]!r}{others} turned NaN in the update of step "
-                f"{self._last_step}. Lower the learning rate, clip the gradients, or skip the "
-                "update when the loss or a gradient is not finite"
-            )
+    def find(self, in_share_of: Step | None = None) -> UsageError | None:
+        """Looks at the parameters of the last update: at all of them, or at this rank's share."""
+        step, trained = in_share_of, self._last_trained
+        pieces = trained if step is None else _share(trained, step.rank, step.world_size)
+        if not any(map(_has_nan, pieces)):
+            return None
+        names = [name for each, name in trained.items() if _has_nan(each)]
+        others = f" and {len(names) - 1} more" if len(names) > 1 else ""
+        return UsageError(
+            f"parameter {names[0]!r}{others} turned NaN in the update of step "
+            f"{self._last_step}. Lower the learning rate, clip the gradients, or skip the "
+            "update when the loss or a gradient is not finite"
+        )
 
 
 def _share(parameters: Names, rank: int, world_size: int) -> Iterator[Tensor]:

@@ -14,8 +14,9 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from samestep import Step
-from samestep.torch.buckets import Means, Sender, plan_buckets
+from samestep.torch.buckets import Sender, plan_buckets
 from samestep.torch.inventory import Inventory
+from samestep.torch.means import Means
 
 # A gradient's kind is one of these, or the number of its sparse dimensions. The largest wins.
 _UNUSED, _DENSE = 0, 255

@@ -33,7 +33,9 @@ class Inventory:
             for name, module in root.named_modules(prefix=prefix):
                 self.modules.setdefault(module, name)
 
-        self.inside: Names = {p: name for name, p in model.named_parameters() if p.requires_grad}
+        named = {parameter: name for name, parameter in model.named_parameters()}
+        self.model_parameters: list[Tensor] = list(named)
+        self.inside: Names = {each: name for each, name in named.items() if each.requires_grad}
         """The model's parameters that require a gradient."""
         self.outside = self._outside(found, outer)
         """Any other tensor to train, such as a parameter of the loss."""

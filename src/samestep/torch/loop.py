@@ -1,17 +1,55 @@
-"""The loop that the program sees: each committed step, with checks around the program's update."""
+"""The loops that the program sees: each committed step, with checks around its update."""
 
-from collections.abc import Iterator
+import math
+from collections.abc import Callable, Generator, Iterator
+from contextlib import AbstractContextManager, nullcontext, suppress
+from typing import Any, cast
 
 from torch import Tensor, nn
+from torch.optim import Optimizer
 
 from samestep import Job, Step
 from samestep.core.errors import UsageError
 from samestep.torch.body import Body, LossFunction
 from samestep.torch.checks import LostGradientCheck, NanCheck
+from samestep.torch.inventory import Inventory
+from samestep.torch.outcome import Outcome
+from samestep.torch.sharing import Sharing
+from samestep.torch.update import Update
 from samestep.worker.session import session
 
+_Steps = Iterator[tuple[Step, Tensor]]
 
-def backward(job: Job, model: nn.Module, loss: LossFunction) -> Iterator[tuple[Step, Tensor]]:
+
+def train(
+    job: Job, model: nn.Module, optimizer: Optimizer, loss: LossFunction, clip: float | None = None
+) -> _Steps:
+    """Yield each committed step and its mean loss, after the optimizer has applied it.
+
+    The weights are those of a loop over `backward` that calls
+    `clip_grad_norm_(model.parameters(), clip)`, if `clip` is given, and `optimizer.step()`. But a
+    machine's workers hold one copy of them and of the optimizer's state, and share the update.
+    In the loop, the optimizer's parameters have no `.grad`.
+    """
+    body = _body(model, loss, whole_gradients=False)
+    if not isinstance(optimizer, Optimizer):
+        raise UsageError(
+            f"optimizer must be a torch.optim.Optimizer, not a {type(optimizer).__name__}; "
+            "the call is train(job, model, optimizer, loss)"
+        )
+    limit = _limit(clip)
+    if any(scaler.is_enabled() for scaler in Inventory(model, body.state).scalers):
+        raise UsageError("a GradScaler must make the update itself, so use `backward`, not `train`")
+    sharing = Sharing(session())
+
+    def update(step: Step, outcome: Outcome) -> AbstractContextManager[None]:
+        Update(sharing, outcome, optimizer, limit).run(step.number)
+        return nullcontext()
+
+    return _steps(job, body, update)
+
+
+def backward(job: Job, model: nn.Module, loss: LossFunction) -> _Steps:
     """Yield each committed step and its mean loss, with every trained parameter's `.grad` set.
 
     Those are the parameters of `model` and of the optimizers in the job's state.
@@ -20,14 +58,51 @@ def backward(job: Job, model: nn.Module, loss: LossFunction) -> Iterator[tuple[S
     over something else, such as unpadded tokens, it returns `(mean, how many)`. It is never
     given an empty part, and it may run more than once for a step.
     """
+    lost_gradients = LostGradientCheck()
+
+    def hand_over(step: Step, outcome: Outcome) -> AbstractContextManager[None]:
+        outcome.set_gradients()
+        return lost_gradients.around_update(step.number, outcome.loss, outcome.trained)
+
+    return _steps(job, _body(model, loss, whole_gradients=True), hand_over)
+
+
+def _body(model: nn.Module, loss: LossFunction, *, whole_gradients: bool) -> Body:
     if not isinstance(model, nn.Module):
         raise UsageError(f"model must be a torch.nn.Module, not a {type(model).__name__}")
     state = session().state
     assert state is not None
-    lost_gradients, nans = LostGradientCheck(), NanCheck()
-    for step, outcome in job.steps(Body(model, loss, state.values)):
-        trained = outcome.apply()
-        with lost_gradients.around_update(step.number, outcome.loss, trained):
-            yield step, outcome.loss
-        nans.after_update(step, trained)
-    nans.after_loop()
+    return Body(model, loss, state.values, whole_gradients=whole_gradients)
+
+
+def _limit(clip: Any) -> float | None:
+    try:
+        limit = None if clip is None else float(clip)
+    except (TypeError, ValueError):
+        limit = math.nan
+    if limit is not None and (isinstance(clip, bool) or not limit > 0):
+        raise UsageError(f"clip must be the largest norm, a number above 0, or None; got {clip!r}")
+    return limit
+
+
+def _steps(
+    job: Job, body: Body, around_pass: Callable[[Step, Outcome], AbstractContextManager[None]]
+) -> _Steps:
+    nans = NanCheck()
+    steps = cast(Generator[tuple[Step, Outcome], None, None], job.steps(body))
+    for step, outcome in steps:
+        outcome.set_buffers()
+        nans.before_update(step.number, outcome.trained)
+        try:
+            with around_pass(step, outcome):
+                yield step, outcome.loss
+        except GeneratorExit:
+            # An error that is raised while a generator closes is lost, but the job keeps this one.
+            if error := nans.find():
+                with suppress(UsageError):
+                    steps.throw(error)
+            raise
+        if error := nans.find(in_share_of=step):
+            raise error
+    if error := nans.find():  # No commit follows, so each rank checks all before it exports.
+        raise error

@@ -1,14 +1,15 @@
 """The result of a run of a step, which reaches the model only after the step has committed."""
 
+from collections.abc import Container
 from dataclasses import dataclass
 
 import torch
 from torch import Tensor
 
-from samestep.torch.buckets import Means
 from samestep.torch.buffers import Buffers, Values
 from samestep.torch.extras import as_sparse
 from samestep.torch.inventory import Inventory, Names
+from samestep.torch.means import Means
 from samestep.torch.unshared import UnsharedLeaves
 
 
@@ -23,15 +24,20 @@ class Outcome:
     new_buffers: Values
     unshared: UnsharedLeaves
 
-    def apply(self) -> Names:
-        """Sets the gradients and the buffers. Returns the parameters that got a gradient."""
+    @property
+    def trained(self) -> Names:
+        """The parameters that got a gradient."""
+        return {each: name for each, name in self.inventory.trainable.items() if each in self.used}
+
+    def set_buffers(self) -> None:
         self.buffers.load(self.new_buffers)
-        for parameter, mean in self.means.take().items():
-            if parameter in self.used:
-                gradient, touched = mean.to(parameter.dtype), self.touched.get(parameter)
-                parameter.grad = gradient if touched is None else as_sparse(gradient, touched)
+
+    def set_gradients(self, leaving_out: Container[Tensor] = frozenset()) -> None:
+        wanted = [each for each in self.trained if each not in leaving_out]
+        for parameter, gradient in self.means.take(wanted).items():
+            touched = self.touched.get(parameter)
+            parameter.grad = gradient if touched is None else as_sparse(gradient, touched)
         self.unshared.set_placeholders(self.inventory.trainable)
         # A scaler cannot step before it has scaled, and this rank may have computed no loss.
         for scaler in self.inventory.scalers:
             scaler.scale(torch.zeros(()))
-        return {each: name for each, name in self.inventory.trainable.items() if each in self.used}

@@ -114,9 +114,9 @@ class Session:
             elif message.key == key:
                 return message
 
-    def meet(self, meet: Meet) -> tuple[Met, Bytes | None]:
+    def meet(self, meet: Meet, memory: Bytes | None = None) -> tuple[Met, Bytes | None]:
         """Waits for the machine's other workers. All else must wait, as the state is mid-update."""
-        self.queue(meet)
+        self.queue(meet, memory)
         began = time.perf_counter()
         while True:
             message, data = self._read()

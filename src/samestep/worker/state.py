@@ -75,6 +75,10 @@ class State:
         self._checked_layout(self._flatten()[1])
         self._check_at = time.monotonic() + _TIME_PER_CHECK_TIME * (time.thread_time() - began)
 
+    def moved(self, address: int, tensor: Any) -> None:
+        """samestep itself has moved a tensor from `address`. No snapshot will show that."""
+        self._memory.moved(address, tensor)
+
     def mode_digests(self) -> dict[str, int]:
         return self._modes.digests()
 

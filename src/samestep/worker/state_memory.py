@@ -80,6 +80,12 @@ class Memory:
         views = {name: home.view(0, home.place) for name, home in homes.items()}
         return {name: view for name, view in views.items() if view is not None}
 
+    def moved(self, address: int, tensor: Any) -> None:
+        """The tensor has left `address`, where it had no alias, and takes its home along."""
+        for name, home in self._homes.items():
+            if home.place.address == address and name not in self._forgotten:
+                self._homes[name] = _Home(tensor, as_array(tensor))
+
     def describe(self, arrays: Arrays) -> Record:
         homes, places = self.live_homes(), {name: place_of(x) for name, x in arrays.items()}
         if self._restored is not None and self._restored[0] == places:

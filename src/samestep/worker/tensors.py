@@ -18,6 +18,11 @@ _BFLOAT16 = np.dtype(ml_dtypes.bfloat16)
 _ALIGNMENT = 64  # As in torch's own tensors. Alignment can change a BLAS kernel's bits.
 _MIN_POOLED_BYTES = 1 << 20
 
+
+class _Block(np.ndarray[Any, Any]):
+    """The memory of a large tensor. Its class tells it from an array of the program's."""
+
+
 # Large blocks that no tensor refers to any more. Reusing one saves a page fault per page.
 _idle_blocks: deque[NDArray[np.uint8]] = deque()
 
@@ -130,6 +135,10 @@ def empty_tensor(shape: tuple[int, ...], dtype: np.dtype[Any]) -> Any:
     return tensor.view(sys.modules["torch"].bfloat16) if dtype == _BFLOAT16 else tensor
 
 
+def forget_idle_blocks() -> None:
+    _idle_blocks.clear()
+
+
 def _take_block(nbytes: int) -> NDArray[np.uint8]:
     for _ in range(len(_idle_blocks)):
         block = _idle_blocks.popleft()
@@ -137,7 +146,7 @@ def _take_block(nbytes: int) -> NDArray[np.uint8]:
             return block
         _idle_blocks.append(block)
     _idle_blocks.clear()  # Sizes have changed. This keeps the pool within the program's own peak.
-    return np.empty(nbytes, np.uint8)
+    return _Block(nbytes, np.uint8)
 
 
 def _tensor_as_array(tensor: Any) -> NDArray[Any]:

@@ -1,0 +1,93 @@
+"""Gradients on their way out of a step's sums: each is its sum divided by the total weight."""
+
+from collections.abc import Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from samestep import Step
+from samestep.torch.buckets import Bucket, shaped_like
+from samestep.worker.tensors import as_array, empty_tensor
+
+_THREADED_BYTES = 1 << 20  # A smaller copy takes less time than starting a thread does.
+
+
+class Means:
+    """It holds the sums, which are read-only and in shared memory, until `take` is called.
+
+    With `ahead`, all the gradients will be wanted whole. The vote does not depend on them, so a
+    thread then makes the large ones while the step commits.
+    """
+
+    def __init__(self, weight: float, *, ahead: bool) -> None:
+        self._weight, self._ahead = weight, ahead
+        self._sums: dict[Tensor, tuple[Bucket, NDArray[Any]]] = {}
+        self._gradients: dict[Tensor, Tensor] = {}
+        self._copies: list[Future[None]] = []
+
+    def receive(self, step: Step, buckets: list[Bucket]) -> None:
+        thread = ThreadPoolExecutor(1)
+        try:
+            for bucket in buckets:
+                total = step.result(bucket.key)
+                if not self._ahead:
+                    self._sums |= dict.fromkeys(bucket.offsets, (bucket, total))
+                    continue
+                vector = empty_tensor(total.shape, total.dtype)
+                if total.nbytes < _THREADED_BYTES:
+                    self._divide(total, vector)
+                else:
+                    self._copies.append(thread.submit(self._divide, total, vector))
+                self._gradients |= {each: bucket.view(vector, each) for each in bucket.offsets}
+        finally:
+            thread.shutdown(wait=False)
+
+    def piece(self, parameter: Tensor, part: slice) -> Tensor:
+        """Some elements of a real gradient, counted in the order of the parameter's memory."""
+        vector = torch.empty(part.stop - part.start, dtype=self._sums[parameter][0].dtype)
+        self._divide(self._sum(parameter)[part], vector)
+        return vector.to(parameter.dtype)
+
+    def in_turn(self, parameters: list[Tensor]) -> Iterator[Tensor]:
+        """Each one's gradient, in memory that the next one overwrites."""
+        longest = max((self._sum(each).nbytes for each in parameters), default=0)
+        memory = empty_tensor((longest,), np.dtype(np.uint8))
+        for each in parameters:
+            dtype = self._sums[each][0].dtype.to_real()
+            yield self._gradient(each, memory[: self._sum(each).nbytes].view(dtype))
+
+    def take(self, parameters: Iterable[Tensor]) -> dict[Tensor, Tensor]:
+        """Their gradients. It lets go of everything, so that the next step can reuse the memory."""
+        for copy in self._copies:
+            copy.result()
+        gradients = {}
+        for each in parameters:
+            if self._ahead:
+                gradients[each] = self._gradients[each].to(each.dtype)
+            else:
+                total = self._sum(each)
+                gradients[each] = self._gradient(each, empty_tensor(total.shape, total.dtype))
+        self._sums, self._gradients = {}, {}
+        return gradients
+
+    def _sum(self, parameter: Tensor) -> NDArray[Any]:
+        bucket, total = self._sums[parameter]
+        start, width = bucket.offsets[parameter], 2 if bucket.dtype.is_complex else 1
+        return total[start * width : (start + parameter.numel()) * width]
+
+    def _gradient(self, parameter: Tensor, vector: Tensor) -> Tensor:
+        self._divide(self._sum(parameter), vector)
+        return shaped_like(vector.view(self._sums[parameter][0].dtype), parameter).to(
+            parameter.dtype
+        )
+
+    def _divide(self, total: NDArray[Any], vector: Tensor) -> None:
+        if vector.dtype is torch.bfloat16:  # NumPy's arithmetic on these is not vectorized.
+            np.copyto(as_array(vector), total)
+            vector.div_(self._weight)
+        else:
+            np.divide(total, self._weight, out=as_array(vector))

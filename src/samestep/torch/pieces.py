@@ -1,0 +1,33 @@
+"""Dividing tensors among a machine's workers. Each function takes their sizes, by any key."""
+
+from collections.abc import Iterator
+from typing import TypeVar
+
+from samestep.core.tree import cut
+from samestep.torch.rules import CUT
+
+Key = TypeVar("Key")
+
+
+def whole_share(sizes: dict[Key, int], index: int, count: int) -> list[Key]:
+    """The tensors of worker `index`, if none may be cut. Each goes to the least loaded."""
+    loads, own = [0] * count, []
+    for key in sorted(sizes, key=sizes.__getitem__, reverse=True):
+        least = loads.index(min(loads))
+        loads[least] += sizes[key] + 1
+        if least == index:
+            own.append(key)
+    return own
+
+
+def cut_share(
+    sizes: dict[Key, int], index: int, count: int, longest: int
+) -> Iterator[tuple[Key, slice]]:
+    """The pieces of worker `index`. Each begins at a multiple of `CUT`, which `longest` must be."""
+    blocks = {key: -(-size // CUT) for key, size in sizes.items()}
+    own, end = cut(sum(blocks.values()), count, index), 0
+    for key, size in sizes.items():
+        start, end = end, end + blocks[key]
+        low, high = max(own.start - start, 0) * CUT, min((own.stop - start) * CUT, size)
+        for first in range(low, high, longest):
+            yield key, slice(first, min(first + longest, high))

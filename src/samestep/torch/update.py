@@ -1,0 +1,158 @@
+"""`clip_grad_norm_` and `optimizer.step()`, bit for bit, done once by a machine's workers together.
+
+A shared parameter never gets a whole gradient. Each piece of its sum is divided, clipped and
+applied while it is in the cache.
+"""
+
+from collections import defaultdict
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.optim import Optimizer
+from torch.utils._foreach_utils import _group_tensors_by_device_and_dtype
+
+from samestep.torch.entries import WEIGHT, Entry, list_entries
+from samestep.torch.inventory import parameters_of
+from samestep.torch.means import Means
+from samestep.torch.one_copy import OneCopy
+from samestep.torch.outcome import Outcome
+from samestep.torch.pieces import cut_share, whole_share
+from samestep.torch.rules import STEP, Rule, State, is_elementwise
+from samestep.torch.sharing import Sharing
+
+_PIECE = 1 << 17  # In elements. Smaller ones cost more in calls than they gain from the cache.
+
+
+class Update:
+    """That of one step."""
+
+    def __init__(
+        self, sharing: Sharing, outcome: Outcome, optimizer: Optimizer, clip: float | None
+    ) -> None:
+        self._sharing, self._outcome, self._optimizer = sharing, outcome, optimizer
+        self._means: Means = outcome.means
+        self._clip = clip
+        self._parameters = outcome.inventory.model_parameters
+        self._clipped = [x for x in self._parameters if x in outcome.used and clip is not None]
+        self._factors: dict[Tensor, Tensor] = {}  # What clipping multiplies by, unless that is 1.
+
+    def run(self, step: int) -> None:
+        outcome, optimizer = self._outcome, self._optimizer
+        if is_elementwise(optimizer) and not outcome.touched:
+            outcome.set_gradients(leaving_out=self._update_shared(step))
+            for parameter, factor in self._factors.items():
+                if parameter.grad is not None:
+                    parameter.grad.mul_(factor)
+        else:
+            with self._sharing.together(step, list_entries(self._parameters, [], {}), None, {}):
+                pass  # The frozen weights are still held once, and the others expect this worker.
+            outcome.set_gradients()
+            if self._clip is not None:
+                nn.utils.clip_grad_norm_(self._parameters, self._clip)
+        optimizer.step()  # Even with nothing left to do, since a scheduler looks for the call.
+        for parameter in parameters_of(optimizer):
+            parameter.grad = None
+
+    @torch.no_grad()
+    def _update_shared(self, step: int) -> set[Tensor]:
+        """Returns the parameters that need no more."""
+        sharing, used, optimizer = self._sharing, self._outcome.used, self._optimizer
+        rules = [Rule(optimizer, group) for group in optimizer.param_groups]
+        entries = list_entries(self._parameters, rules, optimizer.state)
+        due = {i: each for i, each in enumerate(entries) if each.rule and each.parameter in used}
+        sizes = {index: each.numel() for index, each in enumerate(self._clipped)}
+        norms = self._norms(whole_share(sizes, sharing.index, sharing.count))
+        with sharing.together(step, entries, self._plan(due), norms) as agreement:
+            # Some are missing if a worker has gone, or if its program did something else.
+            missing = [index for index in sizes if index not in agreement.norms]
+            self._find_factor(agreement.norms | self._norms(missing))
+            shared = {index: entry for index, entry in due.items() if index in agreement.shared}
+            if sharing.copy is not None:
+                self._write_share(sharing.copy, shared)
+        # A digest covers the order of the states, which must be the one that `step` would give.
+        for rule in rules:
+            for parameter in rule.parameters if rule.first_state else ():
+                if parameter in used:
+                    optimizer.state.setdefault(parameter, {})
+        if sharing.copy is not None:
+            self._note_update(sharing.copy, shared)
+        return {entry.parameter for entry in shared.values()}
+
+    def _plan(self, due: dict[int, Entry]) -> object:
+        """What must be the same in all workers, besides the tensors."""
+        names = self._outcome.inventory.trainable
+        rules = {entry.rule: number for number, entry in enumerate(due.values())}
+        each = [
+            (index, names[x.parameter], rules[x.rule], len(x.state), float(x.state.get(STEP, 0)))
+            for index, x in due.items()
+        ]
+        settings = [rule.settings for rule in rules if rule]
+        clipped = [names[parameter] for parameter in self._clipped]
+        return each, settings, self._clip, clipped, torch.get_num_threads()
+
+    def _norms(self, indices: list[int]) -> dict[int, float]:
+        """A norm made from the norms of pieces would have other bits, so each is taken whole."""
+        gradients = self._means.in_turn([self._clipped[index] for index in indices])
+        norms = [torch.linalg.vector_norm(gradient).item() for gradient in gradients]
+        return dict(zip(indices, norms, strict=True))
+
+    def _find_factor(self, norms: dict[int, float]) -> None:
+        if self._clip is None or not self._clipped:
+            return
+        clipped: Any = self._clipped
+        groups = _group_tensors_by_device_and_dtype([clipped], with_indices=True)
+        by_dtype = [
+            torch.tensor([norms[index] for index in indices], dtype=dtype.to_real())
+            for (_, dtype), (_, indices) in groups.items()
+        ]
+        total = torch.linalg.vector_norm(torch.cat(by_dtype))
+        factor = torch.clamp(self._clip / (total + 1e-6), max=1.0)
+        if factor != 1:
+            self._factors = dict.fromkeys(self._clipped, factor)
+
+    def _write_share(self, copy: OneCopy, shared: dict[int, Entry]) -> None:
+        sizes = {index: entry.parameter.numel() for index, entry in shared.items()}
+        place = self._sharing.index, self._sharing.count
+        if torch.get_num_threads() == 1:
+            pieces = list(cut_share(sizes, *place, _PIECE))
+        else:  # Then torch makes cuts of its own, and a piece's would not be the whole tensor's.
+            pieces = [(index, slice(0, sizes[index])) for index in whole_share(sizes, *place)]
+        small: defaultdict[tuple[Rule, bool], list[tuple[int, slice]]] = defaultdict(list)
+        for index, part in pieces:
+            rule = shared[index].rule
+            assert rule is not None
+            if part.stop - part.start < _PIECE // 16:
+                small[rule, not shared[index].state].append((index, part))
+            else:
+                self._apply(copy, shared, rule, [(index, part)])
+        for (rule, _), together in small.items():
+            self._apply(copy, shared, rule, together)
+
+    def _apply(
+        self, copy: OneCopy, shared: dict[int, Entry], rule: Rule, pieces: list[tuple[int, slice]]
+    ) -> None:
+        states: dict[Tensor, State] = {}
+        for index, part in pieces:
+            (parameter, _, state), flat = shared[index], copy.shared[index]
+            piece = flat[WEIGHT][part]
+            piece.grad = gradient = self._means.piece(parameter, part)
+            if parameter in self._factors:
+                gradient.mul_(self._factors[parameter])
+            states[piece] = {x: state[x].clone() if x == STEP else flat[x][part] for x in state}
+        rule.apply(states)
+        for (index, part), made in zip(pieces, states.values(), strict=True):
+            for key in () if shared[index].state else rule.keys:
+                copy.shared[index][key][part] = made[key]
+
+    def _note_update(self, copy: OneCopy, shared: dict[int, Entry]) -> None:
+        """Does to this worker's own objects what the optimizer would have done."""
+        steps = [entry.state[STEP] for entry in shared.values() if STEP in entry.state]
+        if steps:
+            torch._foreach_add_(steps, 1)
+        for index, (parameter, rule, state) in shared.items():
+            torch.autograd.graph.increment_version(parameter)
+            if rule and not state:
+                for key, first in rule.first_state.items():
+                    made = first.clone() if key == STEP else copy.new_state(index, key)
+                    self._optimizer.state[parameter][key] = made

@@ -1,0 +1,162 @@
+"""`train` ends where the plain loop over `backward` does: in the same checkpoint, or stop."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+pytestmark = pytest.mark.slow
+pytest.importorskip("torch")
+
+JOB = Path(__file__).with_name("updating_job.py")
+ALL, UP, DOWN = 303_971, 601 * 4, 499 * 601  # Elements that the last step updates.
+
+
+def run(shell, folder, loop, name, *options, code=0, env=None):
+    options = options or ("--workers", 3)
+    return shell.run("run", "--dir", folder, *options, JOB, loop, name, code=code, env=env)
+
+
+def ending(shell, folder, job):
+    """The digest of all the steps' sums, and the bytes of the last checkpoint."""
+    last = max((shell.folder / folder / "agent-0" / "checkpoints").glob("step-*"))
+    assert last.name.startswith("step-000000012")
+    return re.search(r"12 steps, digest (\w+)", job.out + job.err)[1], last.read_bytes()
+
+
+def plain_ending(shell, name, *options):
+    return ending(shell, "plain", run(shell, "plain", "backward", name, *options))
+
+
+def shared(job):
+    [count] = set(re.findall(r"shared at the last step: (\d+)", job.out))
+    return int(count)
+
+
+@pytest.mark.parametrize(
+    "layout",
+    [("--workers", 1), ("--workers", 7), ("--machines", 2, "--workers", 2)],
+    ids=["alone", "idle ranks", "two machines"],
+)
+def test_the_layout_changes_no_bit(shell, layout):
+    job = run(shell, "train", "train", "Program", *layout)
+    assert ending(shell, "train", job) == plain_ending(shell, "Program")
+    assert shared(job) == ALL
+
+
+def test_workers_with_threads(shell):
+    layout = "--workers", 2, "--threads", 3
+    job = run(shell, "train", "train", "Program", *layout)
+    assert ending(shell, "train", job) == plain_ending(shell, "Program", *layout)
+    assert shared(job) == ALL
+
+
+@pytest.mark.parametrize(
+    ("name", "least", "most"),
+    [
+        ("Momentum", ALL, ALL),
+        ("Subclass", 0, 0),
+        ("Sparse", 0, 0),
+        ("HookOnOneRank", ALL, ALL),
+        ("Clamps", ALL - UP - 1, ALL),
+        ("SwapsOnOneRank", ALL - UP - DOWN, ALL),
+        ("Aliases", ALL - UP - 601 - 499, ALL - UP - 601 - 499),
+        ("KeepsOldTensors", ALL - DOWN, ALL - DOWN),
+        ("Reshapes", ALL - UP - 601 + 20, ALL - UP - 601 + 20),
+        ("SecondOptimizer", ALL - 1, ALL - 1),
+        ("Misaligned", ALL, ALL),
+    ],
+)
+def test_a_program_gets_the_plain_loops_result(shell, name, least, most):
+    """And what it leaves alone is still shared. Its own variables would not survive a self-test."""
+    options = "--workers", 3, "--no-self-test"
+    job = run(shell, "train", "train", name, *options)
+    assert ending(shell, "train", job) == plain_ending(shell, name, *options)
+    assert least <= shared(job) <= most
+
+
+@pytest.mark.parametrize(
+    ("name", "code", "words"),
+    [
+        ("DecaysOnOneRank", 4, "down.weight"),
+        ("RateOnOneRank", 4, "rank"),
+        ("WritesInTheLoss", 4, "down.weight"),
+        ("BreaksOnNan", 2, "'up.bias' turned NaN in the update of step 5"),
+    ],
+)
+def test_a_program_gets_the_plain_loops_stop(shell, name, code, words):
+    jobs = [run(shell, loop, loop, name, code=code) for loop in ("train", "backward")]
+    assert all(words in " ".join(job.err.split()) for job in jobs)
+
+
+@pytest.mark.parametrize(("first", "second"), [("train", "backward"), ("backward", "train")])
+def test_a_job_resumes_in_the_other_loop(shell, first, second):
+    run(shell, "run", "-", "Program", "--workers", 2, "--until", 6, code=75, env={"LOOP": first})
+    job = run(shell, "run", "-", "Program", env={"LOOP": second})
+    assert ending(shell, "run", job) == plain_ending(shell, "Program")
+    assert shared(job) == (ALL if second == "train" else 0)
+
+
+PHASES = [
+    "OneCopy.__init__ 0",  # It has made the machine's memory, and not handed it out.
+    "OneCopy.fill 0",
+    "OneCopy.attach 0",
+    "Update._apply 0",  # It has written a part of the optimizer's first state.
+    "Update._norms 6",  # The others wait for it, and must take its norms themselves.
+    "Sharing._meet 6",  # The others are writing.
+    "Update._apply 6",
+    "Update._write_share 6",  # It has written all, and not said so.
+    "Update._note_update 6",
+]
+
+
+@pytest.mark.parametrize(
+    "trap",
+    [
+        *(f"{action} {phase}" for action in ("kill", "pause") for phase in PHASES),
+        *("exit Update._apply 6", "raise Update._apply 6"),
+    ],
+)
+def test_a_worker_is_lost_in_the_update(shell, trap):
+    options = "--workers", 3, "--deadline", 5
+    job = run(shell, "train", "train", "Program", *options, env={"TRAP": trap})
+    assert (shell.folder / "trap sprung").exists()
+    assert ending(shell, "train", job) == plain_ending(shell, "Program", "--workers", 1)
+    assert shared(job) == ALL
+
+
+def test_another_machine_gives_the_state_after_a_torn_update(shell):
+    options = "--machines", 2, "--workers", 2
+    job = run(shell, "train", "train", "Program", *options, env={"TRAP": "kill Update._apply 6"})
+    assert (shell.folder / "trap sprung").exists()
+    assert ending(shell, "train", job) == plain_ending(shell, "Program", "--workers", 1)
+
+
+PROGRAM = """
+import torch, samestep, samestep.torch
+
+model = torch.nn.Linear(1, 1)
+optimizer = torch.optim.Adam(model.parameters())
+state = dict(model=model, optimizer=optimizer)
+loss = lambda part: model(torch.ones(1)).sum()
+{before}
+with samestep.join(samestep.Manifest.from_counts([8]), seed=0, global_batch=2, state=state) as job:
+    for _ in samestep.torch.train(job, model, {arguments}):
+        pass
+"""
+
+
+@pytest.mark.parametrize(
+    ("before", "arguments", "message"),
+    [
+        ("", "loss, optimizer", "the call is train(job, model, optimizer, loss)"),
+        ("", "optimizer, loss, clip=0", "clip must be the largest norm"),
+        ("", "optimizer, loss, clip='high'", "clip must be the largest norm"),
+        ("state['scaler'] = torch.amp.GradScaler('cpu')", "optimizer, loss", "use `backward`"),
+        ("del state['optimizer']", "optimizer, loss", "Adam optimizer is not in the job's state"),
+    ],
+)
+def test_a_mistake_is_named(shell, before, arguments, message):
+    (shell.folder / "train.py").write_text(PROGRAM.format(before=before, arguments=arguments))
+    job = shell.run("run", "--workers", 2, "--dir", "run", "train.py", code=2)
+    assert message in " ".join(job.err.split())
