@@ -89,9 +89,7 @@ def main():
         slots=args.slots,
         state={"model": model, "optimizer": optimizer, "scheduler": scheduler},
     ) as job:
-        for step, loss in samestep.torch.backward(job, model, mean_loss):
-            nn.utils.clip_grad_norm_(model.parameters(), 1.0)
-            optimizer.step()
+        for step, loss in samestep.torch.train(job, model, optimizer, mean_loss, clip=1.0):
             scheduler.step()
             if job.rank == 0 and (step.number % 20 == 0 or step.number == args.steps - 1):
                 print(f"step {step.number:5}  loss {loss:.4f}")

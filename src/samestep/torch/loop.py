@@ -16,11 +16,13 @@ from samestep.torch.inventory import Inventory
 from samestep.torch.outcome import Outcome
 from samestep.torch.sharing import Sharing
 from samestep.torch.update import Update
+from samestep.worker.one_loop import one_loop
 from samestep.worker.session import session
 
 _Steps = Iterator[tuple[Step, Tensor]]
 
 
+@one_loop
 def train(
     job: Job, model: nn.Module, optimizer: Optimizer, loss: LossFunction, clip: float | None = None
 ) -> _Steps:
@@ -49,6 +51,7 @@ def train(
     return _steps(job, body, update)
 
 
+@one_loop
 def backward(job: Job, model: nn.Module, loss: LossFunction) -> _Steps:
     """Yield each committed step and its mean loss, with every trained parameter's `.grad` set.
 
@@ -89,7 +92,7 @@ def _steps(
     job: Job, body: Body, around_pass: Callable[[Step, Outcome], AbstractContextManager[None]]
 ) -> _Steps:
     nans = NanCheck()
-    steps = cast(Generator[tuple[Step, Outcome], None, None], job.steps(body))
+    steps = cast(Generator[tuple[Step, Outcome], None, None], iter(job.steps(body)))
     for step, outcome in steps:
         outcome.set_buffers()
         nans.before_update(step.number, outcome.trained)
