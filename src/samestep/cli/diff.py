@@ -41,7 +41,7 @@ def _compare(a: Past, b: Past) -> Parting:
         ours, theirs = a.commit(step), b.commit(step)
         state_differs = _states_differ(ours, theirs)
         if state_differs or ours.digest != theirs.digest:
-            keys = differing_keys(ours, a.history.keys_at(step), theirs, b.history.keys_at(step))
+            keys = differing_keys(ours, a.keys(step), theirs, b.keys(step))
             facts = _facts(a, step), _facts(b, step)
             pairs = {name: (facts[0][name], facts[1].get(name, "none")) for name in facts[0]}
             differences = {name: pair for name, pair in pairs.items() if pair[0] != pair[1]}

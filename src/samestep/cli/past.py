@@ -58,8 +58,11 @@ class Past:
     def slots(self, step: int) -> int:
         return self.commit(step).slots if step < self.history.cursor else self.history.slots
 
+    def keys(self, step: int) -> tuple[str, ...]:
+        return self.history.keys_at(step, self.entries.__getitem__)
+
     def scalars(self, step: int) -> dict[str, int | float]:
-        keys = self.history.keys_at(step)
+        keys = self.keys(step)
         return {keys[place]: value for place, value in self.commit(step).scalars.items()}
 
     def manifest(self, given: Path | None) -> Manifest:

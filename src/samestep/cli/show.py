@@ -62,7 +62,7 @@ def _step(past: Past, order: Order, step: int) -> Facts:
         "view": view.number,
         "digest": f"{commit.digest:016x}",
         "chain": f"{commit.chain:016x}",
-        "keys": past.history.keys_at(step),
+        "keys": past.keys(step),
         "scalars": {key: _spelled(value) for key, value in past.scalars(step).items()},
         "timing": msgspec.structs.asdict(commit.timing),
     }

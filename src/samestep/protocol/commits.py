@@ -1,6 +1,6 @@
 """Turning a full tally into a ledger entry, and comparing two runs of one step."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -8,6 +8,7 @@ from samestep.core.entries import (
     MAX_MARKS,
     MAX_SCALARS,
     Commit,
+    Entry,
     StateCheck,
     Timing,
     chained,
@@ -76,13 +77,15 @@ def state_mismatch(recorded: StateCheck | None, tally: Tally) -> str:
     return f"{what} is not what it was when the job first came to this step"
 
 
-def result_mismatch(history: History, recorded: Commit, repeated: Commit) -> str:
+def result_mismatch(
+    history: History, recorded: Commit, repeated: Commit, read: Callable[[int], Entry]
+) -> str:
     """How a step's results differ from what the ledger holds, or an empty string."""
     if recorded.digest == repeated.digest:
         return ""
     found = differing_keys(
         recorded,
-        history.keys_at(recorded.step) if recorded.keys is None else recorded.keys,
+        history.keys_at(recorded.step, read) if recorded.keys is None else recorded.keys,
         repeated,
         history.keys if repeated.keys is None else repeated.keys,
     )

@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from collections import deque
+from collections.abc import Callable
 from typing import NamedTuple
 
 from samestep.core.entries import (
@@ -24,6 +25,8 @@ from samestep.core.entries import (
 )
 from samestep.core.errors import Exit
 from samestep.core.messages import Farewell
+
+_LOOK_BACK = 1024  # Steps. No more commits than this are read to find one step's keys.
 
 SELF_TEST_AFTER = 2  # Steps. By then the program has made its first updates.
 
@@ -59,7 +62,6 @@ class History:
         self.chain = 0
         self.keys: tuple[str, ...] = ()
         self.cursor = 0  # The number of committed steps, which is also the next step's number.
-        self.key_lists: list[tuple[int, tuple[str, ...]]] = []  # Each with its first step.
         self.checkpoints: dict[int, Checkpoint] = {}
         self.named: dict[str, int] = {}  # The step of each checkpoint that the program has named.
         self.evaluations: dict[int, dict[int, int]] = {}  # Places in the ledger, by step and key.
@@ -84,6 +86,8 @@ class History:
         self.recent_views: deque[View] = deque(maxlen=10)
         self._nan_names: set[str] | None = None  # All that were ever seen.
         self._served: set[int] = set()  # The agents of every view since the last halt.
+        self._keys_since = 0  # The last step whose commit lists its keys.
+        self._lasting_keys: list[int] = []  # Such steps, if their keys lasted for `_LOOK_BACK`.
         self._streaks: list[tuple[int, int]] = []  # The first step and index of adjacent commits.
 
     @property
@@ -120,8 +124,17 @@ class History:
         first, index = self._streaks[place]
         return index + step - first
 
-    def keys_at(self, step: int) -> tuple[str, ...]:
-        return next((keys for first, keys in reversed(self.key_lists) if first <= step), ())
+    def keys_at(self, step: int, read: Callable[[int], Entry]) -> tuple[str, ...]:
+        """Old keys stay in the ledger, as they may change at every step. `read` takes an index."""
+        if step >= self._keys_since:
+            return self.keys
+        lasting = [each for each in self._lasting_keys if each <= step]
+        for each in [*range(step, max(step - _LOOK_BACK, -1), -1), *lasting[-1:]]:
+            commit = read(self.commit_index(each))
+            assert isinstance(commit, Commit)
+            if commit.keys is not None:
+                return commit.keys
+        return ()
 
     def apply(self, index: int, entry: Entry) -> None:
         match entry:
@@ -139,8 +152,9 @@ class History:
                 if entry.state_sample:  # Version 0.2 wrote it, so only its results can be compared.
                     self.checked, self.provable = entry.step, self.last_run
                 if entry.keys is not None:
-                    self.keys = entry.keys
-                    self.key_lists.append((entry.step, entry.keys))
+                    self.keys, self._keys_since = entry.keys, entry.step
+                elif entry.step - self._keys_since == _LOOK_BACK:
+                    self._lasting_keys.append(self._keys_since)
             case View():
                 self.view, self.step_in_view, self.halt = entry, entry.start, None
                 self.job = self.job or first_job_id(entry.machines, entry.time)

@@ -257,7 +257,7 @@ class Leader:
             time=self._port.date(),
         )
         recorded = self._recorded(step)
-        if recorded and (mismatch := result_mismatch(history, recorded, commit)):
+        if recorded and (mismatch := result_mismatch(history, recorded, commit, self._port.read)):
             raise proofs.refuted(history, step, mismatch, self._member_beats())
         if step < history.cursor:
             self._pass(step)
