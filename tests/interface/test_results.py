@@ -56,7 +56,7 @@ def test_every_collective_gives_the_reference_bits(shell, machines, workers):
 def test_packing_small_keys_changes_no_digest(shell):
     packed = digest_of_run(shell, 2, 1, "layers.py", "map_reduce")
     assert digest_of_run(shell, 1, 1, "layers.py", "explicit") == packed
-    assert digest_of_run(shell, 1, 6, "layers.py", "explicit") == packed  # An idle rank: no packs.
+    assert digest_of_run(shell, 1, 6, "layers.py", "explicit") == packed  # One rank is idle.
 
 
 def test_slots_that_call_in_another_order_give_the_same_digest(shell):

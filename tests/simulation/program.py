@@ -8,7 +8,6 @@ from dataclasses import dataclass
 from functools import cache
 
 import numpy as np
-from msgspec.structs import replace
 
 from samestep.core import packing
 from samestep.core.entries import Settings, Start
@@ -19,7 +18,8 @@ from samestep.data.manifest import Manifest
 RECORDS, BATCH, WIDTH = 53, 12, 256
 STEPS_PER_EPOCH = -(-RECORDS // BATCH)
 _ORDER = Order(Manifest.from_counts([7, 46]), seed=3, global_batch=BATCH)
-_HEAD = 100  # No multiple of the packing's grain, so the pack has a gap.
+# Where a vector is cut to travel as two keys. It is no multiple of the grain, so a pack has a gap.
+CUTS = {"grad": 100, "mix": 1}
 CALLS = [
     [("head", "tail")],
     [("tail", "head")],
@@ -70,25 +70,25 @@ def specs(slots):
     return {spec.key: spec for spec in found if spec.leaves}
 
 
-def in_two_keys(spec, grad, calls):
-    """The spec, vector and listing of each contribution that carries `grad` as two keys.
+def in_two_keys(spec, whole, calls):
+    """The spec, vector and listing of each pack that carries a vector as its head and its tail.
 
-    `calls` has the keys of each pack, in order. With None, nothing is packed.
+    `calls` has the halves that each pack holds, in order.
     """
-    parts = {"head": grad[:_HEAD], "tail": grad[_HEAD:]}
-    if calls is None:
-        return [
-            (replace(spec, key=key, shape=part.shape), part, b"") for key, part in parts.items()
-        ]
-    found, pack = [], None
-    for keys in calls:
-        fields = tuple((key, parts[key].shape, False) for key in keys)
-        pack = packing.following(pack, spec.op, spec.dtype, spec.leaves, fields)
+    parts = dict(zip(halves(spec.key), np.split(whole, [CUTS[spec.key]]), strict=True))
+    found, pack, kind = [], None, (packing.series_of(spec), spec.op, spec.dtype)
+    for call in calls:
+        keys = [f"{spec.key} {half}" for half in call]
+        pack = packing.following(pack, kind, tuple((key, parts[key].shape, False) for key in keys))
         vector = np.zeros(pack.spec.shape, np.float32)
         for each, start, stop in pack.places.values():
             vector[start:stop] = parts[each.key]
         found.append((pack.spec, vector, pack.listing))
     return found
+
+
+def halves(key):
+    return f"{key} head", f"{key} tail"
 
 
 def leaf(key, state, results, step, slot, slots):

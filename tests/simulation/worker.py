@@ -39,7 +39,7 @@ class Worker(Process):
         self.dies_when_done = self.fails_in_pass = False
         self._names = None
         self.left = self._forgot = False
-        self._results, self._listings = {}, {}
+        self._results = {}
         self._inbox = deque()
         self._busy = False
         self._work(self.world.duration(0.3), self._say, Joined(self.job.start))
@@ -89,7 +89,7 @@ class Worker(Process):
                     self._more = message
                     self._resume()
                 case Result():
-                    self._take(message.spec, data)
+                    self._take(message, data)
                     self._resume()
                 case Committed():
                     require(self.go and not self._body, f"{self.address} was committed mid-step")
@@ -114,24 +114,25 @@ class Worker(Process):
         else:
             self._say(Began())
 
-    def _take(self, spec, data):
-        results = self._results
+    def _take(self, result, data):
+        results, spec, events = self._results, result.spec, self.world.events
         values = data.view(spec.result_dtype)
-        if listing := self._listings.get(spec):
-            self.world.events["packed keys"] += 1
-            places = packing.described(listing).places.values()
+        if spec.packed:
+            task = self.go.assignment
+            events["packed keys of a group" if spec.group else "packed keys"] += 1
+            events["a pack for an idle rank"] += task.shared is None and task.rank >= task.slots
+            places = packing.described(result.listing).places.values()
             results |= {each.key: values[start:stop] for each, start, stop in places}
         else:
-            self.world.events["keys taken out of packs"] += self._packs and spec.key == "head"
+            events["keys taken out of packs"] += spec.key == "grad head"
+            events["keys taken out of a group's packs"] += spec.key == "mix head"
             results[spec.key] = values
-        if "head" in results and "tail" in results:
-            results["grad"] = np.concatenate([results["head"], results["tail"]])
+        for key in program.CUTS:
+            if all(half in results for half in program.halves(key)):
+                results[key] = np.concatenate([results[half] for half in program.halves(key)])
 
-    @property
-    def _packs(self):
-        """As in the library, only if no rank is idle. So a retry may pack otherwise."""
-        task = self.go.assignment
-        return task.slots >= task.world_size if task.shared is None else task.all_work
+    def _splits(self, key):
+        return self.job.splits_grad and key in program.CUTS
 
     def _begin(self, go):
         require(go.assignment.step == self.step, f"{self.address} was told to run another step")
@@ -161,9 +162,6 @@ class Worker(Process):
                     yield self.job.compute_s * random.random() * self.agent.home.slowness
                     self._contribute(key, slots)
             odd = [slot for slot in held if slot % 2]
-            if self.job.splits_grad:
-                yield from self._wait("head")
-                yield from self._wait("tail")
             yield from self._wait("grad")
             if odd:
                 self._contribute("mix", odd)
@@ -215,10 +213,9 @@ class Worker(Process):
                 value = value + np.float32(self.noise)
             leaf = spec.members_below(slot)
             parts = [(spec, value, b"")]
-            if self.job.splits_grad and key == "grad":
-                parts = program.in_two_keys(spec, value, self._calls() if self._packs else None)
+            if self._splits(key):
+                parts = program.in_two_keys(spec, value, self._calls())
             for sent, vector, listing in parts:
-                self._listings[sent] = listing
                 self._say(Contribution(self.go.run, sent, (leaf, leaf + 1), listing), vector)
 
     def _calls(self):
@@ -228,7 +225,8 @@ class Worker(Process):
         return random.choice(program.CALLS) if random.random() < 0.1 else usual
 
     def _wait(self, key, *, group=""):
-        if key not in self._results:
-            self._say(Waiting(self.go.run, (group, key)))
-        while key not in self._results:
-            yield None
+        for each in program.halves(key) if self._splits(key) else [key]:
+            if each not in self._results:
+                self._say(Waiting(self.go.run, (group, each)))
+            while each not in self._results:
+                yield None

@@ -160,12 +160,14 @@ class Beat(Record, frozen=True, tag=True):
 
 
 class Packed(Record, frozen=True, tag=True):
-    """The sender's pack `number` has this key. With None, ranks differ from that pack on."""
+    """The sender's pack `number` of a series has this spec. See `protocol.packs`."""
 
     view: int
     step: int
     number: int
-    key: str | None
+    spec: Spec
+    differs: bool = False  # Ranks differ from that pack on.
+    listing: bytes = b""  # For a machine that contributes nothing to it.
 
 
 class Fetch(Record, frozen=True, tag=True):

@@ -33,6 +33,7 @@ class Spec(Record, frozen=True, cache_hash=True, dict=True):
     members: tuple[tuple[int, int], ...]  # The group's slots as half-open runs. Empty: all ranks.
     first: int  # The group's slots from this one on contribute,
     leaves: int  # and this many do. The others only receive.
+    packed: bool = False  # Whether it is a pack of other keys. See `packing`.
 
     @property
     def name(self) -> Name:
@@ -42,6 +43,11 @@ class Spec(Record, frozen=True, cache_hash=True, dict=True):
     def internal(self) -> bool:
         """Whether the library made it for its own ends, so that no digest includes it."""
         return self.name == KEY_LIST or self.op == "agree"
+
+    @property
+    def leaf_bytes(self) -> int:
+        """What one slot contributes."""
+        return math.prod(self.shape) * arithmetic.DTYPES[self.dtype].itemsize
 
     @property
     def result_shape(self) -> tuple[int, ...]:

@@ -53,6 +53,7 @@ class Result(Record, frozen=True, tag=True):
 
     spec: Spec
     more: bool = False  # Another follows at once, so there is no need to ask for it.
+    listing: bytes = b""  # If it is a pack of keys.
 
 
 class Committed(Record, frozen=True, tag=True):

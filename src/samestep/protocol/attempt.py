@@ -28,6 +28,7 @@ class _Result(NamedTuple):
     spec: Spec
     data: Bytes
     names: set[Name]  # Several, for a pack.
+    listing: bytes = b""
 
 
 class Attempt:
@@ -45,8 +46,8 @@ class Attempt:
         self.layout = layout = plans.layout
         self.step = step
         self.vote: Vote | None = None
-        self.exchange = Exchange(port, plans, step, self._completed)
-        self.packs = Packs(port.network, layout, step, self.exchange)
+        self.exchange = Exchange(port, plans, step, self._reduced)
+        self.packs = Packs(port.network, layout, step, self.exchange, self._pack_reduced)
         self._port, self._crew, self._earlier, self._fail = port, crew, earlier, fail
         self._complete: set[Name] = set()
         self._outcomes: dict[Spec, Outcome] = {}
@@ -106,7 +107,7 @@ class Attempt:
         fresh = [result for result in ready if not result.names <= seat.run.delivered]
         for result in fresh:
             seat.run.delivered |= result.names
-            message = Result(result.spec, more=result is not fresh[-1])
+            message = Result(result.spec, result is not fresh[-1], result.listing)
             self._port.workers.send(seat.index, message, result.data)
 
     def try_vote(self) -> None:
@@ -168,21 +169,30 @@ class Attempt:
             held=held,
         )
 
-    def _completed(self, spec: Spec, data: Bytes, checksum: int) -> None:
-        if spec.name in self._complete:
-            self._pending.add(spec)  # Two specs under one name: never vote, and let the leader ask.
+    def _reduced(self, spec: Spec, data: Bytes, checksum: int) -> None:
+        if spec.packed:
+            self.packs.reduced(spec, data)
+        else:
+            self._completed(_Result(spec, data, {spec.name}), [_outcome(spec, data, checksum)])
+
+    def _pack_reduced(self, pack: packing.Pack, data: Bytes) -> None:
+        result = _Result(pack.spec, data, set(pack.places), pack.listing)
+        self._completed(result, _outcomes(pack, data))
+
+    def _completed(self, result: _Result, outcomes: list[Outcome]) -> None:
+        spec, specs = result.spec, [outcome.spec for outcome in outcomes]
+        if not self._complete.isdisjoint(result.names):
+            # Two specs under one name: never vote, and let the leader ask.
+            self._pending.update(specs)
             return
-        pack = self.packs.whole.get(spec)
-        outcomes = _outcomes(pack, data) if pack else [_outcome(spec, data, checksum)]
         for outcome in () if spec.internal else outcomes:
             if self._earlier.setdefault(outcome.spec.name, outcome).checksum != outcome.checksum:
                 self._fail(self._not_reproducible(outcome.spec.name))
                 return
             self._outcomes[outcome.spec] = outcome
         self._completed_at = self._port.now()
-        result = _Result(spec, data, set(pack.places) if pack else {spec.name})
         self._complete |= result.names
-        self._pending -= pack.specs if pack else {spec}
+        self._pending.difference_update(specs)
         for seat, slots in zip(self._crew.seats, self.layout.slots_by_seat, strict=True):
             if spec.reaches(slots):
                 self._undelivered[seat.index].append(result)

@@ -1,6 +1,7 @@
 """A named subset of a step's slots."""
 
 import operator
+from bisect import bisect_left
 from collections.abc import Iterable
 
 from samestep.core.errors import UsageError
@@ -29,7 +30,8 @@ class Group:
         self.runs = runs(self.slots)
 
     def __contains__(self, slot: int) -> bool:
-        return any(start <= slot < stop for start, stop in self.runs)
+        place = bisect_left(self.slots, slot)
+        return place < len(self.slots) and self.slots[place] == slot
 
     def __repr__(self) -> str:
         return f"Group({self.name!r}, {list(self.slots)})"

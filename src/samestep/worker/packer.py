@@ -1,8 +1,8 @@
 """Copying one worker's small contributions into packs, and taking their results out.
 
-Keys go in by the order of the calls. A pack ends when it is full, when another slot contributes, or
-when the rank is about to wait. So ranks that run the same code make the same packs with no talk,
-and a blocked rank holds back no key.
+Keys go in as they come. A pack ends when it is full, when another slot contributes, or when the
+rank is about to wait. So ranks that run the same code make the same packs with no talk, and a
+blocked rank holds back no key.
 """
 
 from collections import deque
@@ -13,16 +13,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core import arithmetic, packing
-from samestep.core.packing import Field, Pack
-from samestep.core.spec import Name, Op
+from samestep.core.packing import Field, Kind, Pack, Series
+from samestep.core.spec import Name
 from samestep.transport.memory import Bytes, Pool
 
-SMALL_BYTES = 2 << 20  # Copying less than this takes less time than a reduction of its own.
 _PACK_BYTES = 4 << 20  # Then a pack is being summed while the next is filled.
 _OWN_COPY_BYTES = 16 << 10  # Such results are often kept, and cheap to copy.
 _MAX_REMEMBERED = 1024
-
-_Kind = tuple[Op, str, int]  # With the dtype and the number of leaves.
 
 # By its first key, the bytes that each pack came to last time. A wrong guess only costs a copy.
 _sizes: dict[str, int] = {}
@@ -46,10 +43,10 @@ class Packer:
         self.ended: deque[tuple[int, Pack, Bytes]] = deque()  # With their slots, to be sent.
         self._pool = pool
         self._slot = -1
-        self._open: dict[_Kind, _Open] = {}
-        self._last: dict[int, Pack] = {}  # By slot.
+        self._open: dict[Kind, _Open] = {}
+        self._last: dict[tuple[int, Series], Pack] = {}  # By slot too.
 
-    def add(self, slot: int, kind: _Kind, field: Field, array: NDArray[Any]) -> None:
+    def add(self, slot: int, kind: Kind, field: Field, array: NDArray[Any]) -> None:
         if slot != self._slot:
             self.end_all()
             self._slot = slot
@@ -64,7 +61,7 @@ class Packer:
         for kind in sorted(self._open):
             self._end(kind)
 
-    def _with_room(self, kind: _Kind, key: str, length: int, dtype: np.dtype[Any]) -> _Open:
+    def _with_room(self, kind: Kind, key: str, length: int, dtype: np.dtype[Any]) -> _Open:
         """Where packs end must not depend on `_sizes`, which a new worker lacks."""
         if pack := self._open.get(kind):
             if (pack.used + length) * dtype.itemsize <= _PACK_BYTES:
@@ -75,10 +72,10 @@ class Packer:
         pack = self._open[kind] = _Open(self._pool.allocate(size), dtype)
         return pack
 
-    def _end(self, kind: _Kind) -> None:
+    def _end(self, kind: Kind) -> None:
         ended, slot = self._open.pop(kind), self._slot
-        pack = packing.following(self._last.get(slot), *kind, tuple(ended.fields))
-        self._last[slot] = pack
+        pack = packing.following(self._last.get((slot, kind[0])), kind, tuple(ended.fields))
+        self._last[slot, pack.series] = pack
         if len(_sizes) == _MAX_REMEMBERED:
             _sizes.clear()
         size = _sizes[ended.fields[0][0]] = ended.used * ended.values.itemsize

@@ -7,16 +7,17 @@ import math
 import threading
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from samestep.core.arithmetic import DTYPES, OPS
+from samestep.core import packing
+from samestep.core.arithmetic import DTYPES
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
 from samestep.core.messages import Findings
-from samestep.core.packing import Pack
+from samestep.core.packing import SMALL_BYTES, Series
 from samestep.core.spec import Name, Op, Spec, label
 from samestep.core.tree import Span
 from samestep.core.worker_messages import (
@@ -32,8 +33,10 @@ from samestep.core.worker_messages import (
 from samestep.transport import memory
 from samestep.transport.memory import Bytes
 from samestep.worker.holding import Holding
-from samestep.worker.packer import SMALL_BYTES, Packer, unpack
+from samestep.worker.packer import unpack
+from samestep.worker.rows import Rows
 from samestep.worker.session import Abandoned, Session
+from samestep.worker.sorter import Sorter
 from samestep.worker.state_digest import array_digest
 from samestep.worker.subtrees import Subtrees
 from samestep.worker.tensors import as_array, is_tensor, tensor_copy
@@ -41,9 +44,13 @@ from samestep.worker.tensors import as_array, is_tensor, tensor_copy
 MAX_BYTES = 64 << 30
 MAX_KEY_LENGTH = 1000
 MAX_KEYS = 100_000  # In a step. The leader must merge them all between two heartbeats.
-_FLUSH_BYTES = 64 << 10  # Smaller ones that are not packed wait for company.
 _POOLED_BYTES = 64 << 10  # A smaller buffer is a plain array.
 _DTYPE_NAMES = {dtype: name for name, dtype in DTYPES.items()}
+
+
+class _Sum(NamedTuple):
+    spec: Spec
+    parts: Subtrees | Rows
 
 
 def dtype_name(name: Name, array: NDArray[Any]) -> str:
@@ -65,15 +72,15 @@ class Run:
         self._session, self._number = session, go.run
         self._turn = threading.RLock()
         self._abandoned = self._more_results = False
-        self._packer = Packer(session.pool)
-        self._packs: dict[Name, Pack] = {}
-        self._first_packs: dict[int, Spec] = {}  # By number.
-        self._differ_from = math.inf  # The first pack on which its own slots differ.
-        self._sums: dict[Name, dict[Spec, Subtrees]] = {}  # Several, if its own slots disagree.
+        self._sorter = Sorter(go.assignment.step, session.pool)
+        self._first_packs: dict[tuple[Series, int], Spec] = {}  # By number too.
+        self._differ_from: dict[Series, int] = {}  # The first pack on which its own slots differ.
+        self._sums: dict[Name, list[_Sum]] = {}  # Several, if its own slots disagree.
         self._unmatched: set[Name] = set()  # Sums of packed keys, since the last wait.
         self._given: defaultdict[Name, set[int]] = defaultdict(set)  # The slots, by key.
         self._buffers: dict[tuple[int, int], Bytes] = {}  # By address and size.
         self._results: dict[Name, tuple[NDArray[Any], bool]] = {}  # And if it is a tensor.
+        packing.enter_step(go.assignment.step)
 
     def has_slot(self, index: int) -> bool:
         """Whether the rank gets as many slots as that. With `balance`, it asks for more."""
@@ -129,19 +136,17 @@ class Run:
             given.add(slot)
             self._hash(slot, name, array)
             tensor = array is not value and is_tensor(value)
-            # All ranks must choose alike, and one that contributes nothing could not read a pack.
-            from_all = not members and self.held.all_ranks_in(leaves)
-            if 0 < size < SMALL_BYTES and op in OPS and from_all:
-                field = name[1], array.shape, tensor
-                self._packer.add(slot, (op, dtype, len(leaves)), field, array)
-                if self._packer.ended:
+            if packing.is_small(op, size):
+                series, field = (name[0], members, len(leaves)), (name[1], array.shape, tensor)
+                self._sorter.add(slot, (series, op, dtype), field, array)
+                if self._sorter.ended:
                     self._send_packs()
                     self._session.flush()
                 return
             spec = Spec(*name, op, dtype, array.shape, tensor, members, leaves.start, len(leaves))
-            self._sum(spec).add(spec.members_below(slot) - leaves.start, array, self._frozen(array))
-            if not 0 < size < _FLUSH_BYTES or op not in OPS:  # Others may be waiting for it.
-                self._session.flush()
+            spec, parts = self._sum(spec)
+            parts.add(spec.members_below(slot) - leaves.start, array, self._frozen(array))
+            self._session.flush()  # Others may be waiting for it.
 
     def wait_for(self, name: Name) -> None:
         with self._turn:
@@ -149,7 +154,7 @@ class Run:
             while self._more_results and name not in self._results:
                 self._receive()
             if name not in self._results:
-                self._packer.end_all()
+                self._sorter.end_all()
                 self._send_packs()
                 self._give_up([name, *self._unmatched])
                 self._session.queue(Waiting(self._number, name))
@@ -165,7 +170,7 @@ class Run:
         with self._turn:
             self._check_open()
             self.open = False
-            self._packer.end_all()
+            self._sorter.end_all()
             self._send_packs()
             self._give_up(self._sums)
             self._sums.clear()
@@ -179,7 +184,7 @@ class Run:
         """The program may keep a step, but that must not keep its memory."""
         self.open = False
         self._sums, self._buffers, self._results = {}, {}, {}
-        self._packer = Packer(self._session.pool)
+        self._sorter = Sorter(self.assignment.step, self._session.pool)
 
     def _claim(self, *, settle: bool) -> None:
         with self._turn:
@@ -191,8 +196,8 @@ class Run:
                 pass
             self.held.add(more)
             for variants in self._sums.values():
-                for spec, sums in variants.items():
-                    sums.expect(spec.leaves_of(more.spans))
+                for spec, parts in variants:
+                    parts.expect(spec.leaves_of(more.spans))
 
     def _hash(self, slot: int, name: Name, array: NDArray[Any]) -> None:
         if self.work is not None:  # A sum, so that the order of the calls does not matter.
@@ -200,37 +205,43 @@ class Run:
             self.work[key] = (self.work.get(key, 0) + digest) % 2**64
 
     def _send_packs(self) -> None:
-        while self._packer.ended:
-            slot, pack, data = self._packer.ended.popleft()
-            if pack.number >= self._differ_from:  # Key by key, its own slots can still be added.
-                values = data.view(DTYPES[pack.spec.dtype])
+        while self._sorter.ended:
+            slot, pack, data = self._sorter.ended.popleft()
+            leaf = pack.spec.members_below(slot)
+            if pack.number >= self._differ_from.get(pack.series, math.inf):
+                values = data.view(DTYPES[pack.spec.dtype])  # Key by key, its slots can be added.
                 for spec, start, stop in pack.places.values():
-                    self._sum(spec).add(slot, values[start:stop], None)
+                    self._sum(spec).parts.add(leaf, values[start:stop], None)
                 self._unmatched.update(pack.places)
                 continue
-            self._packs[pack.spec.name] = pack
             self._unmatched.add(pack.spec.name)
-            self._sum(pack.spec, pack.listing).take(slot, data)
-            if self._first_packs.setdefault(pack.number, pack.spec) != pack.spec:
-                self._differ_from = pack.number
+            parts = self._sum(pack.spec, pack.listing).parts
+            assert isinstance(parts, Subtrees)
+            parts.take(leaf, data)
+            if self._first_packs.setdefault((pack.series, pack.number), pack.spec) != pack.spec:
+                self._differ_from[pack.series] = pack.number
                 self._give_up([*self._unmatched])  # So the agent sees both, and does likewise.
 
-    def _sum(self, spec: Spec, listing: bytes = b"") -> Subtrees:
-        variants = self._sums.setdefault(spec.name, {})
-        if spec not in variants:
-            session, number = self._session, self._number
+    def _sum(self, spec: Spec, listing: bytes = b"") -> _Sum:
+        variants = self._sums.setdefault(spec.name, [])
+        for known in variants:  # Hashing a spec would take a pass over its group's members.
+            if known.spec == spec:
+                return known
+        session, number = self._session, self._number
 
-            def send(span: Span, data: Bytes) -> None:
-                session.queue(Contribution(number, spec, span, listing), data)
+        def send(span: Span, data: Bytes) -> None:
+            session.queue(Contribution(number, spec, span, listing), data)
 
-            own = spec.leaves_of(self.held.spans)
-            variants[spec] = Subtrees(spec, own, session.pool, send)
-        return variants[spec]
+        joiner = Rows if spec.copies and spec.leaf_bytes < SMALL_BYTES else Subtrees
+        variants.append(
+            _Sum(spec, joiner(spec, spec.leaves_of(self.held.spans), session.pool, send))
+        )
+        return variants[-1]
 
     def _give_up(self, names: Iterable[Name]) -> None:
         for name in names:
-            for sums in self._sums.get(name, {}).values():
-                sums.give_up()
+            for _, parts in self._sums.get(name, ()):
+                parts.give_up()
         self._unmatched.clear()
 
     def _frozen(self, array: NDArray[Any]) -> Bytes | None:
@@ -247,16 +258,19 @@ class Run:
             raise
         if isinstance(message, Result) and data is not None:
             self._more_results = message.more
-            self._unpack(message.spec, data)
+            self._unpack(message, data)
         return message
 
-    def _unpack(self, spec: Spec, data: Bytes) -> None:
+    def _unpack(self, result: Result, data: Bytes) -> None:
         """At once, since the rank is waiting anyway."""
-        if pack := self._packs.get(spec.name):
-            self._results |= unpack(pack, data, self.assignment.step)
-        else:
-            array = data.view(spec.result_dtype).reshape(spec.result_shape)
-            self._results[spec.name] = array, spec.tensor
+        spec = result.spec
+        if spec.packed:
+            self._results |= unpack(packing.described(result.listing), data, self.assignment.step)
+            return
+        array = data.view(spec.result_dtype).reshape(spec.result_shape)
+        self._results[spec.name] = array, spec.tensor
+        if packing.is_small(spec.op, spec.leaf_bytes):  # So its pack was taken apart.
+            self._sorter.sort_from_next_step()
 
     def _check_open(self) -> None:
         if self._abandoned:  # The program swallowed it.
