@@ -27,6 +27,10 @@ enum {
     __attribute__((noinline, __VA_ARGS__)) static uint64_t checksum_##NAME(                        \
         const char *data, size_t size, uint64_t offset) {                                          \
         return checksum(data, size, offset);                                                       \
+    }                                                                                              \
+    __attribute__((noinline, __VA_ARGS__)) static struct scan scan_##NAME(                         \
+        const char *data, size_t size, uint64_t offset, uint64_t signs, uint64_t fractions) {      \
+        return scan(data, size, offset, signs, fractions);                                         \
     }
 
 COMPILE(baseline)
@@ -38,21 +42,22 @@ COMPILE(avx512, target("avx512f,avx512dq,avx512bw,avx512vl"))
 static struct level {
     uint64_t (*fold)(const struct fold *);
     uint64_t (*checksum)(const char *, size_t, uint64_t);
+    struct scan (*scan)(const char *, size_t, uint64_t, uint64_t, uint64_t);
 } level;
 
 static const char *choose_level(long highest) {
 #ifdef __x86_64__
     if (highest >= 2 && __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw") &&
         __builtin_cpu_supports("avx512vl")) {
-        level = (struct level){fold_avx512, checksum_avx512};
+        level = (struct level){fold_avx512, checksum_avx512, scan_avx512};
         return "avx512";
     }
     if (highest >= 1 && __builtin_cpu_supports("avx2")) {
-        level = (struct level){fold_avx2, checksum_avx2};
+        level = (struct level){fold_avx2, checksum_avx2, scan_avx2};
         return "avx2";
     }
 #endif
-    level = (struct level){fold_baseline, checksum_baseline};
+    level = (struct level){fold_baseline, checksum_baseline, scan_baseline};
     return "baseline";
 }
 
@@ -206,6 +211,23 @@ static PyObject *py_checksum(PyObject *module, PyObject *args) {
     return result;
 }
 
+static PyObject *py_scan(PyObject *module, PyObject *args) {
+    Py_buffer data;
+    Py_ssize_t offset;
+    unsigned long long signs, fractions;
+    PyObject *result = NULL;
+    if (!PyArg_ParseTuple(args, "y*nKK", &data, &offset, &signs, &fractions)) return NULL;
+    if (valid_offset(offset)) {
+        PyThreadState *thread = release_gil(data.len);
+        struct scan found = level.scan(data.buf, data.len, offset, signs, fractions);
+        regain_gil(thread);
+        result = Py_BuildValue("KN", (unsigned long long)found.checksum,
+                               PyBool_FromLong(found.nans != 0));
+    }
+    PyBuffer_Release(&data);
+    return result;
+}
+
 static PyObject *py_checksums(PyObject *module, PyObject *args) {
     Py_buffer out, data, bounds;
     if (!PyArg_ParseTuple(args, "w*y*y*", &out, &data, &bounds)) return NULL;
@@ -250,6 +272,7 @@ static PyMethodDef functions[] = {
     {"fold", py_fold, METH_VARARGS},
     {"checksum", py_checksum, METH_VARARGS},
     {"checksums", py_checksums, METH_VARARGS},
+    {"scan", py_scan, METH_VARARGS},
     {"copy", py_copy, METH_VARARGS},
     {"help", py_help, METH_NOARGS},
     {"limit_level", py_limit_level, METH_VARARGS},

@@ -67,12 +67,30 @@ INLINE uint64_t mix(uint64_t x) {
     return x ^ x >> 31;
 }
 
+struct scan {
+    uint64_t checksum, nans;
+};
+
+/* A word holds floats of one width. `signs` has each one's sign bit set, and `fractions` its
+ * fraction. Adding that to a magnitude carries into the sign bit only for a NaN. */
+INLINE struct scan scan(const char *data, size_t size, uint64_t offset, uint64_t signs,
+                        uint64_t fractions) {
+    uint64_t sum = 0, carries = 0, key = (offset / 8 + 1) * GOLDEN, last = 0;
+    for (size_t i = 0; i < size / 8; i++, key += GOLDEN) {
+        uint64_t word = ((const u64 *)data)[i];
+        sum += mix(word + key);
+        carries |= (word & ~signs) + fractions;
+    }
+    if (size % 8) {
+        memcpy(&last, data + size / 8 * 8, size % 8);
+        sum += mix(last + key);
+        carries |= (last & ~signs) + fractions;
+    }
+    return (struct scan){sum, carries & signs};
+}
+
 INLINE uint64_t checksum(const char *data, size_t size, uint64_t offset) {
-    uint64_t sum = 0, key = (offset / 8 + 1) * GOLDEN, last = 0;
-    for (size_t i = 0; i < size / 8; i++, key += GOLDEN) sum += mix(((const u64 *)data)[i] + key);
-    if (size % 8 == 0) return sum;
-    memcpy(&last, data + size / 8 * 8, size % 8);
-    return sum + mix(last + key);
+    return scan(data, size, offset, 0, 0).checksum;
 }
 
 /* ---- Single values ---- */

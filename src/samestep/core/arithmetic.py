@@ -34,6 +34,13 @@ DTYPES: dict[str, np.dtype[Any]] = {
 _OP_CODES = {op: code for code, op in enumerate(OPS)}
 _DTYPE_CODES = {dtype: code for code, dtype in enumerate(DTYPES.values())}
 _WIDE_INTEGERS = {"b": DTYPES["int64"], "i": DTYPES["int64"], "u": DTYPES["uint64"]}
+_SIGNS_AND_FRACTIONS: dict[np.dtype[Any], tuple[int, int]] = {  # Those bits, of 8 bytes of floats.
+    DTYPES["float64"]: (0x8000_0000_0000_0000, 0x000F_FFFF_FFFF_FFFF),
+    DTYPES["float32"]: (0x8000_0000_8000_0000, 0x007F_FFFF_007F_FFFF),
+    np.dtype(np.complex64): (0x8000_0000_8000_0000, 0x007F_FFFF_007F_FFFF),
+    DTYPES["float16"]: (0x8000_8000_8000_8000, 0x03FF_03FF_03FF_03FF),
+    DTYPES["bfloat16"]: (0x8000_8000_8000_8000, 0x007F_007F_007F_007F),
+}
 
 
 def partial_dtype(dtype: np.dtype[Any]) -> np.dtype[Any]:
@@ -94,6 +101,11 @@ def checksums(buffer: Bytes, bounds: NDArray[np.uint64]) -> list[int]:
     found = np.empty(len(bounds), np.uint64)
     _kernels.checksums(found, buffer, bounds)
     return list(found.tolist())
+
+
+def scan(buffer: Bytes, dtype: np.dtype[Any], offset: int = 0) -> tuple[int, bool]:
+    """In one pass, the `checksum` of these values of type `dtype`, and whether any is a NaN."""
+    return _kernels.scan(buffer, offset, *_SIGNS_AND_FRACTIONS.get(dtype, (0, 0)))
 
 
 def copy(out: Bytes, source: Bytes) -> None:
