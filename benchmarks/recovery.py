@@ -90,6 +90,7 @@ def gaps(
     """For fault after fault: the normal step before it, and the time lost after it."""
     job.wait_for_steps(SETTLED_STEPS)
     while True:
+        job.wait_for_steps(SETTLED_STEPS)
         time.sleep(rest_s)
         victims = choose(job)
         if not victims:

@@ -175,7 +175,13 @@ class Worker(Process):
             self.crash()
             return
         self.job.referee.done(self)
-        due = go.thorough or go.check or self._names or not self.step % self.job.habits.period
+        due = (
+            go.thorough
+            or go.save
+            or go.check
+            or self._names
+            or not self.step % self.job.habits.period
+        )
         busy_us = round(self.job.compute_s * self.agent.home.slowness * 1e6)
         state = {"weights": checksum(self.state)} if due else {}
         self._say(Done(go.run, Findings(state, (), self._names, self._proof(task)), 0, busy_us))

@@ -28,10 +28,19 @@ _LENGTH_BYTES = 8
 _MAX_HEADER_BYTES = 100_000_000  # The safetensors library opens nothing larger.
 
 
+Pairs = list[tuple[NDArray[Any], NDArray[Any]]]  # Each is a target and its source.
+
+
+def _copy_each(pairs: Pairs) -> None:
+    for target, source in pairs:
+        np.copyto(target, source)
+
+
 def write(
     arrays: Mapping[str, NDArray[Any]],
     metadata: Mapping[str, str],
     allocate: Callable[[int], NDArray[np.uint8]],
+    copy: Callable[[Pairs], None] = _copy_each,
 ) -> NDArray[np.uint8]:
     """Call `allocate` once, and set every byte of the buffer that it returns."""
     # The format allows no gaps, so only widest-first keeps every array aligned.
@@ -57,8 +66,7 @@ def write(
     buffer = allocate(len(prefix) + end)
     buffer[: len(prefix)] = np.frombuffer(prefix, np.uint8)
     data = buffer[len(prefix) :]
-    for name in names:
-        np.copyto(_view(data, entries[name]), arrays[name])
+    copy([(_view(data, entries[name]), arrays[name]) for name in names])
     return buffer
 
 

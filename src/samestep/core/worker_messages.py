@@ -46,6 +46,8 @@ class Go(Record, frozen=True, tag=True):
     thorough: bool = False  # Also look for changes that the body makes, and for unsaved objects.
     first: Slots | None = None  # With `balance`, the first slots,
     likely: Span = (0, 0)  # and those that are worth reading ahead.
+    save: bool = False  # A checkpoint is made of this step's state.
+    saves_soon: bool = False  # This worker is likely to be asked for its state before long.
 
 
 class Result(Record, frozen=True, tag=True):

@@ -196,6 +196,7 @@ class Crew:
         now: float,
         *,
         thorough: bool,
+        saves_soon: bool,
         witness: bool,
         fresh: bool,
     ) -> list[Seat]:
@@ -205,6 +206,7 @@ class Crew:
         `fresh` if the attempt is only now beginning.
         """
         chosen = next((seat for seat in self.seats if seat.proven), None) if witness else None
+        donors = [seat for seat in self.seats if seat.proven][-1:] if saves_soon else []
         claims = layout.counts is not None and standing.task is Task.RUN
         due: list[tuple[Seat, Assignment]] = []
         for seat in self.seats:
@@ -236,7 +238,9 @@ class Crew:
             seat.run = Run(
                 self._runs, assignment, () if claims else layout.slots_by_seat[seat.index]
             )
-            go = Go(self._runs, assignment, standing.check, thorough)
+            go = Go(self._runs, assignment, standing.check, thorough, save=standing.save)
+            if donors and seat is donors[0]:
+                go = replace(go, saves_soon=True)
             if claims:
                 likely = self._dealer.likely(seat.index)
                 go = replace(go, first=self._grant(seat, now, settle=False), likely=likely)

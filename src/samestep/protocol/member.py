@@ -56,6 +56,7 @@ from samestep.protocol.tally import Verdict
 
 IDLE_S = 0.5
 FULLY_CHECKED_STEPS = 3  # After each view's start, since a restore may have missed something.
+SAVES_SOON_S = 20.0  # So long before a checkpoint is due, its donor gets the memory ready.
 NOTHING: Bytes = np.empty(0, np.uint8)
 
 
@@ -84,7 +85,7 @@ class Member:
         self._saved: Saved | None = None
         self._stop = self._was_idle = self._enlisted = False
         self._slow_disk = False  # It stays set, so that slow disks cannot take turns for ever.
-        self._moved_at = self._beat_at = port.now()
+        self._moved_at = self._beat_at = self._saved_at = port.now()
 
     # What the agent itself notices.
 
@@ -263,7 +264,7 @@ class Member:
         if self._healer is None:
             self._healer = self._make_healer(view)
         if standing.save and self._saving != (view.number, self.step):
-            self._saving = view.number, self.step
+            self._saving, self._saved_at = (view.number, self.step), self._port.now()
             if self._me in checkpoint_writers(view):
                 self._save(self._healer, view.number, self.step)
         try:
@@ -307,13 +308,14 @@ class Member:
         if attempt is None:
             plans.share_out(standing.shares)
             attempt = Attempt(self._port, self.crew, plans, self.step, self._earlier, self.fail)
-        thorough = standing.save or self.step - view.start < FULLY_CHECKED_STEPS
+        due_in_s = self._saved_at + self.policy.checkpoint_every_s - self._port.now()
         for seat in self.crew.assign(
             self.step,
             standing,
             plans.layout,
             self._port.now(),
-            thorough=thorough,
+            thorough=self.step - view.start < FULLY_CHECKED_STEPS,
+            saves_soon=due_in_s < SAVES_SOON_S and self._me in checkpoint_writers(view),
             witness=witness,
             fresh=self._attempt is None,
         ):

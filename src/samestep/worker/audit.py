@@ -19,11 +19,21 @@ class Audit:
     def __init__(self, state: State) -> None:
         self._state, self._values = state, state.values
         self._latest = survey(state.values)
+        self._is_current = True  # Whether the loop has had no pass since the latest look.
         self._names: dict[str, Survey] | None = None  # With the state at each call.
 
     def look(self) -> Survey:
-        self._latest = survey(self._values)
+        self._latest, self._is_current = survey(self._values), True
         return self._latest
+
+    def look_once(self) -> None:
+        """Like `look`, unless there has been one since the last pass."""
+        if not self._is_current:
+            self.look()
+
+    @property
+    def snapshot_size(self) -> int:
+        return self._latest.size
 
     def require_unchanged(self, who: str, why: str) -> Survey:
         """Compares the state with the last look at it."""
@@ -40,6 +50,9 @@ class Audit:
 
     def begin_pass(self) -> None:
         self._names = {}
+
+    def end_pass(self) -> None:
+        self._is_current = False
 
     def skip_pass(self) -> None:
         self._names = None

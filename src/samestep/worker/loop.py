@@ -73,6 +73,7 @@ class Loop:
                     self.in_pass = True
                     yield committed.pop()
                     self.in_pass = False
+                    self.audit.end_pass()
                     self._state.end_pass()
                     self._session.pass_ended()
         except GeneratorExit:
@@ -168,9 +169,13 @@ class Loop:
     def _attempt(self, body: Body, step: Step, run: Run, go: Go) -> Any:
         """Returns what the body returned, once the step is committed."""
         link, audit, value = self._session, self.audit, None
-        if go.thorough:
-            self._state.check()
-            audit.look()
+        link.snapshots.expect(audit.snapshot_size if go.saves_soon else 0)
+        # A body that changes the state on other ranks than a checkpoint's donor shows as drift.
+        thorough = go.thorough or (go.save and link.donated_step == step.number)
+        if thorough or go.save:
+            self._state.check_once()
+        if thorough:
+            audit.look_once()
         if go.assignment.task is Task.RUN:
             rank = self._rank_to_prove(run)
             own = rank == step.rank and go.first is None
@@ -185,10 +190,10 @@ class Loop:
                 if first is not None and first != run.work:
                     run.work = first | {_FAILED: step.rank + 1}
         now = None
-        if go.thorough or go.check or audit.due(step.number):
+        if thorough or go.save or go.check or audit.due(step.number):
             link.flush()
             why = "A body may run twice"
-            now = audit.require_unchanged("the body", why) if go.thorough else audit.look()
+            now = audit.require_unchanged("the body", why) if thorough else audit.look()
         busy_s = time.perf_counter() - self._resumed_at - link.waited_s
         has_records = any(start < self._order.size(step.number) for start, _ in run.held.spans[:1])
         computed = go.assignment.task is Task.RUN and has_records

@@ -24,6 +24,7 @@ from samestep.transport.memory import Bytes
 from samestep.transport.post import Envelope, Post
 from samestep.transport.vigil import SHORT_STEP_S
 from samestep.worker import ahead
+from samestep.worker.snapshot_memory import SnapshotMemory
 from samestep.worker.state import State
 
 
@@ -34,6 +35,8 @@ class Abandoned(BaseException):
 class Session:
     def __init__(self, descriptor: int) -> None:
         self.pool = memory.Pool()
+        self.snapshots = SnapshotMemory()
+        self.donated_step: int | None = None
         self.state: State | None = None
         self.waited_s = 0.0
         self.in_body = False  # It stays set if the body raises.
@@ -127,7 +130,8 @@ class Session:
 
     def _donate(self, step: int) -> None:
         assert self.state is not None
-        snapshot = self._kept_state if self._loop_left else self.state.snapshot(memory.allocate)
+        self.donated_step, allocate = step, self.snapshots.allocate
+        snapshot = self._kept_state if self._loop_left else self.state.snapshot(allocate)
         if snapshot is not None:  # Otherwise the agent has been told, and asks another worker.
             self.queue(Donation(step), snapshot)
             self.flush()  # The order to finish may be here already, and nothing follows that.

@@ -19,9 +19,10 @@ from numpy.typing import NDArray
 from samestep.core import snapshot
 from samestep.core.errors import DataError, UsageError
 from samestep.worker import modules
+from samestep.worker.bulk import copy_all, scan_all
 from samestep.worker.state_guard import Guard
 from samestep.worker.state_layout import Layout
-from samestep.worker.state_memory import Arrays, Memory, same_bits, views_of
+from samestep.worker.state_memory import Arrays, Memory, views_of
 from samestep.worker.state_modes import Modes
 from samestep.worker.state_parts import Part, parts
 from samestep.worker.state_restore import Restorer, lay_out_like_parameters, optimizer_kept
@@ -52,11 +53,12 @@ class State:
         self._layout, self._modes = Layout(found, flat.code), Modes(found)
         self._guard: Guard | None = None
         self._check_at = 0.0
+        self._is_checked = False  # Since the last pass.
 
     def begin_loop(self) -> None:
         """Call once, when the program's own preparations are over."""
         self._modes.begin()
-        self._guard = Guard(self.values)
+        self._guard, self._is_checked = Guard(self.values), False
 
     def end_first_body(self) -> None:
         if self._guard is not None:
@@ -66,6 +68,7 @@ class State:
         """Call after each pass of the loop, before any snapshot of the step that follows."""
         self._memory.end_pass()
         self._modes.note()
+        self._is_checked = False
         if time.monotonic() >= self._check_at:
             self.check()
 
@@ -78,6 +81,11 @@ class State:
     def moved(self, address: int, tensor: Any) -> None:
         """samestep itself has moved a tensor from `address`. No snapshot will show that."""
         self._memory.moved(address, tensor)
+
+    def check_once(self) -> None:
+        """Like `check`, unless that or a snapshot has been made since the last pass."""
+        if not self._is_checked:
+            self.check()
 
     def mode_digests(self) -> dict[str, int]:
         return self._modes.digests()
@@ -101,7 +109,7 @@ class State:
             metadata["samestep.record"] = json.dumps(record, separators=(",", ":"))
         repeated = record.get("memory", {}).get("same", {})
         arrays = {name: array for name, array in flat.arrays.items() if name not in repeated}
-        return snapshot.write(arrays, metadata, allocate)
+        return snapshot.write(arrays, metadata, allocate, copy_all)
 
     def restore(self, buffer: Any) -> None:
         """Become the snapshot in `buffer`, in place, and keep no reference to it."""
@@ -121,7 +129,7 @@ class State:
         our_tree, flat = self._flatten()
         keys = zip(self.values, our_tree[1], tree[1], strict=True)
         wrong = [str(key) for key, our_node, node in keys if our_node != node]
-        wrong = wrong or [name for name in arrays if not same_bits(flat.arrays[name], arrays[name])]
+        wrong = wrong or _differing(arrays, flat.arrays)
         if wrong:
             raise UsageError(
                 f"state {wrong[0]!r} differs from the saved one after a restore; check that its "
@@ -153,6 +161,7 @@ class State:
         layout = self._layout.describe(found, flat.code)
         if self._guard is not None:
             self._guard.check()
+        self._is_checked = True
         return layout
 
     def _flatten(self) -> tuple[Node, Flattener]:
@@ -185,6 +194,11 @@ def _read(buffer: Any) -> tuple[Node, Arrays, dict[str, str], Record]:
         arrays[name] = arrays[stored]
     tree, declared = (json.loads(metadata[f"samestep.{key}"]) for key in ("tree", "declared"))
     return tree, arrays, declared, record
+
+
+def _differing(saved: Arrays, ours: Arrays) -> list[str]:
+    scans = scan_all(list(saved.values())), scan_all([ours[name] for name in saved])
+    return [name for name, left, right in zip(saved, *scans, strict=True) if left != right]
 
 
 def _twins(containers: dict[str, Any]) -> dict[str, str]:

@@ -14,7 +14,8 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest as _digest
 
-from samestep.worker.state_tree import Flattener, child_name, is_stateful, raw_bytes
+from samestep.worker.bulk import scan_all, scan_one
+from samestep.worker.state_tree import Flattener, child_name, is_stateful
 
 LONGEST_PERIOD = 64
 """The most steps from one check of the state to the next."""
@@ -22,11 +23,11 @@ LONGEST_PERIOD = 64
 _KEYS = "(the set of keys)"
 _BYTES_A_STEP = 1 << 20  # A state that costs more to digest than this is checked less often.
 _BYTES_A_CHARACTER = 256  # What a character of the state's outline costs, in bytes of an array.
+_HEADER_BYTES_A_CHARACTER = 8  # A generous bound for a snapshot's header, by the same measure.
 _MAX_NAMES_PER_KEY = 2048  # Further arrays share their key's digest, so that votes stay small.
 _MAX_NANS_PER_KEY = 8
 _MAX_PLAIN_VALUES = 100
 _LONGEST_PLAIN = 80  # In characters, or items of a list.
-_INFINITY_BITS = {"float16": 0x7C00, "bfloat16": 0x7F80}
 _SPELLED_FLOAT = re.compile(r'\["(?:float|scalar", "(b?float\d+))", "(\w+)"\]')
 
 
@@ -35,26 +36,31 @@ class Survey(NamedTuple):
     arrays: set[str]  # The names of the arrays that hold more than one number.
     nans: tuple[str, ...]
     period: int  # The state is due for a check at each multiple of this step.
+    size: int  # A snapshot should need no more bytes.
 
 
 def survey(values: dict[Any, Any]) -> Survey:
     found = {_KEYS: _digest(ascii(sorted(map(str, values))).encode())}
     arrays: set[str] = set()
     nans: list[str] = []
-    cost = 0
+    characters = nbytes = 0
     for key, value in values.items():
         name, flattener = str(key), Flattener()
         outline = json.dumps(flattener.flatten(value, name))
-        own = [(label, array_digest(array)) for label, array in flattener.arrays.items()]
+        scans = dict(zip(flattener.arrays, scan_all(list(flattener.arrays.values())), strict=True))
+        own = [(label, digest) for label, (digest, _) in scans.items()]
         named = dict(own[:_MAX_NAMES_PER_KEY])
         rest = f"{outline}{named.get(name)}{own[_MAX_NAMES_PER_KEY:]}"
         found |= named | {name: _digest(rest.encode())}
         arrays.update(label for label, array in flattener.arrays.items() if array.size > 1)
-        nans += islice(_nans(name, outline, flattener.arrays), _MAX_NANS_PER_KEY)
-        cost += len(outline) * _BYTES_A_CHARACTER
-        cost += sum(array.nbytes for array in flattener.arrays.values())
+        with_nans = [label for label, (_, has_nan) in scans.items() if has_nan]
+        nans += ([name] * _spells_nan(outline) + with_nans)[:_MAX_NANS_PER_KEY]
+        characters += len(outline)
+        nbytes += sum(array.nbytes for array in flattener.arrays.values())
+    cost = nbytes + characters * _BYTES_A_CHARACTER
     period = min(1 << (cost // _BYTES_A_STEP).bit_length(), LONGEST_PERIOD)
-    return Survey(found, arrays, tuple(nans), period)
+    size = nbytes + characters * _HEADER_BYTES_A_CHARACTER + 4096
+    return Survey(found, arrays, tuple(nans), period, size)
 
 
 def digests(values: dict[Any, Any]) -> dict[str, int]:
@@ -62,7 +68,7 @@ def digests(values: dict[Any, Any]) -> dict[str, int]:
 
 
 def array_digest(array: NDArray[Any]) -> int:
-    return _digest(raw_bytes(array).data)
+    return scan_one(array)[0]
 
 
 def plain_values(values: dict[Any, Any]) -> dict[str, str]:
@@ -82,19 +88,8 @@ def _plain(value: Any, name: str) -> Iterator[tuple[str, str]]:
         yield name.encode(errors="replace").decode(), ascii(str(value))[1:-1][:_LONGEST_PLAIN]
 
 
-def _nans(name: str, outline: str, arrays: dict[str, NDArray[Any]]) -> Iterator[str]:
-    for dtype, bits in _SPELLED_FLOAT.findall(outline):
-        if _has_nan(np.frombuffer(bytes.fromhex(bits), dtype or "float64")):
-            yield name
-            break
-    yield from (label for label, array in arrays.items() if _has_nan(array))
-
-
-def _has_nan(array: NDArray[Any]) -> bool:
-    """Maxima are quick and need no memory. For 16-bit floats, only those of their bits are."""
-    if not array.size:
-        return False
-    if array.itemsize == 2 and (infinity := _INFINITY_BITS.get(array.dtype.name)):
-        positive, negative = array.view(np.int16).max(), array.view(np.uint16).max()
-        return bool(positive > infinity or negative > 0x8000 + infinity)
-    return array.dtype.kind in "fc" and bool((largest := array.max()) != largest)
+def _spells_nan(outline: str) -> bool:
+    return any(
+        np.isnan(np.frombuffer(bytes.fromhex(bits), dtype or "float64")).any()
+        for dtype, bits in _SPELLED_FLOAT.findall(outline)
+    )

@@ -23,6 +23,7 @@ from numpy.typing import NDArray
 
 from samestep.core.errors import UsageError
 from samestep.worker.addresses import Place, is_dense, order_of, overlapping, place_of
+from samestep.worker.bulk import copy_all
 from samestep.worker.state_digest import array_digest
 from samestep.worker.state_tree import array_of
 from samestep.worker.tensors import as_array, empty_tensor, is_tensor, memory_at
@@ -155,6 +156,9 @@ class Memory:
         orders = self._orders | record.get("orders", {})
         targets: Arrays = {}
         taken: dict[str, set[Place]] = {}
+        later: list[tuple[NDArray[Any], NDArray[Any]]] = []  # Their order does not matter.
+        shared = {name for name, first in groups.items() if name != first}
+        shared |= {groups[name] for name in shared}
         for name in (name for name in saved if name not in views):
             old, places = free.get(name), taken.setdefault(groups.get(name, name), set())
             needs_dense = name in bases or name in record.get("orders", {})
@@ -174,7 +178,11 @@ class Memory:
                 targets[name] = old
             else:
                 targets[name] = _empty(saved[name], orders.get(name), name in tensors)
-            _copy(targets[name], saved[name])
+            if name in shared:
+                _copy(targets[name], saved[name])
+            elif targets[name].flags.writeable:
+                later.append((targets[name], saved[name]))
+        copy_all(later)
         blocks = {base: _flat(targets[base]) for base in bases}
         for name, (kind, base, offset, strides) in views.items():
             like = Place(0, saved[name].shape, tuple(strides), saved[name].dtype)

@@ -1,0 +1,55 @@
+"""The shared memory that a worker copies its state into, got and freed away from the steps.
+
+Fresh pages take ten times as long as the copy itself, and freeing them is slow too. So they are
+mapped on a thread shortly before a checkpoint is due, and freed on another once it is written.
+See journal/checkpoint-stalls.md.
+"""
+
+import mmap
+import os
+from collections import deque
+from contextlib import suppress
+from threading import Thread
+
+from samestep.transport.memory import Bytes, Lease, Region, allocate
+
+_MIN_BYTES = 1 << 20  # Less is not worth a thread.
+
+
+class SnapshotMemory:
+    def __init__(self) -> None:
+        self._idle: deque[Region] = deque()  # Any thread may append to it.
+        self._regions = 0  # Those that are idle, lent, or being mapped.
+        self._mapping: Thread | None = None
+
+    def expect(self, size: int) -> None:
+        """Call once a step, with the most that the next snapshot may need. 0 if none is near."""
+        wanted = size >= _MIN_BYTES
+        while len(self._idle) > wanted:
+            self._discard(self._idle.popleft())
+        if wanted and not self._regions:
+            self._regions += 1
+            self._mapping = Thread(target=self._map, args=[size], daemon=True)
+            self._mapping.start()
+
+    def allocate(self, size: int) -> Bytes:
+        if size < _MIN_BYTES:
+            return allocate(size)
+        if self._mapping is not None:
+            self._mapping.join()
+        while self._idle and self._idle[0].size < size:
+            self._discard(self._idle.popleft())
+        self._regions += not self._idle
+        region = self._idle.popleft() if self._idle else Region.create(size)
+        return region.lend(size, Lease(lambda: self._idle.append(region)))
+
+    def _map(self, size: int) -> None:
+        with suppress(MemoryError):  # The snapshot will meet it too, and report it.
+            region = Region.create(size)
+            region.lend(size)[:: mmap.PAGESIZE] = 0
+            self._idle.append(region)
+
+    def _discard(self, region: Region) -> None:
+        """Emptying the file frees its pages here, and not in whichever process closes it last."""
+        self._regions -= 1
+        Thread(target=lambda: os.ftruncate(region.fileno(), 0), daemon=True).start()
