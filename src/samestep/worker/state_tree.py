@@ -9,7 +9,7 @@ import math
 import struct
 import sys
 from collections import Counter, OrderedDict, defaultdict, deque
-from functools import partial
+from functools import cache, partial
 from types import BuiltinFunctionType, FunctionType, MethodType
 from typing import Any
 
@@ -242,5 +242,6 @@ def _frozen_parameters(value: Any) -> list[str]:
     return [name for name, parameter in parameters if not parameter.requires_grad]
 
 
+@cache
 def _dtype_name(dtype: np.dtype[Any]) -> str:
     return dtype.name if dtype in snapshot.DTYPE_NAMES else dtype.str
