@@ -357,3 +357,61 @@ waits for a standby, so it might not notice a return of late preloading. The tes
 The soak's "kill a standby" and the nemesis's `strike_idlers` now strike the template, which is an idle
 agent's only child. The first found a victim 14 times. The second did in 17 of 21 draws, and in the
 other 4 there was no worker to kill either. Both can also hit a worker that `status` has yet to list.
+
+## The tenth round
+
+This round is about restored workers' proofs, the self-test, the loop's end and kept checkpoints. It
+ran while those were being changed, from b046865 to ef61e26, at load averages of 13 to 100 on 32
+cores.
+
+**What had to change in the check.**
+
+- The rule on lost commits read `step.replayed` in the loop, which no longer means "committed
+  earlier". It now reads the body's flag. The loop's flag has a rule of its own, in both directions.
+- A call that proves a restore returns for another rank's slots, and would have vouched for a rank
+  that had not returned. Such calls are left out of the rule on early commits.
+- The nemesis wipes agents' disks, so a kept checkpoint may really be gone. It records when it
+  destroys a last copy, and only then is a missing one excused. That excused 14 of 512.
+- The three tests that count a worker's starts run with `--no-self-test`, and keep their exact counts.
+
+**Many short jobs, beside the long one.** The recorded job breaks once a minute, and cannot hold hidden
+state, since the reference would then have no single answer. `short_jobs.py` strikes jobs of a few
+seconds at exact points, and compares each with a twin that has no fault and no self-test. The twin
+has to be without the self-test: two of the findings below need no fault at all, and a twin with
+the default options would have been wrong in the same way. Every finding came from short jobs.
+
+| Finding | Now |
+| --- | --- |
+| With one worker and no fault, the self-test lost gradients that were gathered in a plain variable. Exit 0, with other weights | Fixed. The job begins again from step 0 |
+| After exit 4 for that program on three workers, the same command resumed from step 1 and exited 0 with other weights | Fixed for a job's first 1,000 steps |
+| A generator that is first used at the step of a kill passed the proof, and gave other weights | Fixed |
+| With an unseeded start and only the newest checkpoint left, a resume exited 4. The release resumes | Fixed. It says that no proof was possible |
+| If the program held the iterator in a variable, the final checkpoint had changes made after the `break` | Fixed |
+| `os._exit(0)` in the loop gave exit 0 and no final checkpoint | Fixed. It exits 1 |
+| A generator that only slot 0 draws from, or that is drawn from at every fifth step, and one killed worker. Exit 0, with other weights | **Open** |
+| Gradients gathered in a plain variable, and a resume that replays no update. The same | **Open** |
+| The generator of every fifth step, two workers and **no fault**. The self-test's new worker has a fresh one, so the weights differ from a run without the self-test | **Open**. The new worker is kept on purpose, since that shows a lost counter as drift |
+
+So promise 7 does not hold in full. The open findings are the limit that docs/determinism.md states,
+and `test_short_jobs.py` keeps them as strict expected failures.
+
+| Run | Size | Result |
+| --- | --- | --- |
+| `tests.promises`, 33 seeds from 504 to 559 in all three mixes, 40 to 60 s each. Six used `balance` | 912 faults, 39,634 steps, 1.1 million results, 4,369 `status` answers | Every promise held. Four recoveries took 10 to 18 s |
+| `tests.promises.short_jobs` | 624 jobs of all kinds | Nothing but the findings above |
+| `tests.soak`, seeds 71 to 73, the last two with the self-test | 2,006 faults, 4,240 steps | The digest and the state of a run without faults |
+| The upgrade from 6cfad21, twice, without `finetune` | 8 programs, 6 histories each | All end with the release's digest |
+
+**Three wrong verdicts of the check's own.** It took the code after the loop for a wrong model when a
+job that had called `sys.exit(0)` was run again, though the state was right. It held a `break` on one
+rank to a bound on commits, though a kill can undo that `break` and a replay bring it back later. And
+it expected exit 3 when every other rank was killed in that same pass, where nothing could show that
+they would have gone on. `itertools.islice` around the loop also looked like a correct program that was
+stopped, until its count turned out to be state outside `state`.
+
+**Three replaced fault tests had become weaker.** The self-test's test no longer ran most of its jobs
+a second time, which is where the second finding lay. The test of bad checkpoints expected a replay
+from step 0 beside a sound checkpoint, which is the fourth. The simulator had stopped injecting drift
+in 47% of its seeds, those with sparse comparisons among them. All three are strict again, and a deleted
+check that passing errors do not add up is back. The simulator's stray agent only edits the options of
+a spare that has already enlisted, so `test_options.py` starts a real one.
