@@ -2,16 +2,26 @@
 
 from setuptools import Extension, setup
 
-kernels = Extension(
-    "samestep.core._kernels",
-    sources=["src/samestep/core/_kernels.c"],
-    depends=["src/samestep/core/_loops.h", "src/samestep/core/_sharing.h"],
-    libraries=["m"],
-    # These follow the user's CFLAGS, so they win. Ignoring traps changes no value, and lets loops
-    # that compare floats be vectorised.
-    extra_compile_args=["-O3", "-g0", "-fno-fast-math", "-ffp-contract=off", "-fno-trapping-math"],
-    py_limited_api=True,
-)
+ARITHMETIC = ["src/samestep/core/_levels.h", "src/samestep/core/_loops.h"]
+DATA_PATH = [f"src/samestep/agent/{name}.h" for name in ("_engine", "_chunks", "_sockets")]
+# These follow the user's CFLAGS, so they win. Ignoring traps changes no value, and lets loops that
+# compare floats be vectorised.
+EXACT = ["-fno-fast-math", "-ffp-contract=off", "-fno-trapping-math"]
+
+sums = [
+    Extension(
+        name.replace("/", "."),
+        sources=[f"src/{name}.c"],
+        depends=headers,
+        libraries=["m"],
+        extra_compile_args=["-O3", "-g0", *EXACT],
+        py_limited_api=True,
+    )
+    for name, headers in [
+        ("samestep/core/_kernels", ARITHMETIC),
+        ("samestep/agent/_data_path", ARITHMETIC + DATA_PATH),
+    ]
+]
 
 loops = [
     Extension(
@@ -27,4 +37,4 @@ loops = [
     ]
 ]
 
-setup(ext_modules=[kernels, *loops], options={"bdist_wheel": {"py_limited_api": "cp311"}})
+setup(ext_modules=[*sums, *loops], options={"bdist_wheel": {"py_limited_api": "cp311"}})

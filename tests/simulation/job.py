@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from samestep.core import schedule
 from samestep.core.entries import Policy
 from samestep.core.errors import Exit
-from samestep.protocol import balance, healer, layout, pace
+from samestep.protocol import balance, healer, layout, pace, plans
 
 from . import program
 from .consensus import small_blocks
@@ -53,6 +53,7 @@ class Job:
         self.start = program.start(steps, slots, stateless)
         self.homes = {f"a{n}": Home(f"a{n}", each) for n, each in enumerate(workers)}
         self.ids, self.addresses_by_id = count(1), {}
+        self.large = set()  # The view, step and spec of each reduction on the data path.
         self.unseeded = False  # If so, each process draws another initial state.
         self.splits_grad = False  # If so, `grad` travels as two keys, which may be packed.
         self.habits = program.Habits()
@@ -215,6 +216,7 @@ def shrunk(random):
     for module, name, choices in [
         (schedule, "MIN_SLICE_BYTES", [256, 512, 65536]),
         (schedule, "CHUNK_BYTES", [512, 65536]),
+        (plans, "LARGE_BYTES", [0, 2048, 1 << 20]),
         (schedule, "DIRECT_MACHINES", [2, 64]),
         (layout, "VOTE_FAN_IN", [2, 32]),
         (layout, "CHECKPOINT_COPIES", [1, 3]),

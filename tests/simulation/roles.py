@@ -1,7 +1,5 @@
 """The production `Member` and `Leader`, with every port filled by the simulated world."""
 
-from contextlib import nullcontext
-
 import numpy as np
 
 from samestep.core import entries
@@ -12,6 +10,7 @@ from samestep.core.peer_messages import Chunk
 from samestep.protocol.history import History
 from samestep.protocol.leader import Leader
 from samestep.protocol.member import Member
+from samestep.protocol.reduction import Reduction
 
 from .ledger import Coordinator
 from .worker import Worker
@@ -29,7 +28,7 @@ class Agent(Process):
         self.network, self.workers, self.disk = self, self, Disk(self)
         self.machine = Machine(next(job.ids), home.address, home.workers, home.address)
         self.crew = {}
-        self.inline = self.threads = DataPath(self)
+        self.data = DataPath(self)
         self.member = Member(self, self.machine, job.policy)
         job.addresses_by_id[self.machine.id] = self.address
         self.after(0, self.member.beat)
@@ -45,23 +44,12 @@ class Agent(Process):
             lost()
         elif isinstance(message, FromLeader):
             self.member.from_leader(message)
-        elif isinstance(message, Chunk):
-            self._receive_chunk(message, payload)
+        elif isinstance(message, Chunk) and _key(message) in self.job.large:
+            self.data.receive(message, payload)
         elif payload is None:
             self.member.from_peer(message)
         else:
             self.member.from_peer(message, payload)
-
-    def _receive_chunk(self, chunk, payload):
-        """The attempt may end between a chunk's header and the last of its payload."""
-        place = self.member.chunks.place(chunk)
-
-        def arrived():
-            if place is not None:
-                place[:] = payload
-            self.member.chunks.receive(chunk, payload if place is None else place)
-
-        self.threads.run(0, arrived)
 
     def from_worker(self, worker, message, *data):
         if self.crew.get(worker.seat) is worker:
@@ -141,30 +129,50 @@ class Agent(Process):
             worker.after(0, worker.hear, message, data)
 
 
-class DataPath:
-    """Both of an agent's paths. Each piece of work runs at once or a little later, at random."""
+def _key(chunk):
+    return chunk.view, chunk.step, chunk.spec
 
-    lock = nullcontext
+
+class DataPath:
+    """Stands in for the data threads. It follows each plan as a small reduction would, but late."""
 
     def __init__(self, agent):
         self.now, self.allocate, self._agent = agent.now, agent.allocate, agent
+        self._running, self._early, self._moved = {}, [], False
 
-    def run(self, stripe, work):
-        world = self._agent.world
-        if world.random.random() < 0.8:
-            work()
+    def move_to(self, view, step):
+        self._early = [each for each in self._early if (each[0].view, each[0].step) >= (view, step)]
+
+    def start(self, attempt, plan, own, done):
+        agent, key = self._agent, (*attempt, plan.spec)
+
+        def begin():
+            if key in self._running:
+                reduction.start(own)
+
+        def report(*result):
+            agent.after(agent.world.duration(0.01), lambda: key in self._running and done(*result))
+
+        agent.world.events["large reductions"] += 1
+        agent.job.large.add(key)
+        reduction = self._running[key] = Reduction(agent, attempt, plan, report)
+        reduction.cancel = lambda: self._running.pop(key)
+        agent.after(agent.world.duration(0.01), begin)
+        early, self._early = self._early, []
+        for chunk, payload in early:
+            self.receive(chunk, payload)
+        return reduction
+
+    def receive(self, chunk, payload):
+        self._moved = True
+        if reduction := self._running.get(_key(chunk)):
+            reduction.receive(chunk, payload)
         else:
-            self._agent.after(world.duration(0.01), work)
+            self._early.append((chunk, payload))
 
-    def send(self, machine, stripe, make):
-        def link_has_room():
-            if parcel := make():
-                self._agent.to_peer(machine, parcel.chunk, parcel.payload)
-
-        self.run(stripe, link_has_room)
-
-    def report(self, then):
-        self.run(0, then)
+    def has_moved(self):
+        moved, self._moved = self._moved, False
+        return moved
 
 
 class Disk:

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from samestep.agent.data_paths import InlinePath, ThreadedPath
+from samestep.agent.data_path import ThreadedDataPath
 from samestep.agent.disk import BackgroundDisk
 from samestep.agent.network import TcpNetwork
 from samestep.agent.workers import WorkerProcesses
@@ -56,13 +56,11 @@ def serve(
 
     async def main() -> Exit:
         loop = asyncio.get_running_loop()
-        pool = memory.Pool()
-        data = ThreadedPath(pool, loop, secret, policy.machine_timeout_s)
+        data = ThreadedDataPath(loop, secret, policy.machine_timeout_s)
         agent = Agent(
             loop,
-            pool,
             data,
-            TcpNetwork(loop, coordinators, secret, listen, policy, data),
+            TcpNetwork(loop, coordinators, secret, listen, policy, data.stripes),
             WorkerProcesses(loop, command, seats=workers, threads=threads),
             BackgroundDisk(loop, folder, checkpoint_dir),
         )
@@ -83,22 +81,20 @@ class Agent:
     def __init__(
         self,
         loop: asyncio.AbstractEventLoop,
-        pool: memory.Pool,
-        threads: ThreadedPath,
+        data: ThreadedDataPath,
         network: TcpNetwork,
         workers: WorkerProcesses,
         disk: BackgroundDisk,
     ) -> None:
         self.network, self.workers, self.disk = network, workers, disk
         self.now = SteadyClock()
-        self.inline, self.threads = InlinePath(pool, network), threads
-        self._loop, self._pool, self._vigil = loop, pool, Vigil(loop)
+        self.data, self._loop, self._vigil = data, loop, Vigil(loop)
         self._farewell: asyncio.Future[Farewell] = loop.create_future()
 
     async def serve(self, me: Machine, policy: Policy, began_at: float, *, quiet_end: bool) -> Exit:
         self._member = member = Member(self, me, policy)
         self.workers.connect(member)
-        self.threads.connect(member)
+        self.data.connect(member)
         self.network.connect(member, me, partial(self._completed, began_at))
         self._loop.add_signal_handler(signal.SIGTERM, member.request_stop)
         self._loop.add_signal_handler(signal.SIGINT, self.leave, Farewell(Exit.INTERRUPTED, ""))
@@ -122,7 +118,6 @@ class Agent:
         return farewell.code
 
     def step_began(self) -> None:
-        self._pool.age()
         self._vigil.step_passed()
 
     def allocate(self, size: int) -> Bytes:

@@ -10,10 +10,10 @@ from functools import partial
 
 import numpy as np
 
-from samestep.agent.data_paths import ThreadedPath
+from samestep.agent.stripes import Stripes
 from samestep.core.entries import Machine, Policy, View
 from samestep.core.messages import Beat, Briefing, FromLeader, Standing, ToLeader
-from samestep.core.peer_messages import BetweenAgents, Chunk, Greeting, OfAttempt, Piece
+from samestep.core.peer_messages import BetweenAgents, Greeting, OfAttempt, Piece
 from samestep.protocol.member import NOTHING, Member
 from samestep.transport.link import Link
 from samestep.transport.memory import Bytes
@@ -30,9 +30,9 @@ class TcpNetwork:
         secret: bytes,
         listen: str | None,
         policy: Policy,
-        threads: ThreadedPath,
+        stripes: Stripes,
     ) -> None:
-        self._threads = threads
+        self._stripes = stripes
         self._loop, self._coordinators, self._secret = loop, coordinators, secret
         self._timeout_s = policy.machine_timeout_s
         self._lines: list[Line] = []
@@ -89,7 +89,7 @@ class TcpNetwork:
                 line.send(self._complete(message))
 
     def to_peer(
-        self, machine: Machine, message: OfAttempt | Standing | Chunk, payload: Bytes | None = None
+        self, machine: Machine, message: OfAttempt | Standing, payload: Bytes | None = None
     ) -> None:
         key = machine.id, isinstance(message, Piece)
         link = self._links.get(key)
@@ -101,7 +101,7 @@ class TcpNetwork:
 
     def enter(self, view: View) -> None:
         wanted = {machine.id for machine in view.machines + view.donors}
-        self._threads.enter(view)
+        self._stripes.reset(len(view.machines))
         for key, link in list(self._links.items()):
             if key[0] not in wanted or link.closed or link.queued_bytes:
                 link.close()
@@ -119,8 +119,6 @@ class TcpNetwork:
             self._greet(link, message)
         elif isinstance(message, Greeting) or link not in self._greeted:
             link.close()  # It meant an agent that had this port before, perhaps in another job.
-        elif isinstance(message, Chunk):
-            self._member.chunks.receive(message, data)
         elif isinstance(message, Standing):
             self._member.from_leader(message)
         else:
@@ -133,7 +131,7 @@ class TcpNetwork:
         link.send(greeting)
         link.flush()
         if not link.closed:
-            self._threads.accept(link.detach(), *greeting.stripe)
+            self._stripes.accept(link.detach(), *greeting.stripe)
 
     def _closed(self, link: Link, reason: str) -> None:
         self._greeted.discard(link)

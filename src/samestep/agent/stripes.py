@@ -1,148 +1,105 @@
-"""The two ends of a stripe: one connection that carries chunks one way, on a data thread.
+"""The data threads' connections. A machine has a few to each peer, which are called stripes.
 
-The event loop makes the connection and checks the handshake. Only then does a thread get it.
+With few peers every thread has a stripe to each, and a chunk stays on one thread from its first
+byte to its last. With many there is one stripe to each, and the threads share the peers out. All
+stripes share one budget of unacknowledged bytes, so that many senders cannot flood one receiver.
 """
 
-import select
+import os
 import socket
-from collections import deque
+import threading
+from asyncio import AbstractEventLoop
+from collections import Counter
 from collections.abc import Callable
+from itertools import count
 
-import numpy as np
+from samestep.agent import _data_path
+from samestep.agent.cores import CORES
+from samestep.core.entries import Machine
+from samestep.core.peer_messages import Greeting
+from samestep.core.schedule import team_size
+from samestep.transport.link import Link
+from samestep.transport.tcp import Endpoint, limit_in_flight
 
-from samestep.agent.threads import DataThread
-from samestep.core.peer_messages import Chunk
-from samestep.protocol.chunk_router import ChunkRouter
-from samestep.protocol.ports import MakeParcel
-from samestep.transport.frames import BadFrame, Parser, encode
-
-_HEAD_BYTES = 1024  # Small, since a payload that is read along with its header is copied.
-_ENDED = select.EPOLLIN | select.EPOLLERR | select.EPOLLHUP  # The peer never sends anything.
-
-
-class Sender:
-    """Sends parcels in order. `lost(reason)` is called, on the thread, if the connection fails."""
-
-    def __init__(self, thread: DataThread, lost: Callable[[str], None]) -> None:
-        self.thread = thread
-        self._lost = lost
-        self._socket: socket.socket | None = None
-        self._queue: deque[MakeParcel] = deque()
-        self._unsent: list[memoryview] = []
-        self._idle = self._closed = False
-
-    def send(self, make: MakeParcel) -> None:
-        """Any thread may call this. The other methods are for this sender's own thread."""
-        if not self._closed:
-            self._queue.append(make)
-            if self._idle:
-                self._idle = False
-                self.thread.post(self._write)
-
-    def attach(self, sock: socket.socket) -> None:
-        self._socket = sock
-        events = select.EPOLLIN | select.EPOLLOUT | select.EPOLLET
-        self.thread.watch(sock.fileno(), events, self._woken)
-
-    def close(self) -> None:
-        self._closed = True
-        self._queue.clear()
-        self._unsent = []
-        if self._socket is not None:
-            self.thread.forget(self._socket.fileno())
-            self._socket.close()
-            self._socket = None
-
-    def _woken(self, events: int) -> None:
-        assert self._socket is not None
-        if events & _ENDED:
-            try:
-                self._socket.recv(1)
-                self._fail("the other end closed the connection")
-            except OSError as error:
-                self._fail(error.strerror or str(error))
-        else:
-            self._write()
-
-    def _write(self) -> None:
-        """Writes one parcel at most, so that the thread's other sockets get their turns."""
-        if self._socket is None or not (self._unsent or self._take_next()):
-            return
-        try:
-            sent = self._socket.sendmsg(self._unsent)
-        except BlockingIOError:
-            return
-        except OSError as error:
-            self._fail(error.strerror or str(error))
-            return
-        while self._unsent and sent >= len(self._unsent[0]):
-            sent -= len(self._unsent.pop(0))
-        if self._unsent:
-            self._unsent[0] = self._unsent[0][sent:]  # The socket will say when it has room.
-        elif self._has_more():
-            self.thread.post(self._write)
-
-    def _has_more(self) -> bool:
-        self._idle = True  # This comes before the look at the queue, so that no send is missed.
-        if self._queue:
-            self._idle = False
-        return bool(self._queue)
-
-    def _take_next(self) -> bool:
-        while self._has_more():
-            if parcel := self._queue.popleft()():
-                head = encode(parcel.chunk, len(parcel.payload))
-                self._unsent = [memoryview(head), parcel.payload.data]
-                return True
-        return False
-
-    def _fail(self, reason: str) -> None:
-        self.close()
-        self._lost(reason)
+THREADS = min(len(CORES), 8)
+_MOST_STRIPES = 8
+_MOST_LINKS = 32  # There are several stripes to each peer only while they add up to no more.
+_IN_FLIGHT_BYTES = 4 << 20  # Enough for 4 GB/s at a round trip of a millisecond.
+_LEAST_SHARE_BYTES = 128 << 10
 
 
-class Receiver:
-    """Reads chunks straight into their places. If the connection fails, its sender reports that."""
+class Stripes:
+    """`unreachable(machine, reason)` is called when an outgoing connection fails."""
 
-    def __init__(self, thread: DataThread, sock: socket.socket, router: ChunkRouter) -> None:
-        self._thread, self._socket, self._router = thread, sock, router
-        self._parser = Parser(Chunk, self._place)
-        self._head = bytearray(_HEAD_BYTES)
+    def __init__(
+        self,
+        loop: AbstractEventLoop,
+        engine: "_data_path.Engine",
+        secret: bytes,
+        timeout_s: float,
+        unreachable: Callable[[Machine, str], None],
+    ) -> None:
+        self.count = 1  # How many go to each peer.
+        self._engine, self._unreachable = engine, unreachable
+        self._endpoint = Endpoint(
+            loop, secret, Greeting, self._answered, self._unanswered, timeout_s=timeout_s
+        )
+        self._share_bytes = _IN_FLIGHT_BYTES
+        self._numbers = count()
+        self._senders: dict[tuple[int, int], _data_path.Sender] = {}  # By agent id and stripe.
+        self._machines: dict[int, Machine] = {}  # By the sender's number.
+        self._dialling: dict[Link, tuple[int, _data_path.Sender]] = {}
+        self._dealt: Counter[tuple[bool, int]] = Counter()
+        self._threads: set[int] = set()
 
-    def start(self) -> None:
-        self._thread.watch(self._socket.fileno(), select.EPOLLIN, self._woken)
+    def reset(self, machines: int) -> None:
+        """Closes every outgoing connection, and so drops all that has yet to be sent."""
+        for sender in self._senders.values():
+            _data_path.close_sender(sender)
+        for link in self._dialling:
+            link.close()
+        self._senders, self._machines, self._dialling = {}, {}, {}
+        most = min(max(_MOST_LINKS // machines, 1), _MOST_STRIPES)
+        self.count = 1 << most.bit_length() - 1
+        links = max(team_size(machines) - 1, 1)
+        self._share_bytes = max(_IN_FLIGHT_BYTES // links, _LEAST_SHARE_BYTES)
 
-    def _woken(self, _events: int) -> None:
-        try:
-            at_header = self._parser.hole is None
-            frames = self._read()
-            if at_header and not frames:
-                frames = self._read()  # The payload is probably there already.
-        except BlockingIOError:
-            return
-        except (OSError, EOFError, BadFrame):
-            self._thread.forget(self._socket.fileno())
-            self._socket.close()
-            return
-        for chunk, payload in frames:
-            self._router.receive(chunk, np.frombuffer(payload or b"", np.uint8))
+    def sender(self, machine: Machine, stripe: int) -> "_data_path.Sender":
+        """It can be used at once. The connection is made and authenticated in the background."""
+        if (machine.id, stripe) not in self._senders:
+            number, thread = next(self._numbers), self._deal(stripe, self.count, incoming=False)
+            sender = _data_path.new_sender(self._engine, thread, number)
+            link = self._endpoint.dial(machine.address)
+            link.send(Greeting(machine.id, (stripe, self.count)))
+            limit_in_flight(link, self._share_bytes)
+            self._senders[machine.id, stripe], self._machines[number] = sender, machine
+            self._dialling[link] = number, sender
+        return self._senders[machine.id, stripe]
 
-    def _read(self) -> list[tuple[Chunk, memoryview | None]]:
-        """The end of one payload and the header of the next come in one call."""
-        hole = self._parser.hole
-        count = self._socket.recvmsg_into([self._head] if hole is None else [hole, self._head])[0]
-        if not count:
-            raise EOFError
-        frames: list[tuple[Chunk, memoryview | None]] = []
-        if hole is not None:
-            frames += self._parser.filled(min(count, len(hole)))
-            count -= len(hole)
-        if count > 0:
-            frames += self._parser.feed(bytes(self._head[:count]))
-        return frames
+    def accept(self, sock: socket.socket, stripe: int, stripes: int) -> None:
+        """Takes over an incoming connection, whose other end has proved itself."""
+        thread = self._deal(stripe, stripes, incoming=True)
+        _data_path.add_receiver(self._engine, thread, sock.detach())
 
-    def _place(self, chunk: Chunk, size: int) -> memoryview:
-        target = self._router.place(chunk)
-        if target is not None and len(target) != size:
-            raise BadFrame("a chunk has the wrong size")
-        return (np.empty(size, np.uint8) if target is None else target).data
+    def lost(self, number: int, error: int) -> None:
+        if machine := self._machines.get(number):
+            self._unreachable(machine, os.strerror(error) if error else "the connection was closed")
+
+    def _deal(self, stripe: int, stripes: int, *, incoming: bool) -> int:
+        """Each further peer's stripes go to the next threads in turn. They start when needed."""
+        self._dealt[incoming, stripe] += 1
+        thread = (stripe + stripes * self._dealt[incoming, stripe]) % THREADS
+        if thread not in self._threads:
+            self._threads.add(thread)
+            arguments = self._engine, thread
+            threading.Thread(target=_data_path.serve, args=arguments, daemon=True).start()
+        return thread
+
+    def _answered(self, link: Link, _greeting: Greeting, _payload: memoryview | None) -> None:
+        _data_path.connect_sender(self._dialling.pop(link)[1], link.detach().detach())
+
+    def _unanswered(self, link: Link, reason: str) -> None:
+        if link in self._dialling:
+            number, sender = self._dialling.pop(link)
+            _data_path.close_sender(sender)
+            self._unreachable(self._machines[number], reason)

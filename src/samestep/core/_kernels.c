@@ -1,65 +1,19 @@
 /* Hands Python's buffers to _loops.h. No argument, however wrong, reaches memory outside them.
  *
- * The loops are compiled once for each instruction set, and the best that the CPU has is chosen
- * at import. arithmetic.py documents the functions.
+ * arithmetic.py documents the functions.
  */
 
 #define Py_LIMITED_API 0x030B0000
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
-#include <fenv.h>
 
-#include "_loops.h"
-#include "_sharing.h"
+#include "_levels.h"
 
 enum {
     RELEASE_GIL_BYTES = 256 << 10, /* Less takes about as long as handing the GIL over. */
     STREAM_BYTES = 256 << 10,
     STREAM_COPY = 8 << 10, /* A copy's target was last read by other cores, so it is not cached. */
 };
-
-/* ---- Instruction sets ---- */
-
-#define COMPILE(NAME, ...)                                                                         \
-    __attribute__((noinline, __VA_ARGS__)) static uint64_t fold_##NAME(const struct fold *job) {   \
-        return fold(job);                                                                          \
-    }                                                                                              \
-    __attribute__((noinline, __VA_ARGS__)) static uint64_t checksum_##NAME(                        \
-        const char *data, size_t size, uint64_t offset) {                                          \
-        return checksum(data, size, offset);                                                       \
-    }                                                                                              \
-    __attribute__((noinline, __VA_ARGS__)) static struct scan scan_##NAME(                         \
-        const char *data, size_t size, uint64_t offset, uint64_t signs, uint64_t fractions) {      \
-        return scan(data, size, offset, signs, fractions);                                         \
-    }
-
-COMPILE(baseline)
-#ifdef __x86_64__
-COMPILE(avx2, target("avx2"))
-COMPILE(avx512, target("avx512f,avx512dq,avx512bw,avx512vl"))
-#endif
-
-static struct level {
-    uint64_t (*fold)(const struct fold *);
-    uint64_t (*checksum)(const char *, size_t, uint64_t);
-    struct scan (*scan)(const char *, size_t, uint64_t, uint64_t, uint64_t);
-} level;
-
-static const char *choose_level(long highest) {
-#ifdef __x86_64__
-    if (highest >= 2 && __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw") &&
-        __builtin_cpu_supports("avx512vl")) {
-        level = (struct level){fold_avx512, checksum_avx512, scan_avx512};
-        return "avx512";
-    }
-    if (highest >= 1 && __builtin_cpu_supports("avx2")) {
-        level = (struct level){fold_avx2, checksum_avx2, scan_avx2};
-        return "avx2";
-    }
-#endif
-    level = (struct level){fold_baseline, checksum_baseline, scan_baseline};
-    return "baseline";
-}
 
 static PyObject *py_limit_level(PyObject *module, PyObject *args) {
     long highest;
@@ -134,18 +88,9 @@ static void regain_gil(PyThreadState *thread) {
     if (thread) PyEval_RestoreThread(thread);
 }
 
-static uint64_t fold_exactly(const struct fold *job) {
-    fenv_t callers; /* Any import may have turned on flush-to-zero. */
-    fegetenv(&callers);
-    fesetenv(FE_DFL_ENV);
-    uint64_t sum = level.fold(job);
-    fesetenv(&callers);
-    return sum;
-}
-
 static uint64_t run_fold(const struct fold *job) {
     PyThreadState *thread = release_gil(job->count * job->length * SIZE[job->partial]);
-    uint64_t sum = share(job, fold_exactly);
+    uint64_t sum = fold_exactly(job);
     regain_gil(thread);
     return sum;
 }
@@ -262,19 +207,12 @@ static PyObject *py_copy(PyObject *module, PyObject *args) {
     return valid ? Py_NewRef(Py_None) : NULL;
 }
 
-static PyObject *py_help(PyObject *module, PyObject *unused) {
-    PyEval_SaveThread();
-    help_for_ever();
-    return NULL;
-}
-
 static PyMethodDef functions[] = {
     {"fold", py_fold, METH_VARARGS},
     {"checksum", py_checksum, METH_VARARGS},
     {"checksums", py_checksums, METH_VARARGS},
     {"scan", py_scan, METH_VARARGS},
     {"copy", py_copy, METH_VARARGS},
-    {"help", py_help, METH_NOARGS},
     {"limit_level", py_limit_level, METH_VARARGS},
     {NULL},
 };

@@ -1,7 +1,7 @@
 /* The arithmetic, in plain C. Each element goes through the same IEEE operations in the same
  * order, so the vector width that the compiler picks cannot change a bit.
  *
- * Everything here is inlined into one function for each instruction set: see _kernels.c.
+ * Everything here is inlined into one function for each instruction set: see _levels.h.
  */
 
 #include <stdbool.h>
@@ -49,7 +49,7 @@ struct fold {
     char *out;
     const char **inputs;
     const uint8_t *types, *merges;
-    size_t count, first, length; /* Elements from `first` up to `length` are folded. */
+    size_t count, length;
     enum type partial, result;
     enum op op;
     uint64_t divisor, offset;
@@ -291,7 +291,7 @@ INLINE uint64_t fold(const struct fold *job) {
     const char *stack[MAX_DEPTH] = {0};
     uint64_t sum = 0;
 
-    for (size_t start = job->first; start < job->length; start += BLOCK) {
+    for (size_t start = 0; start < job->length; start += BLOCK) {
         size_t n = job->length - start < BLOCK ? job->length - start : BLOCK, depth = 0;
         for (size_t next = 0; next < job->count;) {
             size_t width = n == BLOCK ? subtree_width(job, next) : 1;

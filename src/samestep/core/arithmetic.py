@@ -7,7 +7,7 @@ raise ValueError if the buffers do not fit each other.
 
 from collections.abc import Sequence
 from mmap import mmap
-from typing import Any, NoReturn
+from typing import Any
 
 import ml_dtypes
 import numpy as np
@@ -32,7 +32,7 @@ DTYPES: dict[str, np.dtype[Any]] = {
 }
 
 _OP_CODES = {op: code for code, op in enumerate(OPS)}
-_DTYPE_CODES = {dtype: code for code, dtype in enumerate(DTYPES.values())}
+DTYPE_CODES = {dtype: code for code, dtype in enumerate(DTYPES.values())}
 _WIDE_INTEGERS = {"b": DTYPES["int64"], "i": DTYPES["int64"], "u": DTYPES["uint64"]}
 _SIGNS_AND_FRACTIONS: dict[np.dtype[Any], tuple[int, int]] = {  # Those bits, of 8 bytes of floats.
     DTYPES["float64"]: (0x8000_0000_0000_0000, 0x000F_FFFF_FFFF_FFFF),
@@ -78,12 +78,7 @@ def fold(
     is the canonical one: positive, quiet and without payload.
     """
     op_code = _OP_CODES.get(op, -1)
-    return _kernels.fold(out, tuple(inputs), merges, op_code, leaves, offset, _DTYPE_CODES)
-
-
-def help_fold() -> NoReturn:
-    """Gives this thread, for good, to the long folds of the process's other threads."""
-    _kernels.help()
+    return _kernels.fold(out, tuple(inputs), merges, op_code, leaves, offset, DTYPE_CODES)
 
 
 def checksum(buffer: Bytes, offset: int = 0) -> int:

@@ -1,11 +1,13 @@
 """How one chunk of a reduction is computed from raw bytes: by the sum tree, or by copying.
 
-`own` holds this machine's contributions, each a whole vector. `received` holds other machines'
-payloads for this chunk alone. Both are keyed by the leaves that they stand for.
+A recipe says so as data, so that `compute` and the agent's data threads both follow the same one.
+Its inputs lie in this machine's contributions, each a whole vector, and in the children's payloads
+for this chunk alone. A payload holds its sender's subtrees end to end.
 """
 
 import math
 from collections.abc import Mapping
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,12 +18,33 @@ from samestep.core.spec import Spec
 from samestep.core.tree import Span, Spans
 
 Bytes = NDArray[np.uint8]
-Parts = Mapping[Span, Bytes]
-Payloads = Mapping[Spans, Bytes]
+_BYTE = np.dtype(np.uint8)
+
+
+class Input(NamedTuple):
+    holder: int  # The index of a contribution or, if negative, `~place` of a child.
+    offset: int  # In bytes.
+    dtype: np.dtype[Any]
+
+
+class Fold(NamedTuple):
+    """Makes `length` elements at byte `offset` of the output. A copy has a single input."""
+
+    offset: int
+    length: int
+    inputs: list[Input]
+    merges: bytes  # See `tree.merges`.
+
+
+class Recipe(NamedTuple):
+    """The output is the chunk's result on its owner, and elsewhere the payload for the parent."""
+
+    output_bytes: int
+    folds: list[Fold]
 
 
 class Adding:
-    """A payload holds one partial result for each of its subtrees."""
+    """A subtree is one partial result for each of the chunk's elements."""
 
     def __init__(self, spec: Spec) -> None:
         self._spec = spec
@@ -31,53 +54,42 @@ class Adding:
         self.elements = math.prod(spec.shape)
         self.itemsize = self._result.itemsize
 
-    def result(self, out: Bytes, route: Route, own: Parts, received: Payloads) -> int:
-        """Fills `out` with the owner's chunk of the result, and returns its checksum."""
-        inputs, leaves = self._inputs(route, own, received), self._spec.leaves
-        return arithmetic.fold(
-            out.view(self._result),
-            list(inputs.values()),
-            tree.merges(tuple(inputs), leaves),
-            self._spec.op,
-            leaves=leaves,
-            offset=route.start * self.itemsize,
-        )
+    def payload_bytes(self, route: Route, subtrees: Spans) -> int:
+        return len(subtrees) * (route.stop - route.start) * self._partial.itemsize
 
-    def payload(self, route: Route, own: Parts, received: Payloads) -> tuple[Bytes, int]:
-        """What to send to the parent, and its checksum."""
-        inputs = self._inputs(route, own, received)
-        if len(inputs) == 1 and (only := inputs[route.subtrees[0]]).dtype == self._partial:
-            return only.view(np.uint8), arithmetic.checksum(only)  # There is nothing to add.
-        row_bytes = (route.stop - route.start) * self._partial.itemsize
-        out = np.empty(len(route.subtrees) * row_bytes, np.uint8)
-        for (start, stop), row in self._rows(route.subtrees, out).items():
-            inside = tuple(span for span in inputs if start <= span[0] < stop)
-            program = tree.merges(inside, self._spec.leaves)
-            total = arithmetic.fold(row, [inputs[span] for span in inside], program, self._spec.op)
-        return out, total if len(route.subtrees) == 1 else arithmetic.checksum(out)
+    def recipe(self, route: Route, own: Spans) -> Recipe:
+        """`own` has the leaves of each contribution."""
+        length = route.stop - route.start
+        row_bytes = length * self._partial.itemsize
+        inputs = {}
+        for index, span in enumerate(own):
+            dtype = self._dtype if span[1] - span[0] == 1 else self._partial
+            inputs[span] = Input(index, route.start * dtype.itemsize, dtype)
+        for child, subtrees in route.sources:
+            for row, span in enumerate(subtrees):
+                inputs[span] = Input(~child, row * row_bytes, self._partial)
+        spans, folds = sorted(inputs), []
+        for row, (start, stop) in enumerate(route.subtrees):
+            inside = tuple(span for span in spans if start <= span[0] < stop)
+            merges = tree.merges(inside, self._spec.leaves)
+            folds.append(Fold(row * row_bytes, length, [inputs[span] for span in inside], merges))
+        final = route.parent is None
+        return Recipe(length * self.itemsize if final else len(folds) * row_bytes, folds)
 
-    def _inputs(
-        self, route: Route, own: Parts, received: Payloads
-    ) -> dict[Span, NDArray[np.generic]]:
-        """This chunk of each subtree that is at hand, from left to right."""
-        inputs = {
-            span: data.view(self._dtype if span[1] - span[0] == 1 else self._partial)[
-                route.start : route.stop
-            ]
-            for span, data in own.items()
-        }
-        for subtrees, payload in received.items():
-            inputs.update(self._rows(subtrees, payload))
-        return {span: inputs[span] for span in sorted(inputs)}
-
-    def _rows(self, subtrees: Spans, payload: Bytes) -> dict[Span, NDArray[np.generic]]:
-        values = payload.view(self._partial)
-        width = len(values) // len(subtrees)
-        return {each: values[i * width : (i + 1) * width] for i, each in enumerate(subtrees)}
+    def compute(self, out: Bytes, route: Route, recipe: Recipe, held: Mapping[int, Bytes]) -> int:
+        """Fills `out` and returns its checksum. `held` has the memory of each holder."""
+        op, leaves = self._spec.op, self._spec.leaves
+        for offset, length, inputs, merges in recipe.folds:
+            arrays = [np.frombuffer(held[who], dtype, length, at) for who, at, dtype in inputs]
+            if route.parent is None:
+                result, start = out.view(self._result), route.start * self.itemsize
+                return arithmetic.fold(result, arrays, merges, op, leaves=leaves, offset=start)
+            arithmetic.fold(np.frombuffer(out, self._partial, length, offset), arrays, merges, op)
+        return arithmetic.checksum(out)
 
 
 class Copying:
-    """The result is the leaves end to end. A payload holds its subtrees' bytes within the chunk."""
+    """The result is the leaves end to end. A subtree is those of its bytes that the chunk holds."""
 
     itemsize = 1
 
@@ -85,27 +97,34 @@ class Copying:
         self.elements = spec.result_bytes
         self._leaf_bytes = self.elements // spec.leaves
 
-    def result(self, out: Bytes, route: Route, own: Parts, received: Payloads) -> int:
-        """Fills `out` with the owner's chunk of the result, and returns its checksum."""
-        np.concatenate(self._pieces(route, own, received), out=out)
-        return arithmetic.checksum(out, route.start)
+    def payload_bytes(self, route: Route, subtrees: Spans) -> int:
+        return sum(len(self._overlap(span, route)) for span in subtrees)
 
-    def payload(self, route: Route, own: Parts, received: Payloads) -> tuple[Bytes, int]:
-        """What to send to the parent, and its checksum."""
-        pieces = self._pieces(route, own, received)
-        out = pieces[0] if len(pieces) == 1 else np.concatenate(pieces)
-        return out, arithmetic.checksum(out)
-
-    def _pieces(self, route: Route, own: Parts, received: Payloads) -> list[Bytes]:
+    def recipe(self, route: Route, own: Spans) -> Recipe:
+        """`own` has the leaves of each contribution."""
         pieces = {}
-        for subtrees, payload in received.items():
+        for index, span in enumerate(own):
+            if overlap := self._overlap(span, route):
+                offset = overlap.start - span[0] * self._leaf_bytes
+                pieces[span] = Input(index, offset, _BYTE), len(overlap)
+        for child, subtrees in route.sources:
+            offset = 0
             for span in subtrees:
-                length = len(self._overlap(span, route))
-                pieces[span], payload = payload[:length], payload[length:]
-        for span, data in own.items():
-            overlap, first = self._overlap(span, route), span[0] * self._leaf_bytes
-            pieces[span] = data[overlap.start - first :][: len(overlap)]
-        return [pieces[span] for span in sorted(pieces)]
+                if overlap := self._overlap(span, route):
+                    pieces[span] = Input(~child, offset, _BYTE), len(overlap)
+                    offset += len(overlap)
+        folds, offset = [], 0
+        for span in sorted(pieces):
+            source, length = pieces[span]
+            folds.append(Fold(offset, length, [source], b"\0"))
+            offset += length
+        return Recipe(offset, folds)
+
+    def compute(self, out: Bytes, route: Route, recipe: Recipe, held: Mapping[int, Bytes]) -> int:
+        """Fills `out` and returns its checksum. `held` has the memory of each holder."""
+        for offset, length, ((holder, at, _),), _ in recipe.folds:
+            out[offset : offset + length] = held[holder][at : at + length]
+        return arithmetic.checksum(out, route.start if route.parent is None else 0)
 
     def _overlap(self, span: Span, route: Route) -> range:
         start, stop = (leaf * self._leaf_bytes for leaf in span)

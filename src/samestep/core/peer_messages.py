@@ -3,7 +3,6 @@
 from samestep.core.entries import Record
 from samestep.core.messages import Fetch, Packed, Standing, Vote
 from samestep.core.spec import Spec
-from samestep.core.tree import Spans
 
 
 class Greeting(Record, frozen=True, tag=True):
@@ -18,14 +17,23 @@ class Greeting(Record, frozen=True, tag=True):
 
 
 class Chunk(Record, frozen=True, tag=True):
-    """Part of a reduction. The payload is the sums of `subtrees`, or the result."""
+    """Part of a small reduction. The payload is its sender's subtrees, or the result."""
 
     view: int
     step: int
     spec: Spec
     index: int
-    subtrees: Spans | None  # None marks a chunk of the result.
+    sender: int  # Its place among the reduction's machines.
+    is_result: bool
     checksum: int
+
+
+class Started(Record, frozen=True, tag=True):
+    """Tells of a large reduction, to a machine that gets its result but contributes nothing."""
+
+    view: int
+    step: int
+    spec: Spec
 
 
 class Piece(Record, frozen=True, tag=True):
@@ -38,5 +46,5 @@ class Piece(Record, frozen=True, tag=True):
     offset: int
 
 
-OfAttempt = Packed | Vote | Fetch | Piece
-BetweenAgents = Greeting | Standing | Chunk | OfAttempt
+OfAttempt = Chunk | Started | Packed | Vote | Fetch | Piece
+BetweenAgents = Greeting | Standing | OfAttempt

@@ -16,11 +16,9 @@ DIRECT_MACHINES = 64
 MIN_SLICE_BYTES = 64 << 10  # So a small vector has few owners.
 BALANCED_SLICE_BYTES = 256 << 10  # Smaller slices wait for hops, not for the wire.
 CHUNK_BYTES = 256 << 10
-_LONG_CHUNK = 4  # A long slice has chunks of up to this many times that.
-_WAVES = 4  # It is still cut into this many, so that its sums and sends overlap.
-_MOST_STRIPES = 8
-_MOST_LINKS = 32  # A machine gets several stripes to each peer only while they add up to this.
-LOCAL_CHUNK_BYTES = 8 << 20  # With one machine, chunks only spread a copy over threads.
+LOCAL_CHUNK_BYTES = 128 << 10  # With one machine, chunks only spread the work over threads,
+_MOST_LOCAL_CHUNKS = 512  # and this many are enough.
+_SPREAD = 64  # How many first stripes there are to choose from.
 _GRAIN = 64  # Elements. Chunks start on multiples of it, as checksums need.
 
 
@@ -33,7 +31,7 @@ class Route:
     stripe: int  # Chunks with the same number, modulo the count of stripes, share a connection.
     parent: int | None  # None for the owner.
     children: tuple[int, ...]
-    sources: int  # How many of the children have leaves below them.
+    sources: tuple[tuple[int, Spans], ...]  # The children that have leaves, with their subtrees.
     subtrees: Spans  # The whole subtrees that the leaves at and below this machine make up.
 
 
@@ -53,9 +51,8 @@ def routes(
     """
     machines, size = len(spans), elements * itemsize
     slices = min(max(size // MIN_SLICE_BYTES, 1), machines)
-    chunk_bytes = min(max(size // (slices * _WAVES), CHUNK_BYTES), _LONG_CHUNK * CHUNK_BYTES)
-    if machines == 1:
-        chunk_bytes = LOCAL_CHUNK_BYTES
+    local_bytes = max(LOCAL_CHUNK_BYTES, size // _MOST_LOCAL_CHUNKS)
+    chunk_bytes = local_bytes if machines == 1 else CHUNK_BYTES
     waves = max(1, -(-size // (slices * chunk_bytes)))
     owners = [(salt + i * machines // slices) % machines for i in range(slices)]
     roles = [_role(spans, leaves, me, owner) for owner in owners]
@@ -63,25 +60,9 @@ def routes(
     grains = -(-elements // _GRAIN)
     bounds = [min(grains * end // ends[-1] * _GRAIN, elements) for end in ends]
     return [
-        Route(bounds[i], bounds[i + 1], salt % _MOST_STRIPES + i // slices, *roles[i % slices])
+        Route(bounds[i], bounds[i + 1], salt % _SPREAD + i // slices, *roles[i % slices])
         for i in range(waves * slices)
     ]
-
-
-def order(routes: Sequence[Route], me: int, machines: int) -> list[int]:
-    """Wave by wave. Each machine begins with another owner, so none is everyone's first."""
-
-    def turn(index: int) -> tuple[int, int]:
-        parent = routes[index].parent
-        return routes[index].stripe, ((me if parent is None else parent) - me - 1) % machines
-
-    return sorted(range(len(routes)), key=turn)
-
-
-def stripe_count(machines: int) -> int:
-    """How many connections carry large chunks from one machine to another. A power of two."""
-    most = min(max(_MOST_LINKS // machines, 1), _MOST_STRIPES)
-    return 1 << most.bit_length() - 1
 
 
 def can_balance(machines: int, size: int) -> bool:
@@ -98,7 +79,7 @@ def team_size(machines: int) -> int:
 
 def _role(
     spans: Sequence[Spans], leaves: int, me: int, owner: int
-) -> tuple[int | None, tuple[int, ...], int, Spans]:
+) -> tuple[int | None, tuple[int, ...], tuple[tuple[int, Spans], ...], Spans]:
     size = team_size(len(spans))
 
     def team_of(machine: int) -> range:
@@ -113,12 +94,12 @@ def _role(
 
     mine = team_of(me)
     if me != head_of(mine):
-        return head_of(mine), (), 0, span_of([me])
-    children = {machine: spans[machine] for machine in mine if machine != me}
+        return head_of(mine), (), (), span_of([me])
+    children = {machine: span_of([machine]) for machine in mine if machine != me}
     if me == owner:
         others = (team_of(first) for first in range(0, len(spans), size) if first != mine.start)
         children |= {head_of(team): span_of(team) for team in others}
-    sources = sum(map(bool, children.values()))
+    sources = tuple((child, subtrees) for child, subtrees in children.items() if subtrees)
     # Each machine serves the one after it first, so that no receiver is everyone's first.
     order = tuple(sorted(children, key=lambda machine: (machine - me) % len(spans)))
     if me == owner:

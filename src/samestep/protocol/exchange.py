@@ -1,8 +1,8 @@
 """One attempt's reductions on one machine, as the rest of the protocol sees them.
 
 The exchange starts a reduction when this machine's leaves are all there, hears that it is done, and
-cancels it. A large one runs on the data threads meanwhile, and none of its chunks comes by the
-event loop. A small one runs on the loop, since waking a thread would take longer than the work.
+cancels it. A large one runs on the data threads meanwhile, and none of its chunks comes by here.
+A small one runs on the spot, since waking a thread would take longer than the work.
 """
 
 from collections import Counter, defaultdict
@@ -10,10 +10,11 @@ from collections.abc import Callable
 from functools import partial
 
 from samestep.core.combine import Bytes
+from samestep.core.peer_messages import Chunk, Started
 from samestep.core.spec import Spec
 from samestep.core.tree import Span
-from samestep.protocol.plans import Plans
-from samestep.protocol.ports import MemberPort
+from samestep.protocol.plans import Plan, Plans
+from samestep.protocol.ports import MemberPort, Running
 from samestep.protocol.reduction import Reduction
 
 
@@ -32,65 +33,73 @@ class Exchange:
         self._on_result: Callable[[Spec, Bytes, int], None] | None = on_result
         self._own: defaultdict[Spec, dict[Span, Bytes]] = defaultdict(dict)
         self._own_leaves: Counter[Spec] = Counter()
-        self._reductions: dict[Spec, Reduction] = {}
-        self._withdrawn: set[Spec] = set()
-        self._lock = port.threads.lock()  # For `_reductions`, to which the data threads add.
-        self._began_at = port.threads.now()
+        self._small: dict[Spec, Reduction] = {}
+        self._running: dict[Spec, Running] = {}
+        self._balanced: list[Running] = []
+        self._began_at = port.data.now()
 
     @property
     def arrivals(self) -> dict[int, list[float]]:
         """This machine's part of `balance.Arrivals`, if it took part in a large reduction."""
-        heard = [each.heard_at for each in self._all() if each.plan.balanced]
-        places = range(len(self._layout.view.machines))
-        whole = [times for times in heard if len(times) == len(places)]
-        if not whole:
+        latest = [max(each) for each in zip(*(r.heard_at for r in self._balanced), strict=True)]
+        if not latest or not all(latest):
             return {}
-        latest = [max(times[place] for times in whole) for place in places]
-        return {self._layout.place: [time - self._began_at for time in latest]}
-
-    def has_moved(self) -> bool:
-        """Whether any chunk has been worked on since the last call."""
-        active = [each for each in self._all() if each.moved or each.adding]
-        for each in active:
-            each.moved = False
-        return bool(active)
+        return {self._layout.place: [float(time - self._began_at) for time in latest]}
 
     def close(self) -> None:
         """Cancels every reduction, and lets go of all memory."""
-        with self._lock:
-            reductions, self._reductions, self._on_result = self._reductions, {}, None
-        for reduction in reductions.values():
-            reduction.cancel()
-        self._own.clear()
+        self._on_result = None
+        for running in self._running.values():
+            running.cancel()
+        for held in (self._own, self._small, self._running, self._balanced):
+            held.clear()
 
     def contribute(self, spec: Spec, span: Span, data: Bytes) -> None:
         self._own[spec][span] = data
         self._own_leaves[spec] += span[1] - span[0]
-        reduction = self.reduction(spec)
-        if reduction is not None and self._own_leaves[spec] == reduction.plan.own_leaves:
-            reduction.start(self._own[spec])
+        plan = self._plans.plan(spec)
+        if self._own_leaves[spec] == plan.own_leaves:
+            self._start(plan)
 
     def withdraw(self, spec: Spec) -> dict[Span, Bytes]:
         """Gives back this machine's contributions to a reduction that can never complete."""
-        with self._lock:
-            self._withdrawn.add(spec)
-            self._reductions.pop(spec).cancel()
+        self._small.pop(spec, None)
+        if running := self._running.pop(spec, None):
+            running.cancel()
         return self._own.pop(spec)
 
-    def reduction(self, spec: Spec) -> Reduction | None:
-        """None if it is cancelled. Any thread may call this."""
-        with self._lock:
-            found = self._reductions.get(spec)
-            if found is None and self._on_result is not None and spec not in self._withdrawn:
-                plan, done = self._plans.plan(spec), partial(self._done, spec)
-                path = self._port.threads if plan.large else self._port.inline
-                found = self._reductions[spec] = Reduction(path, self._attempt, spec, plan, done)
-            return found
+    def receive(self, message: Chunk | Started, payload: Bytes) -> None:
+        """Raises `Garbled` if the payload is damaged."""
+        plan = self._plans.plan(message.spec)
+        if not plan.own_leaves and plan.spec not in self._running:
+            self._start(plan)
+        if isinstance(message, Chunk):
+            self._small_one(plan).receive(message, payload)
 
-    def _all(self) -> list[Reduction]:
-        with self._lock:
-            return list(self._reductions.values())
+    def _start(self, plan: Plan) -> None:
+        own = self._own[plan.spec]
+        if plan.large:
+            for machine in plan.to_tell:
+                self._port.network.to_peer(machine, Started(*self._attempt, plan.spec))
+            done = partial(self._done, plan.spec)
+            self._note(plan, self._port.data.start(self._attempt, plan, own, done))
+        else:
+            small = self._small_one(plan)
+            self._note(plan, small)
+            small.start(own)
+
+    def _note(self, plan: Plan, running: Running) -> None:
+        self._running[plan.spec] = running
+        if plan.balanced:
+            self._balanced.append(running)
+
+    def _small_one(self, plan: Plan) -> Reduction:
+        """It exists from its first chunk, which may come before this machine's own leaves."""
+        if plan.spec not in self._small:
+            done = partial(self._done, plan.spec)
+            self._small[plan.spec] = Reduction(self._port, self._attempt, plan, done)
+        return self._small[plan.spec]
 
     def _done(self, spec: Spec, result: Bytes, checksum: int) -> None:
-        if self._on_result is not None and spec not in self._withdrawn:
+        if self._on_result is not None:
             self._on_result(spec, result, checksum)

@@ -26,7 +26,7 @@ from samestep.core.messages import (
     Task,
     Vote,
 )
-from samestep.core.peer_messages import OfAttempt, Piece
+from samestep.core.peer_messages import Chunk, OfAttempt, Piece, Started
 from samestep.core.spec import Name
 from samestep.core.worker_messages import (
     Began,
@@ -44,7 +44,6 @@ from samestep.core.worker_messages import (
     Waiting,
 )
 from samestep.protocol.attempt import Attempt
-from samestep.protocol.chunk_router import ChunkRouter
 from samestep.protocol.crew import Crew, Seat
 from samestep.protocol.farm import Errands
 from samestep.protocol.healer import Healer
@@ -52,6 +51,7 @@ from samestep.protocol.layout import Layout, checkpoint_writers, ranks_by_place,
 from samestep.protocol.meeting import Meetings
 from samestep.protocol.plans import Plans
 from samestep.protocol.ports import MemberPort
+from samestep.protocol.reduction import Garbled
 from samestep.protocol.tally import Verdict
 
 IDLE_S = 0.5
@@ -63,7 +63,6 @@ NOTHING: Bytes = np.empty(0, np.uint8)
 class Member:
     def __init__(self, port: MemberPort, me: Machine, policy: Policy) -> None:
         self.crew = Crew(port.workers)
-        self.chunks = ChunkRouter(port, self._abort)
         self.view: View | None = None
         self.place: int | None = None  # None for a spare.
         self.standing = Standing(0, 0, 0, 0, Task.WAIT)
@@ -157,6 +156,10 @@ class Member:
             self._unreachable.add(machine.id)
             self._abort(f"{self._me.address} cannot reach {machine.address}: {reason}")
 
+    def damaged(self, view: int, step: int) -> None:
+        if view >= self.standing.view:
+            self._abort(f"a chunk of a reduction of step {step} was damaged on its way")
+
     def fail(self, verdict: Verdict) -> None:
         if self._failure is None:
             self._failure = verdict.farewell
@@ -249,7 +252,7 @@ class Member:
         if self._attempt is not None:
             self._attempt.exchange.close()
         self.step, self._attempt, self._healer = step, None, None
-        self.chunks.move_to(self.view.number if self.view else 0, step, None)
+        self._port.data.move_to(self.view.number if self.view else 0, step)
         self._port.step_began()
         self._moved_at = self._port.now()
 
@@ -323,7 +326,6 @@ class Member:
         if self._attempt is None:
             self._attempt = attempt
             attempt.resume(reduces=standing.task is Task.RUN)
-            self.chunks.move_to(view.number, self.step, attempt.exchange)
 
     def _abort(self, trouble: str) -> None:
         self._meetings.review()  # The trouble may be that a worker has gone.
@@ -332,8 +334,7 @@ class Member:
             self.beat()
 
     def _waited_s(self) -> float:
-        attempt, healer = self._attempt, self._healer
-        if (attempt and attempt.exchange.has_moved()) or (healer and healer.loading):
+        if self._port.data.has_moved() or (self._healer and self._healer.loading):
             self._moved_at = self._port.now()
         return self._port.now() - self._moved_at
 
@@ -353,6 +354,8 @@ class Member:
         current = theirs == ours
         try:
             match message:
+                case Chunk() | Started() if current and attempt:
+                    attempt.exchange.receive(message, payload)
                 case Packed() if current and attempt:
                     attempt.packs.hear(message)
                 case Vote() if current and attempt:
@@ -365,6 +368,8 @@ class Member:
                 case _:
                     self._early.append((message, payload))
                     return
+        except Garbled:
+            self.damaged(*theirs)
         except Verdict as verdict:
             self.fail(verdict)
         self._moved_at = self._port.now()

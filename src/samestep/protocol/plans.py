@@ -1,30 +1,44 @@
 """One machine's part in each reduction. It is worked out once, and serves for many steps."""
 
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 
 from samestep.core import schedule, tree
-from samestep.core.combine import Adding, Copying, combiner
+from samestep.core.combine import Adding, Bytes, Copying, Recipe, combiner
 from samestep.core.entries import Machine, digest_of
 from samestep.core.spec import Spec
+from samestep.core.tree import Span, Spans
 from samestep.protocol.layout import Layout
 
 _MAX_PLANS = 4096
 LARGE_BYTES = 1 << 20  # Reading and writing less than this takes no longer than waking a thread.
+_FAN_OUT = 8
+
+Parts = Mapping[Span, Bytes]
+"""Contributions, by the leaves that they stand for."""
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, eq=False)
 class Plan:
     """One machine's part in every reduction of one spec."""
 
+    spec: Spec
     machines: list[Machine]  # Those that get the result. Routes refer to places in this list.
     me: int
     own_leaves: int
     routes: list[schedule.Route]
-    order: list[int]  # The chunks, in the order in which this machine begins them.
     combiner: Adding | Copying
-    result_bytes: int
     balanced: bool  # Whether all the view's machines own a slice, sized by their shares.
     large: bool  # Whether it runs on the data threads. All machines agree on this.
+    to_tell: list[Machine]  # Those that contribute nothing, and learn of it from this machine.
+    _recipes: dict[Spans, list[Recipe]] = field(default_factory=dict)
+
+    def recipes(self, own: Spans) -> list[Recipe]:
+        """One for each chunk, given the leaves of each of this machine's contributions."""
+        if own not in self._recipes:
+            self._recipes.clear()
+            self._recipes[own] = [self.combiner.recipe(route, own) for route in self.routes]
+        return self._recipes[own]
 
 
 class Plans:
@@ -58,15 +72,23 @@ class Plans:
         balanced = everyone and schedule.can_balance(len(places), size)
         shares = self._shares if balanced else b""
         routes = schedule.routes(spans, spec.leaves, me, how.elements, how.itemsize, salt, shares)
+        machines = [layout.view.machines[place] for place in places]
         inputs = 1 if spec.copies else -(-spec.leaves // len(places))
         return Plan(
-            machines=[layout.view.machines[place] for place in places],
+            spec=spec,
+            machines=machines,
             me=me,
             own_leaves=tree.size(spans[me]),
             routes=routes,
-            order=schedule.order(routes, me, len(places)),
             combiner=how,
-            result_bytes=spec.result_bytes,
             balanced=balanced,
             large=size * (inputs + 1) >= LARGE_BYTES,
+            to_tell=[machines[place] for place in _to_tell(spans, me)],
         )
+
+
+def _to_tell(spans: list[Spans], me: int) -> list[int]:
+    """The news goes down a tree, from the first machine with leaves to all that have none."""
+    first = next(place for place, held in enumerate(spans) if held)
+    told = [first, *(place for place, held in enumerate(spans) if not held)]
+    return told[1 + told.index(me) * _FAN_OUT :][:_FAN_OUT] if me in told else []

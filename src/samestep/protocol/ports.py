@@ -1,18 +1,17 @@
 """All that the pure state machines can do to the world. Real processes and the simulator fill it.
 
-No method may call back into a state machine before it returns, except those of `inline`.
+No method may call back into a state machine before it returns.
 """
 
-from collections.abc import Callable, Sequence
-from contextlib import AbstractContextManager
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Sequence
 from typing import Protocol, TypeVar
 
 from samestep.core.combine import Bytes
 from samestep.core.entries import Entry, Machine, View
 from samestep.core.messages import Farewell, FromLeader, Standing, ToLeader
-from samestep.core.peer_messages import Chunk, OfAttempt
+from samestep.core.peer_messages import OfAttempt
 from samestep.core.worker_messages import ToWorker
+from samestep.protocol.plans import Parts, Plan
 
 Value = TypeVar("Value")
 
@@ -41,7 +40,7 @@ class Network(Protocol):
         """The message may be lost."""
 
     def to_peer(
-        self, machine: Machine, message: OfAttempt | Standing | Chunk, payload: Bytes | None = None
+        self, machine: Machine, message: OfAttempt | Standing, payload: Bytes | None = None
     ) -> None:
         """If the message is lost, `Member.unreachable` is called in the end."""
 
@@ -49,38 +48,43 @@ class Network(Protocol):
         """Whatever is still unsent belongs to an older view, and may be dropped."""
 
 
-@dataclass(slots=True)
-class Parcel:
-    chunk: Chunk
-    payload: Bytes
+class Running(Protocol):
+    """A reduction that has been started."""
 
+    @property
+    def heard_at(self) -> Iterable[float]:
+        """For each place, when its results last came, or 0. For this one, when it started."""
 
-MakeParcel = Callable[[], Parcel | None]
-"""Gives None if the reduction has been cancelled."""
+    def cancel(self) -> None:
+        """Nothing more is heard of it, and it writes to no memory that anything else is given."""
 
 
 class DataPath(Protocol):
-    """Where a reduction runs. Work with the same `stripe` tends to stay on one thread."""
+    """Runs large reductions away from the member, over connections of its own."""
 
     def now(self) -> float:
-        """Seconds on a steady clock."""
-
-    def lock(self) -> AbstractContextManager[object]:
-        """Makes a new lock."""
+        """Seconds on the clock of `Running.heard_at`."""
 
     def allocate(self, size: int) -> Bytes:
         """Memory for a result. It is not given out again while any view of it exists."""
 
-    def run(self, stripe: int, work: Callable[[], None]) -> None: ...
+    def move_to(self, view: int, step: int) -> None:
+        """Chunks of older attempts are dropped. Others wait until their reduction is started."""
 
-    def send(self, machine: Machine, stripe: int, make: MakeParcel) -> None:
-        """Calls `make` when the link has room, and sends the parcel to the peer's `ChunkRouter`.
+    def start(
+        self,
+        attempt: tuple[int, int],
+        plan: Plan,
+        own: Parts,
+        done: Callable[[Bytes, int], None],
+    ) -> Running:
+        """`done` gets the result and its checksum.
 
-        If it is lost, `Member.unreachable` is called in the end.
+        If a chunk is lost, `Member.unreachable` is called in the end, or `Member.damaged`.
         """
 
-    def report(self, then: Callable[[], None]) -> None:
-        """Calls `then` where the member runs."""
+    def has_moved(self) -> bool:
+        """Whether any chunk has been computed or received since the last call."""
 
 
 class Workers(Protocol):
@@ -126,12 +130,7 @@ class MemberPort(Protocol):
     def disk(self) -> Disk: ...
 
     @property
-    def inline(self) -> DataPath:
-        """For small reductions. It runs, sends and reports before it returns."""
-
-    @property
-    def threads(self) -> DataPath:
-        """For large reductions. Any thread may call it."""
+    def data(self) -> DataPath: ...
 
     def now(self) -> float:
         """Seconds on a steady clock."""

@@ -1,168 +1,107 @@
-"""One reduction on one machine: which chunk to compute, and where to send it.
+"""One small reduction on one machine, run on the spot: which chunk to compute, and where it goes.
 
-A chunk is computed once, when this machine's leaves and each child's payload are there. Inputs
-are keyed by the leaves that they stand for, so a repeated one cannot count twice, and they are
-never written to, so that a later attempt can use them again.
-
-Any number of threads may call at once. The lock covers the bookkeeping, and never a sum or a
-checksum. Cancelling waits for nobody: a thread that is still writing holds a view of this
-reduction's own result, and memory is not used again while a view of it exists.
+A chunk is computed once, when this machine's leaves and each child's payload are there. Payloads
+are keyed by their senders, so a repeated one cannot count twice. Inputs are never written to, so
+that a later attempt can use them again. The data threads follow the same plans for large ones.
 """
 
 from collections import defaultdict
 from collections.abc import Callable
-from functools import partial
+from functools import cached_property
+
+import numpy as np
 
 from samestep.core.arithmetic import checksum
-from samestep.core.combine import Bytes, Parts, Payloads
+from samestep.core.combine import Bytes, Recipe
 from samestep.core.peer_messages import Chunk
 from samestep.core.schedule import Route
-from samestep.core.spec import Spec
-from samestep.core.tree import Spans
-from samestep.protocol.plans import Plan
-from samestep.protocol.ports import DataPath, Parcel
+from samestep.protocol.plans import Parts, Plan
+from samestep.protocol.ports import MemberPort
+
+
+class Garbled(Exception):
+    """A payload does not match its checksum."""
 
 
 class Reduction:
-    """`done(result, checksum)` is reported once, when this machine has the whole result."""
+    """`done(result, checksum)` is called once, when this machine has the whole result."""
 
     def __init__(
         self,
-        path: DataPath,
+        port: MemberPort,
         attempt: tuple[int, int],
-        spec: Spec,
         plan: Plan,
         done: Callable[[Bytes, int], None],
     ) -> None:
-        self.path, self.plan = path, plan
-        self.adding: set[int] = set()  # The chunks that are being computed right now.
-        self.moved = False  # Set whenever a chunk is computed or arrives.
-        self.heard_at: dict[int, float] = {}  # When each owner's results last came.
-        self._attempt, self._spec = attempt, spec
-        self._done: Callable[[Bytes, int], None] | None = done
-        self._lock, self._allocating = path.lock(), path.lock()
-        self._own: Parts | None = None if plan.own_leaves else {}
-        self._result: Bytes | None = None
-        self._received: defaultdict[int, dict[Spans, Bytes]] = defaultdict(dict)
-        self._claimed: set[int] = set()
+        self.heard_at = [0.0] * len(plan.machines)  # When each owner's results last came.
+        self._port, self._attempt, self._plan, self._done = port, attempt, plan, done
+        self._own: dict[int, Bytes] = {}
+        self._recipes: list[Recipe] = []
+        self._received: defaultdict[int, dict[int, Bytes]] = defaultdict(dict)
+        self._computed: set[int] = set()
         self._finished: set[int] = set()
         self._checksum = 0
 
     def start(self, own: Parts) -> None:
         """Takes all of this machine's contributions."""
-        with self._lock:
-            self._own = own
-            ready = [index for index in self.plan.order if self._claim(index)]
-        self.heard_at[self.plan.me] = self.path.now()
-        for index in ready:
-            route = self.plan.routes[index]
-            if route.parent is None:
-                self.path.run(route.stripe, partial(self._compute_result, index))
-            else:
-                self._send_up(index, route.parent)
+        spans = tuple(sorted(own))
+        self._own = dict(enumerate(own[span] for span in spans))
+        self._recipes = self._plan.recipes(spans)
+        self.heard_at[self._plan.me] = self._port.data.now()
+        # Each machine begins with another owner, so that no receiver is everyone's first.
+        count = len(self._plan.routes)
+        for turn in range(count):
+            self._try((self._plan.me + 1 + turn) % count)
 
     def cancel(self) -> None:
-        """Lets go of all memory. Whatever is still queued or arriving is ignored."""
-        with self._lock:
-            self._done = self._own = self._result = None
-            self._received.clear()
+        """There is nothing to stop, since it works only while it is being called."""
 
-    def place(self, chunk: Chunk) -> Bytes | None:
-        """Where a chunk of the result belongs, so that it can be received with no copy."""
-        if chunk.subtrees is not None or chunk.index in self._finished:
-            return None
-        return self._result_of(self.plan.routes[chunk.index])
-
-    def receive(self, chunk: Chunk, payload: Bytes) -> bool:
-        """Returns False if the payload does not match its checksum."""
-        index, route = chunk.index, self.plan.routes[chunk.index]
-        offset = 0 if chunk.subtrees else route.start * self.plan.combiner.itemsize
+    def receive(self, chunk: Chunk, payload: Bytes) -> None:
+        route = self._plan.routes[chunk.index]
+        offset = route.start * self._plan.combiner.itemsize if chunk.is_result else 0
         if checksum(payload, offset) != chunk.checksum:
-            return False
-        self.moved = True
-        if chunk.subtrees is not None:
-            self._take_from_child(index, chunk.subtrees, payload)
-        elif (place := self.place(chunk)) is not None and route.parent is not None:
-            place[:] = payload  # This costs nothing if the payload is there already.
-            self.heard_at[route.parent] = self.path.now()
-            self._finish(index, place, chunk.checksum)
-        return True
+            raise Garbled
+        if chunk.is_result and chunk.index not in self._finished:
+            self._result_of(route)[:] = payload
+            self.heard_at[chunk.sender] = self._port.data.now()
+            self._finish(chunk.index, chunk.checksum)
+        elif not chunk.is_result and chunk.index not in self._computed:
+            self._received[chunk.index][~chunk.sender] = payload
+            self._try(chunk.index)
 
-    def _take_from_child(self, index: int, subtrees: Spans, payload: Bytes) -> None:
-        with self._lock:
-            if self._done is None or index in self._claimed:
-                return
-            self._received[index][subtrees] = payload
-            if not self._claim(index):
-                return
-        parent = self.plan.routes[index].parent
-        if parent is None:
-            self._compute_result(index)
-        else:
-            self._send_up(index, parent)
+    @cached_property
+    def _result(self) -> Bytes:
+        """Made late, since workers give back an older result's memory as they contribute."""
+        return self._port.data.allocate(self._plan.spec.result_bytes)
 
-    def _claim(self, index: int) -> bool:
-        """Whether the chunk has all its inputs. The caller holds the lock, and must compute it."""
-        sources = self.plan.routes[index].sources
-        if self._own is None or (sources and len(self._received[index]) < sources):
-            return False
-        self._claimed.add(index)
-        return True
+    def _result_of(self, route: Route) -> Bytes:
+        itemsize = self._plan.combiner.itemsize
+        return self._result[route.start * itemsize : route.stop * itemsize]
 
-    def _inputs(self, index: int) -> tuple[Parts, Payloads] | None:
-        with self._lock:
-            return None if self._own is None else (self._own, self._received.pop(index, {}))
-
-    def _send_up(self, index: int, parent: int) -> None:
-        """The sums are made only when the link can take them, so they leave from the cache."""
-        stripe = self.plan.routes[index].stripe
-        self.path.send(self.plan.machines[parent], stripe, partial(self._compute_sums, index))
-
-    def _compute_sums(self, index: int) -> Parcel | None:
-        route, inputs = self.plan.routes[index], self._inputs(index)
-        if inputs is None:
-            return None
-        self.adding.add(index)
-        payload, total = self.plan.combiner.payload(route, *inputs)
-        self.adding.remove(index)
-        self.moved = True
-        return Parcel(Chunk(*self._attempt, self._spec, index, route.subtrees, total), payload)
-
-    def _compute_result(self, index: int) -> None:
-        route = self.plan.routes[index]
-        self.adding.add(index)
-        inputs, out = self._inputs(index), self._result_of(route)
-        if inputs is None or out is None:
+    def _try(self, index: int) -> None:
+        route = self._plan.routes[index]
+        started = self._recipes and route.subtrees
+        if not started or len(self._received[index]) < len(route.sources):
             return
-        total = self.plan.combiner.result(out, route, *inputs)
-        del inputs  # The step may end before this call does, and the workers want these back.
-        self.adding.remove(index)
-        self.moved = True
-        self._finish(index, out, total)
+        self._computed.add(index)
+        recipe, held = self._recipes[index], self._own | self._received.pop(index)
+        if route.parent is None:
+            out = self._result_of(route)
+            self._finish(index, self._plan.combiner.compute(out, route, recipe, held))
+        else:
+            out = np.empty(recipe.output_bytes, np.uint8)
+            total = self._plan.combiner.compute(out, route, recipe, held)
+            self._send(route.parent, index, out, total, is_result=False)
 
-    def _finish(self, index: int, data: Bytes, total: int) -> None:
-        with self._lock:
-            done, result = self._done, self._result
-            if done is None or result is None or index in self._finished:
-                return
-            self._finished.add(index)
-            self._checksum = (self._checksum + total) % 2**64
-            complete = len(self._finished) == len(self.plan.routes)
-        route = self.plan.routes[index]
-        if route.children:
-            parcel = Parcel(Chunk(*self._attempt, self._spec, index, None, total), data)
-            for child in route.children:
-                self.path.send(self.plan.machines[child], route.stripe, lambda: parcel)
-        if complete:
-            self.path.report(partial(done, result, self._checksum))
+    def _finish(self, index: int, total: int) -> None:
+        route = self._plan.routes[index]
+        for child in route.children:
+            self._send(child, index, self._result_of(route), total, is_result=True)
+        self._finished.add(index)
+        self._checksum = (self._checksum + total) % 2**64
+        if len(self._finished) == len(self._plan.routes):
+            self._done(self._result, self._checksum)
 
-    def _result_of(self, route: Route) -> Bytes | None:
-        """The memory is taken late, since workers give back an older result as they contribute."""
-        with self._allocating:
-            result = self._result
-            if result is None:
-                if self._done is None:
-                    return None
-                result = self._result = self.path.allocate(self.plan.result_bytes)
-        itemsize = self.plan.combiner.itemsize
-        return result[route.start * itemsize : route.stop * itemsize]
+    def _send(self, place: int, index: int, data: Bytes, total: int, *, is_result: bool) -> None:
+        chunk = Chunk(*self._attempt, self._plan.spec, index, self._plan.me, is_result, total)
+        self._port.network.to_peer(self._plan.machines[place], chunk, data)

@@ -186,6 +186,10 @@ class Pool:
         self._step = 0
         self._lock = threading.Lock()
 
+    def has(self, size: int) -> bool:
+        """Whether `allocate` needs no new memory."""
+        return size < MIN_SHARED_BYTES or bool(self._free.get(_whole_pages(size)))
+
     def allocate(self, size: int) -> Bytes:
         """Memory that can be sent to another process. It comes back when no view of it is left."""
         if size < MIN_SHARED_BYTES:

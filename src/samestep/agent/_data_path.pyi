@@ -1,0 +1,57 @@
+from typing import Any, NewType, NoReturn
+
+from numpy.typing import NDArray
+
+from samestep.agent.packer import Packer
+
+Engine = NewType("Engine", object)
+Sender = NewType("Sender", object)
+
+def new_engine(bell: int, threads: int, packer: Packer, /) -> Engine:
+    """`bell` is an eventfd, which is readable while there is `news`. No thread is started."""
+
+def serve(engine: Engine, thread: int = ..., /) -> NoReturn:
+    """Gives the calling thread for good: to that thread's sockets, or else to sums alone."""
+
+def new_sender(engine: Engine, thread: int, number: int, /) -> Sender:
+    """It keeps what it is given until it is connected. `news` names it by `number`."""
+
+def connect_sender(sender: Sender, socket: int, /) -> None:
+    """Takes over the descriptor."""
+
+def close_sender(sender: Sender, /) -> None:
+    """Drops all that it has yet to send, and all that it is given later."""
+
+def add_receiver(engine: Engine, thread: int, socket: int, /) -> None:
+    """Takes over the descriptor, until the other end closes the connection."""
+
+def start(
+    engine: Engine,
+    owner: object,
+    names: tuple[int, int, int, int],
+    settings: tuple[int, int, int, int, int],
+    tables: tuple[int, NDArray[Any], NDArray[Any], NDArray[Any], NDArray[Any]],
+    own: list[NDArray[Any]],
+    result: NDArray[Any],
+    heard_at: NDArray[Any],
+    senders: list[Sender | None],
+    packs: bool,
+    /,
+) -> None:
+    """Starts a reduction. `names` are its view, its step, its key and this machine's place.
+
+    `owner` must refer to every other argument. The engine holds it until the reduction has been
+    cancelled, no thread uses it any more, and `news` has been called.
+    """
+
+def cancel(engine: Engine, owner: object, /) -> None:
+    """Returns at once. Every reduction is cancelled in the end, even one that is done."""
+
+def move_to(engine: Engine, view: int, step: int, /) -> None:
+    """Drops the chunks of older attempts, now and whenever they come."""
+
+def news(engine: Engine, /) -> list[tuple[int, Any, int, int]]:
+    """What has happened: its kind, a reduction's owner or None, and two numbers."""
+
+def counters(engine: Engine, /) -> tuple[int, int, float]:
+    """Chunks computed or received, bytes sent, and the seconds during which a socket was full."""

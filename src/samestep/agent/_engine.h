@@ -1,0 +1,211 @@
+/* What the data threads share: the reductions under way, the links, and the news for Python.
+ *
+ * One lock covers all bookkeeping. It is never held during a sum, a checksum or a socket's call.
+ */
+
+#include <errno.h>
+#include <pthread.h>
+#include <stdatomic.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+#include <time.h>
+#include <unistd.h>
+
+#include "../core/_levels.h"
+
+enum { MAX_THREADS = 64, COPY = -1, NOBODY = -1 };
+
+/* The rows of the tables that tables.py makes from a plan. Offsets and sizes are in bytes. */
+struct route {
+    int64_t offset, size; /* Of this chunk, within the result. */
+    int64_t stripe, parent, has_leaves, sources, payload_size;
+    int64_t first_child, children; /* After their places come each source's place and size. */
+    int64_t first_fold, folds;
+};
+struct fold_row {
+    int64_t offset, length, first_input, inputs; /* `length` counts elements. */
+};
+struct input_row {
+    int64_t holder; /* One of this machine's contributions or, if negative, ~(a child's place). */
+    int64_t offset, type, merges;
+};
+
+/* What goes before each payload. Only `wire_size` bytes follow, if the payload is packed. */
+struct header {
+    uint64_t view, step, key, index, sender, is_result, offset, size, wire_size, checksum;
+    uint64_t guard; /* The checksum of the other fields. */
+};
+
+struct buffer {
+    struct buffer *next;
+    struct header header;
+    char data[];
+};
+
+/* One chunk of one reduction. */
+struct chunk {
+    struct task *task;
+    const struct route *route;
+    struct chunk *next;      /* In the queue of the threads that only add. */
+    struct buffer *received; /* The children's payloads, or a result that came early. */
+    struct buffer *packed;   /* The result as it goes to every child. */
+    int64_t missing;
+    uint64_t checksum;
+    bool claimed, placed;
+};
+
+/* One reduction. Python keeps its memory alive until `users` has fallen to zero. */
+struct task {
+    struct task *next;
+    PyObject *owner;
+    uint64_t view, step, key, me, checksum;
+    int64_t op, partial, result_type, divisor, stripes;
+    size_t unfinished, users, chunk_count;
+    bool cancelled, packs;
+    const struct fold_row *folds;
+    const struct input_row *inputs;
+    const int64_t *children;
+    char *result;
+    const char **own;
+    double *heard_at;
+    struct sender **senders; /* By place, then by stripe. */
+    struct chunk chunks[];
+};
+
+/* A chunk that waits for its turn on a link. */
+struct parcel {
+    struct parcel *next;
+    struct chunk *chunk;
+    bool is_result;
+};
+
+struct thread {
+    struct engine *engine;
+    int poll, alarm;
+    atomic_bool alerted;
+    struct sender *_Atomic senders;
+};
+
+/* The sending end of a connection. It takes parcels before it has a socket. */
+struct sender {
+    bool incoming; /* False. This is how an event's pointer is told from a receiver's. */
+    struct sender *next;
+    struct thread *thread;
+    uint64_t number;
+    struct parcel *_Atomic first, *last;
+    atomic_int socket;
+    atomic_bool closing, abandoned;
+    /* Only the sender's thread uses the rest. */
+    bool watched, blocked;
+    struct parcel *current;
+    struct buffer *scratch;
+    struct header header;
+    const char *payload;
+    size_t sent;
+};
+
+enum news_kind { DONE, RELEASED, DAMAGED, LOST }; /* In the order of `News` in data_path.py. */
+
+struct news {
+    struct news *next;
+    enum news_kind kind;
+    struct task *task;
+    uint64_t first, second;
+};
+
+struct engine {
+    pthread_mutex_t lock;
+    pthread_cond_t queued;
+    uint64_t view, step; /* Chunks of older attempts are dropped. */
+    struct task *tasks;
+    struct buffer *early; /* Chunks of reductions that have not been started here. */
+    struct chunk *ready, *last_ready;
+    struct news *news, *last_news;
+    int bell;
+    PyObject *packer;
+    atomic_ulong moves, sent_bytes;
+    int blocked_senders;
+    double blocked_since, blocked_s;
+    struct thread threads[MAX_THREADS];
+};
+
+#define LOCK(engine) pthread_mutex_lock(&(engine)->lock)
+#define UNLOCK(engine) pthread_mutex_unlock(&(engine)->lock)
+#define APPEND(first, last, item) ((first) ? ((last)->next = (item)) : ((first) = (item)), (last) = (item))
+
+/* A thread has nobody to report to, and an agent that ends is replaced like any other. */
+static void *must(void *memory) {
+    if (!memory) {
+        fputs("samestep: too little memory for a reduction\n", stderr);
+        _exit(1);
+    }
+    return memory;
+}
+
+static struct buffer *new_buffer(size_t size) {
+    struct buffer *buffer = must(malloc(sizeof *buffer + size));
+    buffer->next = NULL;
+    buffer->header.wire_size = size;
+    return buffer;
+}
+
+static void free_buffers(struct buffer *list) {
+    for (struct buffer *next; list; list = next) {
+        next = list->next;
+        free(list);
+    }
+}
+
+static double now(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_MONOTONIC, &time);
+    return time.tv_sec + time.tv_nsec * 1e-9;
+}
+
+static void alert(struct thread *thread) {
+    if (!atomic_exchange(&thread->alerted, true)) eventfd_write(thread->alarm, 1);
+}
+
+/* The caller of these two holds the lock. */
+static void tell(struct engine *engine, struct news news) {
+    struct news *copy = must(malloc(sizeof news));
+    *copy = news;
+    if (!engine->news) eventfd_write(engine->bell, 1);
+    APPEND(engine->news, engine->last_news, copy);
+}
+
+static void release(struct engine *engine, struct task *task) {
+    if (!--task->users) tell(engine, (struct news){.kind = RELEASED, .task = task});
+}
+
+/* ---- Packing is done in Python, since it is used only where the link is far slower. ---- */
+
+/* Gives NULL if the payload is better sent as it is. */
+static struct buffer *pack(struct engine *engine, const char *data, size_t size) {
+    struct buffer *packed = NULL;
+    PyGILState_STATE state = PyGILState_Ensure();
+    PyObject *bytes = PyObject_CallMethod(engine->packer, "pack", "N",
+                                          PyMemoryView_FromMemory((char *)data, size, PyBUF_READ));
+    if (!bytes) PyErr_WriteUnraisable(engine->packer);
+    else if ((size_t)PyBytes_Size(bytes) < size) {
+        packed = new_buffer(PyBytes_Size(bytes));
+        memcpy(packed->data, PyBytes_AsString(bytes), packed->header.wire_size);
+    }
+    Py_XDECREF(bytes);
+    PyGILState_Release(state);
+    return packed;
+}
+
+/* If this fails, `out` fails its checksum. */
+static void unpack(struct engine *engine, char *packed, size_t wire_size, char *out, size_t size) {
+    PyGILState_STATE state = PyGILState_Ensure();
+    PyObject *none = PyObject_CallMethod(engine->packer, "unpack", "NN",
+                                         PyMemoryView_FromMemory(packed, wire_size, PyBUF_READ),
+                                         PyMemoryView_FromMemory(out, size, PyBUF_WRITE));
+    if (!none) PyErr_WriteUnraisable(engine->packer);
+    Py_XDECREF(none);
+    PyGILState_Release(state);
+}

@@ -1,0 +1,156 @@
+"""Runs large reductions on the data threads, which send, receive, add and check in C.
+
+The event loop only starts a reduction, hears that it is done, and cancels it. Cancelling waits for
+nobody. The threads hold on to a reduction's memory until the last of them has let go of it, and
+only then can the pool give it to another attempt.
+"""
+
+import os
+import threading
+import time
+from asyncio import AbstractEventLoop
+from collections.abc import Callable
+from enum import IntEnum
+from typing import Protocol
+from weakref import WeakKeyDictionary
+
+import numpy as np
+
+from samestep.agent import _data_path
+from samestep.agent.cores import CORES, confine
+from samestep.agent.packer import Packer
+from samestep.agent.stripes import THREADS, Stripes
+from samestep.agent.tables import Tables, make_tables
+from samestep.core.entries import Machine
+from samestep.core.tree import Spans
+from samestep.protocol.plans import Parts, Plan
+from samestep.transport.memory import Bytes, Pool
+
+# Sixteen use up the memory's bandwidth. On a large machine each is confined to its own cores.
+_ADDERS = min(len(CORES), max(len(CORES) // 2, 8), 16)
+
+
+class News(IntEnum):
+    DONE = 0
+    RELEASED = 1
+    DAMAGED = 2
+    LOST = 3
+
+
+class Listener(Protocol):
+    def unreachable(self, machine: Machine, reason: str) -> None: ...
+
+    def damaged(self, view: int, step: int) -> None: ...
+
+
+class _Running:
+    """Refers to all the memory that the threads use for one reduction."""
+
+    def __init__(
+        self, engine: "_data_path.Engine", plan: Plan, done: Callable[[Bytes, int], None]
+    ) -> None:
+        self.done: Callable[[Bytes, int], None] | None = done
+        self.heard_at = np.zeros(len(plan.machines))
+        self.heard_at[plan.me] = time.monotonic()
+        self.result: Bytes | None = None
+        self.held: object = None
+        self._engine = engine
+
+    def cancel(self) -> None:
+        self.done = None
+        _data_path.cancel(self._engine, self)
+
+
+class ThreadedDataPath:
+    def __init__(self, loop: AbstractEventLoop, secret: bytes, timeout_s: float) -> None:
+        self.now = time.monotonic
+        self._loop, self._pool, self._packer = loop, Pool(), Packer()
+        bell = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
+        self._engine = _data_path.new_engine(bell, THREADS, self._packer)
+        self.stripes = Stripes(loop, self._engine, secret, timeout_s, self._unreachable)
+        self._tables: WeakKeyDictionary[Plan, tuple[Spans, Tables]] = WeakKeyDictionary()
+        self._adders = self._moves = 0
+        loop.add_reader(bell, self._read_news)
+
+    def connect(self, listener: Listener) -> None:
+        self._listener = listener
+
+    def allocate(self, size: int) -> Bytes:
+        return self._pool.allocate(size)
+
+    def has_moved(self) -> bool:
+        before, self._moves = self._moves, _data_path.counters(self._engine)[0]
+        return before != self._moves
+
+    def move_to(self, view: int, step: int) -> None:
+        self._pool.age()
+        _data_path.move_to(self._engine, view, step)
+        self._packer.review(*_data_path.counters(self._engine)[1:])
+        if news := _data_path.news(self._engine):  # This frees what has just been cancelled.
+            self._loop.call_soon(self._tell, news)
+
+    def start(
+        self,
+        attempt: tuple[int, int],
+        plan: Plan,
+        own: Parts,
+        done: Callable[[Bytes, int], None],
+    ) -> _Running:
+        running, size = _Running(self._engine, plan, done), plan.spec.result_bytes
+        if self._pool.has(size):
+            self._begin(running, attempt, plan, own, self._pool.allocate(size))
+        else:  # Taking gigabytes of new memory can last longer than a heartbeat.
+            made = self._loop.run_in_executor(None, self._pool.allocate, size)
+            made.add_done_callback(
+                lambda _: self._begin(running, attempt, plan, own, made.result())
+            )
+        return running
+
+    def _begin(
+        self, running: _Running, attempt: tuple[int, int], plan: Plan, own: Parts, result: Bytes
+    ) -> None:
+        if running.done is None:
+            return
+        spans, stripes = tuple(sorted(own)), self.stripes.count
+        known = self._tables.get(plan)
+        if known is None or known[0] != spans:
+            known = self._tables[plan] = spans, make_tables(plan, spans, stripes)
+        tables, inputs = known[1], [own[span] for span in spans]
+        senders: list[_data_path.Sender | None] = [None] * (len(plan.machines) * stripes)
+        for place, stripe in tables.links:
+            senders[place * stripes + stripe] = self.stripes.sender(plan.machines[place], stripe)
+        running.result, running.held = result, (tables, inputs, senders)
+        _data_path.start(
+            self._engine,
+            running,
+            (*attempt, tables.key, plan.me),
+            tables.settings,
+            tables.rows,
+            inputs,
+            result,
+            running.heard_at,
+            senders,
+            self._packer.on,
+        )
+        while self._adders < _ADDERS:
+            threading.Thread(target=self._add, args=[self._adders], daemon=True).start()
+            self._adders += 1
+
+    def _add(self, index: int) -> None:
+        confine(0, index, _ADDERS)
+        _data_path.serve(self._engine)
+
+    def _read_news(self) -> None:
+        self._tell(_data_path.news(self._engine))
+
+    def _tell(self, news: list[tuple[int, _Running, int, int]]) -> None:
+        for kind, running, first, second in news:
+            if kind == News.LOST:
+                self.stripes.lost(first, second)
+            elif kind == News.DAMAGED:
+                self._listener.damaged(first, second)
+            elif running.done is not None and running.result is not None:
+                running.done(running.result, first)
+
+    def _unreachable(self, machine: Machine, reason: str) -> None:
+        self._listener.unreachable(machine, reason)

@@ -1,0 +1,69 @@
+"""A plan's routes and recipes as tables of integers, which is how the data threads read them.
+
+`_engine.h` names the columns. Nothing is decided here.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core import arithmetic
+from samestep.core.entries import digest_of
+from samestep.core.tree import Spans
+from samestep.protocol.plans import Plan
+
+_COPY = _NOBODY = -1
+Table = NDArray[np.int64]
+
+
+@dataclass(frozen=True, slots=True)
+class Tables:
+    key: int  # Names the spec on the wire.
+    settings: tuple[int, int, int, int, int]
+    rows: tuple[int, Table, Table, Table, Table]
+    links: set[tuple[int, int]]  # The place and stripe of every connection that it sends on.
+
+
+def make_tables(plan: Plan, own: Spans, stripes: int) -> Tables:
+    spec, itemsize, codes = plan.spec, plan.combiner.itemsize, arithmetic.DTYPE_CODES
+    routes: list[tuple[int, ...]] = []
+    folds: list[tuple[int, ...]] = []
+    inputs: list[tuple[int, ...]] = []
+    places: list[int] = []
+    links: set[tuple[int, int]] = set()
+    for route in plan.routes:
+        recipe, stripe = plan.combiner.recipe(route, own), route.stripe % stripes
+        parent = _NOBODY if route.parent is None else route.parent
+        routes.append(
+            (
+                *(route.start * itemsize, (route.stop - route.start) * itemsize),
+                *(stripe, parent, bool(route.subtrees), len(route.sources), recipe.output_bytes),
+                *(len(places), len(route.children), len(folds), len(recipe.folds)),
+            )
+        )
+        places += route.children
+        for child, subtrees in route.sources:
+            places += child, plan.combiner.payload_bytes(route, subtrees)
+        links.update((child, stripe) for child in route.children)
+        if route.parent is not None and route.subtrees:
+            links.add((route.parent, stripe))
+        for fold in recipe.folds:
+            folds.append((fold.offset, fold.length, len(inputs), len(fold.inputs)))
+            inputs += (
+                (holder, offset, codes[dtype], merges)
+                for (holder, offset, dtype), merges in zip(fold.inputs, fold.merges, strict=True)
+            )
+    op = _COPY if spec.copies else arithmetic.OPS.index(spec.op)
+    partial = arithmetic.partial_dtype(arithmetic.DTYPES[spec.dtype])
+    divisor = spec.leaves if spec.op == "mean" else 0
+    return Tables(
+        digest_of(spec),
+        (op, codes[partial], codes[spec.result_dtype], divisor, stripes),
+        (len(routes), _table(routes), _table(folds), _table(inputs), _table(places)),
+        links,
+    )
+
+
+def _table(rows: list[tuple[int, ...]] | list[int]) -> Table:
+    return np.array(rows, np.int64)
