@@ -13,9 +13,12 @@ PACKAGE = Path(__file__).parent.parent / "src" / "samestep"
 @pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
 @pytest.mark.parametrize("source", sorted(PACKAGE.rglob("*.c")), ids=lambda path: path.name)
 def test_every_function_is_declared_on_other_processors(source, tmp_path):
-    for path in source.parent.glob("*.[ch]"):
-        (tmp_path / path.name).write_text(path.read_text().replace("__x86_64__", "ANOTHER_CPU"))
+    for path in PACKAGE.rglob("*.[ch]"):
+        copy = tmp_path / path.relative_to(PACKAGE)
+        copy.parent.mkdir(exist_ok=True)
+        copy.write_text(path.read_text().replace("__x86_64__", "ANOTHER_CPU"))
     flags = "-fsyntax-only", "-Werror=implicit-function-declaration"
-    command = "cc", *flags, f"-I{sysconfig.get_path('include')}", tmp_path / source.name
+    include = f"-I{sysconfig.get_path('include')}"
+    command = "cc", *flags, include, tmp_path / source.relative_to(PACKAGE)
     compiled = subprocess.run(command, capture_output=True, text=True)
     assert compiled.returncode == 0, compiled.stderr
