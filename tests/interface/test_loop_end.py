@@ -39,6 +39,14 @@ def test_a_restarted_worker_takes_the_break_itself(shell, workers):
     assert [result(run(shell, workers=workers)) for _ in range(2)] == [70, 70]
 
 
+def test_a_replay_that_breaks_earlier_is_stopped(shell):
+    write(shell, loop="if n == 6 or (n == 3 and os.path.exists('STOP')): break")
+    run(shell)
+    (shell.folder / "STOP").touch()
+    assert "step 4: the replay left the loop" in run(shell, code=4).err
+    assert saved(shell) == 7
+
+
 def test_an_exit_with_success_is_a_break(shell):
     write(shell, loop="if n == 6: sys.exit()")
     run(shell)

@@ -111,8 +111,9 @@ def test_a_copy_of_the_model_outside_the_state_is_stopped_only_if_it_is_used(she
 
 
 def test_a_record_of_training_or_an_alias_is_no_copy_of_the_model(shell):
-    before = "w, first, path = state['w'], state['w'].copy(), []"
-    write(shell, before=before, loop="path.append(w.copy())", after="print(w, first, path, total)")
+    before = "w, first, path, grad = state['w'], state['w'].copy(), [], None"
+    loop = "grad = total['g'] * n\nif n: path.append(w.copy())"
+    write(shell, before=before, loop=loop, after="print(w, first, path, grad)")
     assert result(run(shell)) == 12
 
 

@@ -155,7 +155,7 @@ class Beat(Record, frozen=True, tag=True):
     cut_short: tuple[int, ...] = ()  # Ranks that were replaced during the loop's pass.
     rewind: bool = False  # The program failed in that pass, which must therefore run again.
     left: bool = False  # A rank has left the loop.
-    all_left: bool = False  # Every rank has.
+    all_left_at: int | None = None  # The step at which every rank has.
     looping: bool = False  # A rank that began the loop's last pass has not left the loop.
 
 

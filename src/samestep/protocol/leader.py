@@ -345,7 +345,7 @@ class Leader:
         left = any(beat.left for beat in beats) and not any(beat.looping for beat in beats)
         if everyone and left and not standing.last:
             if standing.replayed:
-                what = "the program left its loop, where it had gone on before"
+                what = "the replay left the loop, where the job had gone on"
                 raise proofs.refuted(self._history, standing.step, what, beats)
             return Break(standing.step, self._port.date())
         if everyone and all(beat.idle for beat in beats):

@@ -138,7 +138,7 @@ class Member:
             cut_short=tuple(self.crew.cut_short),
             rewind=self.crew.rewind,
             left=any(seat.left for seat in seats),
-            all_left=bool(seats) and all(seat.left for seat in seats),
+            all_left_at=self.step if seats and all(seat.left for seat in seats) else None,
             looping=any(seat.passed and not seat.left for seat in seats),
         )
 

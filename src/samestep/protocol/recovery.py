@@ -44,7 +44,8 @@ def latest_restore(history: History, policy: Policy, beats: Sequence[Beat]) -> i
 
 def _must_break_again(history: History, beats: Sequence[Beat]) -> bool:
     """A new worker must take the `break` itself, since the code that follows may depend on it."""
-    return history.broke_at is not None and not all(beat.all_left for beat in beats)
+    end = history.broke_at
+    return end is not None and not all(beat.all_left_at == end for beat in beats)
 
 
 def _begins_again(history: History) -> bool:

@@ -81,16 +81,33 @@ def _read_after_loop(frame: FrameType) -> set[tuple[str, ...]]:
     if waiting is None or waiting.opname != "FOR_ITER":
         return set()
     read: set[tuple[str, ...]] = set()
-    assigned: set[str] = set()
+    assigned = _always_assigned([x for x in code if waiting.offset < x.offset < waiting.argval])
     for this, following in pairwise(dropwhile(lambda each: each.offset < waiting.argval, code)):
-        if any(scope in this.opname for scope in _SCOPES):
-            # Python 3.13 joins two neighbouring instructions into one, with two names.
-            names = this.argval if isinstance(this.argval, tuple) else (this.argval,)
-            verbs = [word for word in this.opname.split("_") if word in ("LOAD", "STORE")]
-            for verb, name in zip(verbs, names, strict=False):
-                if verb == "STORE":
-                    assigned.add(name)
-                elif name not in assigned:
-                    read.add((name,))
-                    read.update([(name, following.argval)] * (following.opname == "LOAD_ATTR"))
+        for verb, name in _accesses(this):
+            if verb == "STORE":
+                assigned.add(name)
+            elif name not in assigned:
+                read.add((name,))
+                read.update([(name, following.argval)] * (following.opname == "LOAD_ATTR"))
     return read
+
+
+def _always_assigned(body: list[dis.Instruction]) -> set[str]:
+    """The variables that each pass sets before it reads them, so that they carry nothing over."""
+    first_verbs: dict[str, str] = {}
+    skippable_until = 0
+    for each in body:
+        for verb, name in _accesses(each):
+            if verb == "LOAD" or each.offset >= skippable_until:
+                first_verbs.setdefault(name, verb)
+        if each.opcode in dis.hasjrel:
+            skippable_until = max(skippable_until, each.argval)
+    return {name for name, verb in first_verbs.items() if verb == "STORE"}
+
+
+def _accesses(instruction: dis.Instruction) -> Iterator[tuple[str, str]]:
+    """Each LOAD or STORE of a variable. Python 3.13 joins two neighbours into one instruction."""
+    if any(scope in instruction.opname for scope in _SCOPES):
+        names = instruction.argval
+        verbs = [word for word in instruction.opname.split("_") if word in ("LOAD", "STORE")]
+        yield from zip(verbs, names if isinstance(names, tuple) else (names,), strict=False)
