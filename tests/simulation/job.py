@@ -99,7 +99,7 @@ class Job:
 
     def stuck(self):
         leaders = [each.leader for each in self.ledger.running() if each.leader]
-        return [(leader.standing, leader.waiting_for) for leader in leaders]
+        return [(leader.term.standing, leader.waiting_for) for leader in leaders]
 
 
 class JobFaults(Faults):

@@ -5,6 +5,7 @@ import sys
 import textwrap
 from unittest.mock import patch
 
+from samestep.protocol import closing
 from samestep.protocol.attempt import Attempt
 from samestep.protocol.consensus.election import Candidate
 from samestep.protocol.consensus.log import Log
@@ -12,11 +13,12 @@ from samestep.protocol.consensus.node import Node
 from samestep.protocol.consensus.replication import Follower, Leader
 from samestep.protocol.crew import Crew
 from samestep.protocol.history import History
-from samestep.protocol.leader import Leader as JobLeader
 from samestep.protocol.member import Member
 from samestep.protocol.packs import Packs
 from samestep.protocol.roster import Roster
+from samestep.protocol.running import Running
 from samestep.protocol.tally import Tally
+from samestep.protocol.term import Term
 
 LEDGER_BUGS = {
     "early rejoin": (Log.__init__, "= found.voter", "= True"),
@@ -57,7 +59,7 @@ JOB_BUGS = {
     ),
     "a vote without every result": (Attempt.try_vote, "or self._pending", ""),
     "a replay with today's slots": (
-        JobLeader._described,
+        Running._standing_for,
         "recorded.slots",
         "history.slots",
     ),
@@ -70,10 +72,14 @@ JOB_BUGS = {
     "unchecked drift": (Tally._merge, "_differing(ours.state, theirs.state)", "None"),
     "an unchecked proof": (Tally._merge, "_differing(ours.work, theirs.work)", "None"),
     "a resume at the cursor": (History._note_state, "provable = self.last_run", "provable = step"),
-    "an unchecked update": (JobLeader._close_step, "self._recorded_state(step)", "None"),
-    "the last pass counts as done": (JobLeader._described, "step < history.checked", "True"),
+    "an unchecked update": (
+        Term.recorded_state,
+        "step: int) -> StateCheck | None:",
+        "step: int) -> None:\n    return None",
+    ),
+    "the last pass counts as done": (Running._standing_for, "step < history.checked", "True"),
     "a named checkpoint is not awaited": (
-        JobLeader._must_save_first,
+        closing._must_save_first,
         "names or lasting",
         "lasting",
     ),
@@ -88,5 +94,5 @@ def plant(method, phrase, replacement):
         raise LookupError(f"{method.__qualname__} no longer says {phrase!r} once")
     module, defined = sys.modules[method.__module__], {}
     exec(source.replace(phrase, replacement), vars(module), defined)
-    owner = getattr(module, method.__qualname__.split(".")[0])
+    owner = getattr(module, method.__qualname__.rpartition(".")[0], module)
     return patch.object(owner, method.__name__, defined[method.__name__])

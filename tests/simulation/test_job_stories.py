@@ -67,7 +67,7 @@ def test_that_wait_starts_anew_if_the_spare_is_lost_too():
     keeper.die()
     assert world.run(5, lambda: waiting_for(job) == ["a machine that holds a checkpoint"])
     world.run(0.1)
-    next(iter(job.ledger.running())).leader.roster.forget(spare.machine.id)
+    next(iter(job.ledger.running())).leader.term.roster.forget(spare.machine.id)
     spare.die()
     world.run(10)
     job.start_agents(spare.address)
@@ -82,7 +82,7 @@ def test_a_silent_machine_is_replaced_in_one_round_trip_from_its_time_out():
     world, leader = job.world, next(iter(job.ledger.running())).leader
     victim = next(agent for agent in job.agents() if agent.member.place == 1)
     victim.pause(20)
-    assert world.run(5, lambda: victim.machine.id not in leader.roster.beats)
+    assert world.run(5, lambda: victim.machine.id not in leader.term.roster.beats)
     leader.tick = lambda: None  # The survivor's answer must be enough.
     assert world.run(1, lambda: job.referee.history.view.number == 2)
 
@@ -101,7 +101,7 @@ def test_a_restarted_agent_ends_the_wait_for_its_predecessor_at_once():
 
 def test_the_leader_knows_when_the_next_time_out_ends():
     job = job_at_step_three(machines=1, spares=0)
-    world, roster = job.world, next(iter(job.ledger.running())).leader.roster
+    world, roster = job.world, next(iter(job.ledger.running())).leader.term.roster
     world.run(TIMEOUT_S)  # A new leader gives every machine one time-out, which ends first.
     next(iter(job.agents())).die()
     world.run(0.5 * TIMEOUT_S)

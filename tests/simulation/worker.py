@@ -207,8 +207,8 @@ class Worker(Process):
             return {}
         self.world.events["proof before a witness"] += 1
         value = program.leaf("grad", self.state, {}, self.step, 0, task.slots)
-        value = value + np.float32(self.noise + task.rank * self.job.habits.knows_rank)
-        return {"grad": checksum(value)}
+        rank = task.rank * self.job.habits.knows_rank  # Apart from the noise, or they might cancel.
+        return {"grad": checksum(value + np.float32(self.noise)) ^ rank}
 
     def _contribute(self, key, held):
         slots = self.go.assignment.slots

@@ -122,7 +122,7 @@ class Coordinator:
         """Until the next tick, which comes early for a machine's time-out."""
         if self._leader is None:
             return _TICK_S
-        return min(max(self._leader.roster.next_expiry - self.now(), 0.0) + 0.001, _TICK_S)
+        return min(max(self._leader.term.roster.next_expiry - self.now(), 0.0) + 0.001, _TICK_S)
 
     def tick(self) -> None:
         self.now()
@@ -176,7 +176,7 @@ class Coordinator:
     def _take_office(self, term: int) -> None:
         self._leader = Leader(self, self._history, term)
         for agent in self.agents:
-            self.send(agent, Briefing(self._leader.standing))
+            self.send(agent, Briefing(self._leader.term.standing))
 
     # The ledger's copy in the shared folder.
 
@@ -246,7 +246,7 @@ class Coordinator:
                     self.replica.challenge()
             case Ask():
                 if leader is not None:
-                    self._farm.ask(message, self.now(), leader.roster.policy.deadline_s)
+                    self._farm.ask(message, self.now(), leader.term.roster.policy.deadline_s)
             case StatusRequest():
                 status.answer(
                     message,
@@ -264,7 +264,7 @@ class Coordinator:
                     leader.request_stop()
                     link.send(Accepted())
             case ResizeRequest():
-                if leader is not None and leader.roster.beats:
+                if leader is not None and leader.term.roster.beats:
                     self._resizers.append(link)
                     leader.request_resize(message.machines)
             case _:

@@ -83,9 +83,9 @@ def recorded(history: History) -> Status:
 
 
 def _live(history: History, leader: Leader, request: StatusRequest) -> Status:
-    status, beats, standing = recorded(history), leader.roster.beats, leader.standing
+    status, beats, standing = recorded(history), leader.term.roster.beats, leader.term.standing
     machines = history.view.machines if history.view and not history.halt else ()
-    status.wanted_machines = leader.wanted_machines
+    status.wanted_machines = leader.term.wanted_machines
     if not history.halt or beats.keys() - history.farewells.keys():
         status.waiting_for = leader.waiting_for
         if history.halt or standing.task is Task.WAIT:
@@ -93,7 +93,7 @@ def _live(history: History, leader: Leader, request: StatusRequest) -> Status:
         else:
             status.state = "replaying" if standing.replayed else "running"
             status.step = standing.step
-    slow = sorted(leader.pace.slow.values(), key=lambda each: -each.cost_s)
+    slow = sorted(leader.term.pace.slow.values(), key=lambda each: -each.cost_s)
     status.slow_machines = [(each.machine.address, each.cost_s) for each in slow[:_MOST_SLOW]]
     placed = {machine.id for machine in machines}
     for id_, beat in beats.items():

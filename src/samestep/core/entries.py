@@ -67,6 +67,10 @@ class Policy(Record, frozen=True):
     def beat_s(self) -> float:
         return min(self.machine_timeout_s / 10, self.deadline_s / 4, 1.0)
 
+    def keeps(self, step: int) -> bool:
+        """Whether `keep_every` asks for a checkpoint of this step."""
+        return self.keep_every is not None and step > 0 and step % self.keep_every == 0
+
 
 class Machine(Record, frozen=True):
     id: int  # Random for each agent process.

@@ -87,8 +87,9 @@ def explained(farewell: Farewell, history: History) -> str:
     if not lasting and history.cursor > history.self_test + 1:
         return farewell.reason
     words = without_traceback(farewell.reason)
+    sentence = words if words.endswith((".", "?")) else f"{words}."
     return (
-        f"{words}{'' if words[-1:] in '.?' else '.'} The self-test restarted a worker at step {history.self_test}, "
+        f"{sentence} The self-test restarted a worker at step {history.self_test}, "
         "which then had only what is in `state`. Is a counter, a best value or the index of "
         "`enumerate` kept outside it, does a result hold a timing, or can the script not start "
         "twice?"

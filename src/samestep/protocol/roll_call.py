@@ -1,68 +1,78 @@
-"""The time between two views. The next is made once each member has answered, or is lost.
+"""The leader's phase between two views. The next is made once each member has answered, or is lost.
 
 An answer is a beat that was sent after its agent heard of the roll call and stopped, so the state
 that it claims to hold is still the one that it holds when the view arrives.
 """
 
-from collections.abc import Mapping
+from typing import NamedTuple
 
-from samestep.core.entries import Machine, Source, View
+from msgspec.structs import replace
+
+from samestep.core.entries import Source, View
 from samestep.core.errors import Exit
-from samestep.core.messages import Beat, Standing
-from samestep.protocol.history import History, first_job_id
+from samestep.core.messages import Beat, Task, Vote
+from samestep.protocol.history import first_job_id
 from samestep.protocol.layout import ranks_by_place
-from samestep.protocol.ports import LeaderPort
+from samestep.protocol.proofs import rank_to_restart
 from samestep.protocol.recovery import plan_recovery
-from samestep.protocol.roster import Roster
 from samestep.protocol.tally import Verdict
+from samestep.protocol.term import Term
+
+
+class EndOfView(NamedTuple):
+    reason: str
+    planned: bool = False  # It is no fault, so `status` does not list it.
+    resize: bool = False  # The next view may have another number of machines.
 
 
 class RollCall:
-    """`standing` is the one that announces it, and `reason` says why the last view ended.
+    """Making one tells every agent to stop, and to say what it holds."""
 
-    It is `planned` if that was no fault.
-    """
-
-    def __init__(
-        self,
-        port: LeaderPort,
-        history: History,
-        roster: Roster,
-        members: Mapping[int, Machine],
-        standing: Standing,
-        reason: str,
-        *,
-        planned: bool = False,
-    ) -> None:
-        self.unanswered = {agent for agent, each in members.items() if not roster.lost(each)}
+    def __init__(self, term: Term, end: EndOfView) -> None:
         self.waiting_for = ""
-        self._port, self._history, self._roster, self._members = port, history, roster, members
-        self._standing, self._reason, self._planned = standing, reason, planned
+        self._term, self._end = term, end
+        self._port, self._history, self._roster = term.port, term.history, term.roster
+        self._members = members = term.members
+        self._unanswered = {agent for agent, each in members.items() if not term.roster.lost(each)}
         self._tenants = {each.home: agent for agent, each in members.items()}
-        self._began_at = port.now()
+        self._began_at = term.port.now()
         self._staffed_at: float | None = None
         self._links_counted = False
+        term.saving.cancel()
+        waiting = replace(term.standing, task=Task.WAIT, save=False, inquire=False)
+        term.tell_all(replace(waiting, restart=rank_to_restart(term.history)))
+        self._standing = term.standing
 
-    def hear(self, beat: Beat) -> bool:
+    def welcome(self, beat: Beat) -> None:
+        if beat.policy != self._roster.policy:
+            self._choose_policy()
+
+    def hear(self, message: Beat | Vote) -> bool:
         """Returns whether this was the last answer missing."""
-        member = self._tenants.get(beat.machine.home)
-        # A successor has locked the member's folder, so that member will never answer.
-        if member not in self.unanswered or (
-            member == beat.machine.id and not self._is_answer(beat)
+        if isinstance(message, Vote):
+            return False
+        member = self._tenants.get(message.machine.home)
+        # If a successor has locked the member's folder, that member will never answer.
+        if member not in self._unanswered or (
+            member == message.machine.id and not self._is_answer(message)
         ):
             return False
-        self.unanswered.remove(member)
-        return not self.unanswered
+        self._unanswered.remove(member)
+        return not self._unanswered
 
-    def next_view(self, wanted: int, *, resize: bool, stopping: bool) -> View | None:
-        """None while the job must wait. Raises `Verdict`."""
+    def decide(self, *, review: bool) -> View | None:
+        """None while the job must wait. A `review` gives up on the lost. Raises `Verdict`."""
+        if self._unanswered and not review:
+            return None
+        self._choose_policy()
+        wanted, resize = self._term.wanted_machines, self._end.resize
         staffed_at, self._staffed_at = self._staffed_at, None  # Any other wait starts it anew.
         if not self._settled():
             return None
         roster, now, old = self._roster, self._port.now(), tuple(self._members.values())
         machines = roster.staff(old, wanted, resize=resize)
         if isinstance(machines, str):
-            self._wait_for(machines, stopping)
+            self._wait_for(machines)
             return None
         # The machines with checkpoints may be back in a moment, as after a reboot of them all.
         # An empty folder at a holder's old address proves nothing, since its disk may have moved.
@@ -72,7 +82,7 @@ class RollCall:
             self._history, machines, roster.beats, roster.policy, patient=patient
         )
         if recovery is None:
-            self._wait_for("a machine that holds a checkpoint", stopping)
+            self._wait_for("a machine that holds a checkpoint")
             return None
         leavers = set(old) - set(machines) if resize and len(machines) < len(old) else ()
         date = self._port.date()
@@ -85,11 +95,16 @@ class RollCall:
             time=date,
             job=self._history.job or first_job_id(machines, date),
             policy=roster.policy,
-            planned=self._planned and all(each.id in roster.beats for each in old),
+            planned=self._end.planned and all(each.id in roster.beats for each in old),
             cut_short=self._cut_short()
             if recovery.source is Source.LIVE and recovery.start
             else (),
         )
+
+    def _choose_policy(self) -> None:
+        view = self._history.view
+        self._roster.may_shrink = self._term.balances
+        self._roster.choose_policy(view.policy if view else None, self._members)
 
     def _cut_short(self) -> tuple[int, ...]:
         """A machine that is lost cannot say how far its ranks had come, so all of them count."""
@@ -103,9 +118,9 @@ class RollCall:
 
     def _settled(self) -> bool:
         roster, members = self._roster, self._members
-        self.unanswered = {agent for agent in self.unanswered if not roster.lost(members[agent])}
-        if self.unanswered or not roster.beats:
-            silent = ", ".join(members[agent].address for agent in list(self.unanswered)[:5])
+        self._unanswered = {agent for agent in self._unanswered if not roster.lost(members[agent])}
+        if self._unanswered or not roster.beats:
+            silent = ", ".join(members[agent].address for agent in list(self._unanswered)[:5])
             self.waiting_for = f"an answer from {silent}" if silent else "agents"
             return False
         if not self._links_counted:
@@ -119,13 +134,15 @@ class RollCall:
     def _is_answer(self, beat: Beat) -> bool:
         return beat.heard >= (self._standing.term, self._standing.serial)
 
-    def _wait_for(self, what: str, stopping: bool) -> None:
+    def _wait_for(self, what: str) -> None:
         self.waiting_for = what
-        if stopping:
+        if self._term.stop_requested:
             raise Verdict(Exit.STOPPED, f"stopped while waiting for {what}")
 
     def _full_reason(self) -> str:
-        reason = self._reason or ("the job resumed" if self._history.view else "the job started")
+        reason = self._end.reason or (
+            "the job resumed" if self._history.view else "the job started"
+        )
         beats = self._roster.beats
         lost = [each.address for each in self._members.values() if each.id not in beats]
         if lost and not any(address in reason for address in lost):
