@@ -19,6 +19,7 @@ sums = [
     )
     for name, headers in [
         ("samestep/core/_kernels", ARITHMETIC),
+        ("samestep/core/_scale", ARITHMETIC),
         ("samestep/agent/_data_path", ARITHMETIC + DATA_PATH),
     ]
 ]

@@ -7,6 +7,7 @@ from contextlib import ExitStack
 from functools import partial
 from typing import Any
 
+import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
@@ -14,6 +15,7 @@ from torch import Tensor
 from samestep import Part
 from samestep.core.errors import UsageError
 from samestep.torch.inventory import Names
+from samestep.worker.subtrees import Draft
 from samestep.worker.tensors import as_dtype, tensor_view
 
 _BUCKET_BYTES = 8 << 20
@@ -34,7 +36,12 @@ class Bucket:
         self.offsets[parameter] = self.size
         self.size += parameter.numel()
 
-    def new_vector(self, part: Part) -> NDArray[Any]:
+    def new_target(self, part: Part) -> Draft | NDArray[Any]:
+        """Where a slot puts its gradients."""
+        if self.dtype is torch.float32 and (
+            draft := part._run.draft(part.slot, self.key, self.size)
+        ):
+            return draft
         length = self.size * (2 if self.dtype.is_complex else 1)
         vector: NDArray[Any] = part.buffer(self.key, (length,), as_dtype(self.dtype.to_real()))
         return vector
@@ -74,7 +81,7 @@ class Sender:
         self._part = part
         self.weight = weight
         self._missing = {bucket: set(bucket.offsets) for bucket in buckets}
-        self._vectors: dict[Bucket, NDArray[Any]] = {}
+        self._targets: dict[Bucket, Draft | NDArray[Any]] = {}
         self.used: set[Tensor] = set()
         self.sparse_indices: dict[Tensor, Tensor] = {}
 
@@ -107,18 +114,36 @@ class Sender:
         gradient, parameter.grad = parameter.grad, None
         self._put(bucket, parameter, gradient)
 
-    @torch.no_grad()
     def _put(self, bucket: Bucket, parameter: Tensor, gradient: Tensor | None) -> None:
-        if bucket not in self._vectors:
-            self._vectors[bucket] = bucket.new_vector(self._part)
-        target = bucket.view(tensor_view(self._vectors[bucket]), parameter)
-        if gradient is None:
-            target.zero_()
-        else:
-            torch.mul(gradient.to_dense().to(bucket.dtype), self.weight, out=target)
+        if bucket not in self._targets:
+            self._targets[bucket] = bucket.new_target(self._part)
+        target = self._targets[bucket]
+        if gradient is not None:
             self.used.add(parameter)
             if gradient.is_sparse:
                 self.sparse_indices[parameter] = gradient._indices()
+            gradient = gradient.detach().to_dense().to(bucket.dtype)
+        if isinstance(target, Draft):
+            target.write(bucket.offsets[parameter], _elements(gradient, parameter), self.weight)
+        elif gradient is None:
+            bucket.view(tensor_view(target), parameter).zero_()
+        else:
+            torch.mul(gradient, self.weight, out=bucket.view(tensor_view(target), parameter))
         self._missing[bucket].remove(parameter)
         if not self._missing[bucket]:
-            self._part.contribute(bucket.key, self._vectors.pop(bucket))
+            del self._targets[bucket]
+            if isinstance(target, Draft):
+                self._part._run.finish_draft(target)
+            else:
+                self._part.contribute(bucket.key, target)
+
+
+def _elements(gradient: Tensor | None, parameter: Tensor) -> NDArray[np.float32]:
+    """In the order that they have in a bucket."""
+    if gradient is None:
+        return np.zeros(parameter.numel(), np.float32)
+    if gradient.is_contiguous() and parameter.is_contiguous():
+        return gradient.resolve_neg().numpy().ravel()
+    vector = torch.empty(parameter.numel(), dtype=torch.float32)
+    shaped_like(vector, parameter).copy_(gradient)
+    return vector.numpy()

@@ -14,7 +14,6 @@ from torch import Tensor
 
 from samestep.torch.aliases import Aliases
 from samestep.torch.entries import ALIGNMENT, WEIGHT, Entry, Form
-from samestep.transport.memory import Region
 from samestep.worker.machine_memory import MachineMemory
 from samestep.worker.state import State
 from samestep.worker.state_digest import array_digest
@@ -52,8 +51,8 @@ def lay_out(forms: list[Form]) -> list[Place]:
 
 
 class OneCopy:
-    def __init__(self, places: list[Place], region: Region) -> None:
-        self.memory = memory = MachineMemory(region)
+    def __init__(self, places: list[Place], memory: MachineMemory) -> None:
+        self.memory = memory
         self.shared = [{key: x.flat(memory.shared, key) for key in x.offsets} for x in places]
         """By entry and key, flat tensors whose writes reach every attached worker."""
         self.attached: dict[int, dict[str, int]] = {}
@@ -80,6 +79,7 @@ class OneCopy:
 
     def fill(self, index: int, entry: Entry) -> None:
         """Writes this worker's values to the machine's copy. No worker may be attached to it."""
+        self.memory.reserve(self._places[index].span)
         for key, tensor in entry.tensors.items():
             self._places[index].shaped(self.memory.shared, key).copy_(tensor.detach())
 

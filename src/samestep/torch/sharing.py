@@ -22,7 +22,7 @@ from samestep.torch.entries import Entry, Form
 from samestep.torch.one_copy import OneCopy, Place, lay_out
 from samestep.torch.pieces import whole_share
 from samestep.transport.memory import Region, region_of
-from samestep.worker.machine_memory import is_supported
+from samestep.worker.machine_memory import MachineMemory, is_supported
 from samestep.worker.session import Session
 
 # Attaching costs more than an update does. So while the program keeps writing to a parameter, the
@@ -143,13 +143,12 @@ class Sharing:
     def _hand_out_memory(self, have: list[bool]) -> None:
         brought = None
         if self.index == (have.index(True) if any(have) else 0):
-            self.copy = self.copy or OneCopy(
-                self._places, Region.create(self._places[-1].span.stop)
-            )
+            if self.copy is None:
+                self.copy = OneCopy(self._places, MachineMemory.create(self._places[-1].span.stop))
             brought = self.copy.memory.shared
         _, given = self._link.meet(Meet(), brought)
         if self.copy is None and given is not None and (region := region_of(given)):
-            self.copy = OneCopy(self._places, Region(os.dup(region.fileno())))
+            self.copy = OneCopy(self._places, MachineMemory(Region(os.dup(region.fileno()))))
 
 
 def _same(values: list[object]) -> bool:

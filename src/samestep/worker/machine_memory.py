@@ -8,10 +8,18 @@ worker's own.
 import mmap
 import os
 import resource
+from contextlib import suppress
+from typing import Self
 
 import numpy as np
 
+from samestep.transport.linux import memfd_create
 from samestep.transport.memory import _UNWRITTEN_FLAGS, Region, _page_map
+
+_HUGE_PAGE = 2 << 20
+_MADV_COLLAPSE = (
+    25  # From Linux 6.1. It works even where shared memory has no huge pages by default.
+)
 
 
 class MachineMemory:
@@ -20,7 +28,29 @@ class MachineMemory:
         self.private = mmap.mmap(region.fileno(), region.size, access=mmap.ACCESS_COPY)
         self.address: int = np.frombuffer(self.private, np.uint8).ctypes.data
         """That of `private`."""
-        self._faults = -1
+        self._descriptor, self._faults = region.fileno(), -1
+
+    @classmethod
+    def create(cls, size: int) -> Self:
+        """It has no pages yet. The workers `reserve` them, side by side."""
+        descriptor = memfd_create("samestep")
+        os.ftruncate(descriptor, size + -size % _HUGE_PAGE)
+        return cls(Region(descriptor))
+
+    def reserve(self, span: range) -> None:
+        """Gets the span's memory, in huge pages if Linux has them to give.
+
+        Those make a forward pass faster, and `written` over ten times as fast.
+        """
+        start, stop = span.start - span.start % _HUGE_PAGE, span.stop + -span.stop % _HUGE_PAGE
+        try:
+            for offset in range(start, stop, _HUGE_PAGE):  # An empty range is not collapsed.
+                os.posix_fallocate(self._descriptor, offset, mmap.PAGESIZE)
+            with suppress(OSError):
+                self.private.madvise(_MADV_COLLAPSE, start, stop - start)
+            os.posix_fallocate(self._descriptor, start, stop - start)
+        except OSError as error:
+            raise MemoryError(f"cannot get {len(span)} bytes of shared memory: {error}") from None
 
     def written(self, spans: list[range]) -> list[bool]:
         """Whether each span has a private page. None of them may have had one at the last call."""

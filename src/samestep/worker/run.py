@@ -4,6 +4,7 @@ The body may call from several threads, and they take turns: copies and sums rel
 """
 
 import math
+import sys
 import threading
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
@@ -38,7 +39,7 @@ from samestep.worker.rows import Rows
 from samestep.worker.session import Abandoned, Session
 from samestep.worker.sorter import Sorter
 from samestep.worker.state_digest import array_digest
-from samestep.worker.subtrees import Subtrees
+from samestep.worker.subtrees import Draft, Subtrees
 from samestep.worker.tensors import as_array, is_tensor, tensor_copy
 
 MAX_BYTES = 64 << 30
@@ -147,6 +148,29 @@ class Run:
             spec, parts = self._sum(spec)
             parts.add(spec.members_below(slot) - leaves.start, array, self._frozen(array))
             self._session.flush()  # Others may be waiting for it.
+
+    def draft(self, slot: int, key: str, length: int) -> Draft | None:
+        """Begins a slot's float32 vector for a sum over all slots, which `finish_draft` ends.
+
+        None if the vector must be given whole to `contribute`: to be hashed or packed, or because
+        the program has turned on flush-to-zero, which must not reach a sum.
+        """
+        with self._turn:
+            self._check_open()
+            flushes = not sys.float_info.min / 2
+            if self.work is not None or flushes or not SMALL_BYTES <= 4 * length <= MAX_BYTES:
+                return None
+            self._given["", key].add(slot)
+            spec = Spec("", key, "sum", "float32", (length,), False, (), 0, self.assignment.slots)
+            parts = self._sum(spec).parts
+            assert isinstance(parts, Subtrees)
+            return parts.draft(slot)
+
+    def finish_draft(self, draft: Draft) -> None:
+        with self._turn:
+            self._check_open()
+            draft.finish()
+            self._session.flush()
 
     def wait_for(self, name: Name) -> None:
         with self._turn:

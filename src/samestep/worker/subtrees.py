@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core import arithmetic, tree
+from samestep.core._scale import scale
 from samestep.core.spec import Spec
 from samestep.core.tree import Span, Spans
 from samestep.transport.memory import Bytes, Pool
@@ -23,6 +24,21 @@ class _Node(NamedTuple):
     values: NDArray[Any]
     memory: Bytes | None  # None while the values are the program's, which it may yet change.
     scratch: bool  # Whether it may be overwritten.
+
+
+class Draft:
+    """A float32 leaf that is written in pieces, straight into the subtree that it completes."""
+
+    def __init__(self, node: _Node, addends: list[NDArray[Any]], add: Callable[[_Node], None]):
+        self._node, self._addends, self._add = node, addends, add
+
+    def write(self, start: int, values: NDArray[np.float32], factor: float) -> None:
+        """The leaf's elements from `start` on are `values * factor`. Write each element once."""
+        part = slice(start, start + len(values))
+        scale(self._node.values[part], values, factor, tuple(x[part] for x in self._addends))
+
+    def finish(self) -> None:
+        self._add(self._node)
 
 
 class Subtrees:
@@ -49,6 +65,18 @@ class Subtrees:
         """Like `add`, for memory that the program never saw, and so may be overwritten."""
         self._add(_Node((leaf, leaf + 1), data.view(self._dtype), data, True))
 
+    def draft(self, leaf: int) -> Draft:
+        """Takes the place of `add` in a sum of float32, and needs no memory for the leaf itself."""
+        span, siblings = (leaf, leaf + 1), []
+        while sibling := self._take_sibling(span):
+            span = min(span[0], sibling.span[0]), max(span[1], sibling.span[1])
+            siblings.append(sibling)
+        memory = next((each.memory for each in reversed(siblings) if each.scratch), None)
+        if memory is None:
+            memory = self._pool.allocate(self._spec.leaf_bytes)
+        node = _Node(span, memory.view(np.float32), memory, True)
+        return Draft(node, [each.values for each in siblings], self._add)
+
     def give_up(self) -> None:
         """Sends what still waits for a slot that will not come, so that the step cannot commit."""
         while self._waiting:
@@ -57,19 +85,23 @@ class Subtrees:
             self._send(node.span, node.memory)
 
     def _add(self, node: _Node) -> None:
-        while not (self._spec.copies or node.span in self._final):
-            sibling = next((each for each in self._waiting if self._pair(each, node)), None)
-            if sibling is None:
-                self._waiting.append(self._kept(node))
-                return
-            self._waiting = [each for each in self._waiting if each is not sibling]
+        while sibling := self._take_sibling(node.span):
             node = self._added(*sorted((sibling, node), key=lambda each: each.span))
-        memory = self._kept(node).memory
-        assert memory is not None
-        self._send(node.span, memory)
+        node = self._kept(node)
+        assert node.memory is not None
+        if self._is_final(node.span):
+            self._send(node.span, node.memory)
+        else:
+            self._waiting.append(node)
 
-    def _pair(self, a: _Node, b: _Node) -> bool:
-        return tree.siblings(min(a.span, b.span), max(a.span, b.span), self._spec.leaves)
+    def _is_final(self, span: Span) -> bool:
+        return self._spec.copies or span in self._final
+
+    def _take_sibling(self, span: Span) -> _Node | None:
+        for index, each in enumerate(() if self._is_final(span) else self._waiting):
+            if tree.siblings(min(each.span, span), max(each.span, span), self._spec.leaves):
+                return self._waiting.pop(index)
+        return None
 
     def _kept(self, node: _Node) -> _Node:
         if node.memory is not None:
