@@ -53,7 +53,10 @@ class Job:
         return json.loads(subprocess.check_output(command))
 
     def last_worker(self) -> psutil.Process:
-        return psutil.Process(max(self.status()["workers"], key=lambda w: w["rank"])["pid"])
+        while True:  # Until its next heartbeat, an agent may name none, or one that has ended.
+            pid = max(self.status()["workers"], key=lambda worker: worker["rank"])["pid"]
+            if pid and psutil.pid_exists(pid):
+                return psutil.Process(pid)
 
     def end(self) -> None:
         if self.process.poll() is None:

@@ -7,12 +7,13 @@ still. The threads last for one call, so a program that forks never meets them.
 import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from samestep.core.arithmetic import scan
+from samestep.core.arithmetic import copy, scan
 
 Array = NDArray[Any]
 Piece = TypeVar("Piece")
@@ -22,14 +23,14 @@ _MAX_THREADS = 4
 
 
 def copy_all(pairs: Sequence[tuple[Array, Array]]) -> None:
-    """Copies each second array into the first, in no particular order."""
+    """Copies each second array into the first, of its shape and dtype, in no particular order."""
     pieces: list[tuple[Array, Array]] = []
     for target, source in pairs:
-        if target.nbytes > _PIECE_BYTES and target.flags.c_contiguous and source.flags.c_contiguous:
+        if target.nbytes > _PIECE_BYTES and _are_contiguous(target, source):
             pieces += zip(_cut(target), _cut(source), strict=True)
         else:
             pieces.append((target, source))
-    _share(lambda pair: np.copyto(*pair), pieces, sum(target.nbytes for target, _ in pairs))
+    _share(lambda pair: _copy(*pair), pieces, sum(target.nbytes for target, _ in pairs))
 
 
 def scan_all(arrays: Sequence[Array]) -> list[tuple[int, bool]]:
@@ -54,24 +55,35 @@ def scan_one(array: Array, offset: int = 0) -> tuple[int, bool]:
     return scan(array.ravel().view(np.uint8), array.dtype, offset)
 
 
+def _copy(target: Array, source: Array) -> None:
+    if _are_contiguous(target, source):  # This copy never reads the target, unlike NumPy's.
+        copy(target.ravel().view(np.uint8), source.ravel().view(np.uint8))
+    else:
+        np.copyto(target, source)
+
+
+def _are_contiguous(target: Array, source: Array) -> bool:
+    return target.flags.c_contiguous and source.flags.c_contiguous
+
+
 def _cut(array: Array) -> list[Array]:
     flat, length = array.reshape(-1), _PIECE_BYTES // array.itemsize
     return [flat[start : start + length] for start in range(0, len(flat), length)]
 
 
 def _share(work: Callable[[Piece], None], pieces: list[Piece], nbytes: int) -> None:
-    left = iter(pieces)
+    left, cores = iter(pieces), sorted(os.sched_getaffinity(0))
+    count = min(nbytes // _PIECE_BYTES, _MAX_THREADS, len(cores))
 
-    def take_pieces() -> None:
+    def take_pieces(thread: int) -> None:
+        with suppress(OSError):  # In a virtual machine, new threads often begin on one core.
+            os.sched_setaffinity(0, cores[thread::count])
         for piece in left:
             work(piece)
 
-    count = min(nbytes // _PIECE_BYTES, _MAX_THREADS, len(os.sched_getaffinity(0)))
     if count < 2:
-        take_pieces()
+        for piece in left:
+            work(piece)
         return
-    with ThreadPoolExecutor(count - 1) as threads:
-        helpers = [threads.submit(take_pieces) for _ in range(count - 1)]
-        take_pieces()
-        for helper in helpers:
-            helper.result()
+    with ThreadPoolExecutor(count) as threads:
+        list(threads.map(take_pieces, range(count)))
