@@ -33,7 +33,8 @@ pools, groups, jobs with no state, and Llama, BERT, T5 and distilgpt2 from trans
 
 The seven are an evaluation copy of the model, a logger with a `state_dict`, a model without dropout
 that rank 0 leaves in evaluation mode, a timing among the results, a loop that is entered again
-after a `break`, and two that print their last gradient after the loop.
+after a `break`, and two that print their last gradient after the loop. The last two were taken for
+copies of the model, and train again since effd29c. That leaves five.
 
 These faults of the new code were found and mended on the way.
 
@@ -47,8 +48,8 @@ These faults of the new code were found and mended on the way.
 
 The first mend for the held iterator watched the iterator itself. It passed its example, and failed
 behind `backward`, `enumerate` and a generator of the program's own. Replaying to the `break` covers
-every wrapper, since it does not need to know when the loop was left. It brought one new fault: at
-c36efe4, a replay that breaks earlier than the first run did, as on a stop file, never ends.
+every wrapper, since it does not need to know when the loop was left. It brought one new fault: a
+replay that broke earlier than the first run, as on a stop file, never ended. That now exits 4.
 
 ## 54 programs with mistakes or odd endings
 
