@@ -65,7 +65,7 @@ def test_a_file_system_without_locks_is_named(tmp_path, monkeypatch, call):
 
 
 def test_private_writes_are_forgotten_without_a_page_map(monkeypatch):
-    monkeypatch.setattr(memory, "_page_map", lambda: None)
+    monkeypatch.setattr(memory, "can_tell_writes", lambda: False)
     shared = memory.Region.create(1 << 16)
     private = memory.Region(os.dup(shared.fileno()), private=True)
     private.lend(100)[:] = 1

@@ -22,7 +22,8 @@ from samestep.torch.entries import Entry, Form
 from samestep.torch.one_copy import OneCopy, Place, lay_out
 from samestep.torch.pieces import whole_share
 from samestep.transport.memory import Region, region_of
-from samestep.worker.machine_memory import MachineMemory, is_supported
+from samestep.transport.writes import can_tell_writes
+from samestep.worker.machine_memory import MachineMemory
 from samestep.worker.session import Session
 
 # Attaching costs more than an update does. So while the program keeps writing to a parameter, the
@@ -101,7 +102,7 @@ class Sharing:
         *,
         wanting: bool = True,
     ) -> _Note:
-        forms = [entry.form for entry in entries] if is_supported() else []
+        forms = [entry.form for entry in entries] if can_tell_writes() else []
         if forms != self._forms:
             self._forms, self._places, self._layout = forms, lay_out(forms), _digest(forms)
             self.copy, self._tries = None, {}
@@ -144,11 +145,12 @@ class Sharing:
         brought = None
         if self.index == (have.index(True) if any(have) else 0):
             if self.copy is None:
-                self.copy = OneCopy(self._places, MachineMemory.create(self._places[-1].span.stop))
+                region = Region.unreserved(self._places[-1].span.stop)
+                self.copy = OneCopy(self._places, MachineMemory(region))
             brought = self.copy.memory.shared
         _, given = self._link.meet(Meet(), brought)
-        if self.copy is None and given is not None and (region := region_of(given)):
-            self.copy = OneCopy(self._places, MachineMemory(Region(os.dup(region.fileno()))))
+        if self.copy is None and given is not None and (lent := region_of(given)):
+            self.copy = OneCopy(self._places, MachineMemory(Region(os.dup(lent.fileno()))))
 
 
 def _same(values: list[object]) -> bool:

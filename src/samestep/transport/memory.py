@@ -19,6 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samestep.transport.linux import memfd_create
+from samestep.transport.writes import Writes, can_tell_writes
 
 Bytes = NDArray[np.uint8]
 
@@ -28,16 +29,16 @@ MIN_SHARED_BYTES = 8 << 10
 _MAP_FIXED = 0x10
 _MREMAP_MAYMOVE_FIXED_DONTUNMAP = 1 | 2 | 4
 _TABLE_BYTES = 2 << 20  # One page table maps this much, and an aligned one moves whole.
+_MADV_COLLAPSE = 25  # From Linux 6.1, even where shared memory has no huge pages by default.
 _FAILED = ctypes.c_void_p(-1).value
 _IDLE_STEPS = 16
-# The top bits of a page's entry are: present, swapped, and backed by the file.
-_UNWRITTEN_FLAGS = bytes(flags for flags in range(256) if flags >> 5 not in (0b100, 0b010))
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _pointer, _size, _int = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
 _libc.mmap.argtypes = [_pointer, _size, _int, _int, _int, ctypes.c_long]
 _libc.mremap.argtypes = [_pointer, _size, _size, _int, _pointer]
 _libc.munmap.argtypes = [_pointer, _size]
+_libc.madvise.argtypes = [_pointer, _size, _int]
 _libc.mmap.restype = _libc.mremap.restype = _pointer
 _ids = count(1)
 
@@ -46,15 +47,6 @@ def raise_descriptor_limit() -> None:
     """Each region and link holds a descriptor, and the usual soft limit is only 1024."""
     hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
-
-
-@cache
-def _page_map() -> int | None:
-    """None where the kernel does not tell which pages were written to, as under gVisor."""
-    try:
-        return os.open("/proc/self/pagemap", os.O_RDONLY)
-    except OSError:
-        return None
 
 
 def _mmap(address: int | None, size: int, flags: int, descriptor: int) -> int:
@@ -104,20 +96,41 @@ class Region:
         self.id = next(_ids)
         self.size = os.fstat(descriptor).st_size
         self._descriptor = descriptor
-        self._faults = -1
+        self._writes = Writes()
         weakref.finalize(self, os.close, descriptor).atexit = False
         self.addresses = _Addresses(self.size)
         self._map(self.addresses, mmap.MAP_PRIVATE if private else mmap.MAP_SHARED)
 
     @classmethod
-    def create(cls, size: int) -> "Region":
+    def create(cls, size: int, *, huge: bool = False) -> "Region":
+        region = cls.unreserved(size)
+        region.reserve(0, region.size, huge=huge)  # Or the first write may crash.
+        return region
+
+    @classmethod
+    def unreserved(cls, size: int) -> "Region":
+        """It has no pages yet, so several processes can `reserve` them side by side."""
         descriptor = memfd_create("samestep")
-        try:
-            os.posix_fallocate(descriptor, 0, _whole_pages(size))  # Or the first write may crash.
-        except OSError as error:
-            os.close(descriptor)
-            raise MemoryError(f"cannot get {size} bytes of shared memory: {error}") from None
+        os.ftruncate(descriptor, _whole_pages(size))
         return cls(descriptor)
+
+    def reserve(self, start: int, stop: int, *, huge: bool) -> None:
+        """Gets the memory for these bytes. With `huge`, in huge pages where Linux can give them.
+
+        Those are quicker to write to and to look up. But a virtual machine may take several times
+        as long to get them, so they suit memory that is used again and again.
+        """
+        first = start - start % _TABLE_BYTES
+        last = min(stop + -stop % _TABLE_BYTES, self.size - self.size % _TABLE_BYTES)
+        try:
+            if huge and first < last:
+                for offset in range(first, last, _TABLE_BYTES):  # An empty one is not collapsed.
+                    os.posix_fallocate(self._descriptor, offset, mmap.PAGESIZE)
+                _libc.madvise(self.addresses.start + first, last - first, _MADV_COLLAPSE)
+            os.posix_fallocate(self._descriptor, start, stop - start)
+        except OSError as error:
+            size = stop - start
+            raise MemoryError(f"cannot get {size} bytes of shared memory: {error}") from None
 
     def fileno(self) -> int:
         return self._descriptor
@@ -141,20 +154,22 @@ class Region:
 
     def forget_writes(self) -> None:
         """Makes a private mapping show the shared contents again, if it was written to."""
-        if (page_map := _page_map()) is None or self._was_written(page_map):
+        if not can_tell_writes() or 1 in self._writes.pages(self.addresses.start, self.size):
             self._map(self.addresses, mmap.MAP_PRIVATE)
-
-    def _was_written(self, page_map: int) -> bool:
-        usage = resource.getrusage(resource.RUSAGE_SELF)
-        faults, self._faults = self._faults, usage.ru_minflt + usage.ru_majflt
-        if faults == self._faults:  # The first write to a page would have been one.
-            return False
-        first, pages = self.addresses.start // mmap.PAGESIZE, self.size // mmap.PAGESIZE
-        flags = os.pread(page_map, pages * 8, first * 8)[7::8]
-        return bool(flags.translate(None, _UNWRITTEN_FLAGS))
 
     def _map(self, addresses: _Addresses, flags: int) -> None:
         _mmap(addresses.start, self.size, flags | _MAP_FIXED, self._descriptor)
+
+
+@cache
+def huge_pages_work() -> bool:
+    """Some kernels before 6.11 report every huge page of a private mapping as written to."""
+    if not can_tell_writes():
+        return False
+    shared = Region.create(_TABLE_BYTES, huge=True)
+    private = Region(os.dup(shared.fileno()), private=True)
+    private.lend(1).sum()  # Reading it maps it.
+    return 1 not in Writes().pages(private.addresses.start, private.size)
 
 
 def region_of(array: Bytes) -> Region | None:
@@ -197,7 +212,7 @@ class Pool:
         with self._lock:
             free = self._free.setdefault(_whole_pages(size), deque())
             used = free.pop()[1] if free else None
-        region = used or Region.create(size)
+        region = used or Region.create(size, huge=size >= _TABLE_BYTES and huge_pages_work())
         return region.lend(size, Lease(lambda: free.append((self._step, region))))
 
     def age(self) -> None:
