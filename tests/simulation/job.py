@@ -111,7 +111,7 @@ class JobFaults(Faults):
     TRIGGERS = (
         *("Append", "Stored", "Chunk", "Vote", "Standing", "Briefing", "Fetch", "Piece"),
         *("Joined", "Admit", "Go", "Result", "Done", "Committed", "Donate", "Donation"),
-        *("Began", "Leaving", "Left"),
+        *("Began", "Leaving", "Left", "Meet", "Met"),
     )
 
     def __init__(self, job, budget):
@@ -252,11 +252,12 @@ def simulate(world):
         job.unseeded = random.random() < 0.3 and not job.start.settings.stateless
         job.splits_grad = random.random() < 0.3
         job.start = replace(job.start, balance=bool(job.slots) and random.random() < 0.5)
-        random.choice(list(job.homes.values())).slowness = random.choice([1, 1, 2])
+        random.choice(list(job.homes.values())).slowness = random.choice([1, 2, 3])
         job.habits = program.Habits(
             period=random.choice([1, 1, 4]),
             breaks_at=random.choice([None, None, 1, 4, 5]),
             names_at=random.choice([None, 1, 4]),
+            shares_update=random.random() < 0.3,
             knows_rank=random.random() < 0.1,
             forgets=random.choice([""] * 8 + ["compute", "update"]),
         )

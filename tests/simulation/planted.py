@@ -70,6 +70,7 @@ JOB_BUGS = {
     "an idle machine gets no listing": (Packs.add, "ring.idle", "()"),
     "one group's difference takes all packs apart": (Packs._compare, "pack.series == series", "1"),
     "unchecked drift": (Tally._merge, "_differing(ours.state, theirs.state)", "None"),
+    "a torn update is kept": (Crew.replace, "if torn else", "if False else"),
     "an unchecked proof": (Tally._merge, "_differing(ours.work, theirs.work)", "None"),
     "a resume at the cursor": (History._note_state, "provable = self.last_run", "provable = step"),
     "an unchecked update": (

@@ -44,6 +44,7 @@ class Habits:
     period: int = 1  # The steps between checks of its state.
     breaks_at: int | None = None  # It leaves its loop on the way to this step,
     names_at: int | None = None  # and asks for a checkpoint of this one. Both unless `replayed`.
+    shares_update: bool = False  # A machine's workers each write a share of its one state.
     knows_rank: bool = False  # It computes other bits when it stands in for another rank.
     forgets: str = ""  # A restored worker's "compute" or "update" gives other bits.
 

@@ -28,6 +28,7 @@ class Agent(Process):
         self.network, self.workers, self.disk = self, self, Disk(self)
         self.machine = Machine(next(job.ids), home.address, home.workers, home.address)
         self.crew = {}
+        self.written = {}  # By step, the shares of the update that its workers have written.
         self.data = DataPath(self)
         self.member = Member(self, self.machine, job.policy)
         job.addresses_by_id[self.machine.id] = self.address

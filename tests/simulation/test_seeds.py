@@ -24,7 +24,7 @@ MUST_HAPPEN = {
         *("uneven shares", "Break", "named checkpoint", "failure in a pass", "failed proof"),
         *("trial of LAST_RANK", "trial of FROM_ORIGIN", "proof before a witness"),
         *("packed keys of a group", "keys taken out of a group's packs", "a pack for an idle rank"),
-        *("claim", "uneven counts", "slow machine swapped"),
+        *("claim", "uneven counts", "slow machine swapped", "shared update"),
     },
 }
 _QUICKLY_FOUND = {

@@ -6,6 +6,7 @@ import numpy as np
 
 from samestep.core import packing, tree
 from samestep.core.arithmetic import checksum
+from samestep.core.meeting import Meet, Met
 from samestep.core.messages import Findings, Task
 from samestep.core.worker_messages import (
     Admit,
@@ -45,6 +46,9 @@ class Worker(Process):
         self._work(self.world.duration(0.3), self._say, Joined(self.job.start))
 
     def hear(self, message, data):
+        if isinstance(message, Met):  # All else waits until the update is over.
+            self._met(message)
+            return
         self._inbox.append((message, data))
         self._listen()
 
@@ -99,7 +103,30 @@ class Worker(Process):
                         self.state = self.state + 1
                     fresh = not self.go.assignment.pass_done
                     self.step, self.go = self.step + 1, None
-                    self._work(self.world.duration(0.01), self._end_pass, fresh)
+                    self._begin_pass(fresh)
+
+    def _begin_pass(self, fresh):
+        self._fresh, self._busy = fresh, True
+        if self.job.habits.shares_update:
+            self._say(Meet(writing=True))
+        else:
+            self._work(self.world.duration(0.01), self._end_pass, fresh)
+
+    def _met(self, met):
+        written = self.agent.written.setdefault(self.step, set())
+
+        def wrote():
+            written.add(met.index)
+            self._say(Meet())
+
+        if met.writing:
+            self.world.events["shared update"] += 1
+            self._shares = len(met.notes)
+            written.discard(met.index)  # A replay writes the same step again.
+            self.after(self.world.duration(0.03), wrote)
+        else:
+            require(written >= set(range(self._shares)), f"{self.address} kept a torn state")
+            self._work(self.world.duration(0.01), self._end_pass, self._fresh)
 
     def _end_pass(self, fresh):
         habits = self.job.habits
