@@ -59,13 +59,6 @@ def mpi(name: str, workers: int, in_place: bool, options: Options) -> list[str]:
     return [*launcher, *program, *options.arguments()]
 
 
-def torchrun(options: Options, workers: int) -> list[str]:
-    launcher = [sys.executable, "-m", "torch.distributed.run", f"--nproc-per-node={workers}"]
-    meeting = ["--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1"]
-    program = [str(HERE / "torchrun_worker.py"), *options.arguments()]
-    return [*launcher, *meeting, "--max-restarts=1000", *program]
-
-
 def environment() -> dict[str, str]:
     return os.environ | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 

@@ -28,6 +28,7 @@ from samestep.transport.memory import Bytes, Pool
 
 # Sixteen use up the memory's bandwidth. On a large machine each is confined to its own cores.
 _ADDERS = min(len(CORES), max(len(CORES) // 2, 8), 16)
+_SAMPLE_BYTES = 4 << 20  # Less than this says little about a link, since buffers can hold it.
 
 
 class News(IntEnum):
@@ -69,7 +70,8 @@ class ThreadedDataPath:
         self._engine = _data_path.new_engine(bell, THREADS, self._packer)
         self.stripes = Stripes(loop, self._engine, secret, timeout_s, self._unreachable)
         self._tables: WeakKeyDictionary[Plan, tuple[Spans, Tables]] = WeakKeyDictionary()
-        self._adders = self._moves = 0
+        self._adders = self._moves = self._sent_bytes = 0
+        self._blocked_s = 0.0
         loop.add_reader(bell, self._read_news)
 
     def connect(self, listener: Listener) -> None:
@@ -85,7 +87,7 @@ class ThreadedDataPath:
     def move_to(self, view: int, step: int) -> None:
         self._pool.age()
         _data_path.move_to(self._engine, view, step)
-        self._packer.review(*_data_path.counters(self._engine)[1:])
+        self._measure_links()
         if news := _data_path.news(self._engine):  # This frees what has just been cancelled.
             self._loop.call_soon(self._tell, news)
 
@@ -135,6 +137,14 @@ class ThreadedDataPath:
         while self._adders < _ADDERS:
             threading.Thread(target=self._add, args=[self._adders], daemon=True).start()
             self._adders += 1
+
+    def _measure_links(self) -> None:
+        _, sent_bytes, blocked_s = _data_path.counters(self._engine)
+        if sent_bytes - self._sent_bytes >= _SAMPLE_BYTES:
+            wire_s_a_byte = (blocked_s - self._blocked_s) / (sent_bytes - self._sent_bytes)
+            self._sent_bytes, self._blocked_s = sent_bytes, blocked_s
+            self._packer.review(wire_s_a_byte)
+            self.stripes.review(wire_s_a_byte)
 
     def _add(self, index: int) -> None:
         confine(0, index, _ADDERS)

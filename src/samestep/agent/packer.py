@@ -7,6 +7,7 @@ unpacking. Each machine decides for itself whether it packs what it sends.
 """
 
 import sys
+import threading
 import time
 from contextlib import suppress
 
@@ -17,33 +18,30 @@ if sys.version_info >= (3, 14):
 else:
     from backports import zstd
 
-_SAMPLE_BYTES = 4 << 20  # Less than this says little about a link, since buffers can hold it.
 _MOST_RATIO = 0.95
-_WIRE_OVER_CPU = 3  # Unpacking takes time too, and the workers need the cores.
+_FASTEST_LINK = 150e6  # Bytes a second. Beyond it, the cores are worth more than the bytes saved.
+_WIRE_OVER_CPU = 1.5  # One core must keep up with the link, and unpacking takes time too.
 _RETRY_SAMPLES = 64
+_GUESSED_CPU_S_A_BYTE = 2e-9
 _Option = zstd.CompressionParameter
-# Planes have few repeats, so the search for them is made as short as it can be.
+# Planes have few repeats. Hardly looking for them doubles the speed, and costs 2% of the size.
 _OPTIONS: dict[int, int] = {_Option.compression_level: 1, _Option.hash_log: 6, _Option.min_match: 7}
 
 
 def pack(data: memoryview) -> bytes:
     """The length must be a multiple of four."""
-    words = np.frombuffer(data, np.uint32)
-    turned = words << 1 | words >> 31  # A float32's exponent now fills the top byte.
-    coder = zstd.ZstdCompressor(options=_OPTIONS)
-    planes = ((turned >> shift).astype(np.uint8) for shift in (0, 8, 16, 24))
+    words, coder = np.frombuffer(data, np.uint32), zstd.ZstdCompressor(options=_OPTIONS)
+    planes = ((words >> shift).astype(np.uint8) for shift in (24, 16, 8, 0))
     blocks = [coder.compress(plane.data, coder.FLUSH_BLOCK) for plane in planes]
     return b"".join([*blocks, coder.flush()])
 
 
 def unpack(packed: memoryview, out: memoryview) -> None:
     plain = zstd.ZstdDecompressor().decompress(packed, len(out))
-    planes = np.frombuffer(plain, np.uint8).reshape(4, -1)
-    turned = planes[3].astype(np.uint32)
-    for plane in planes[2::-1]:
-        turned <<= 8
-        turned |= plane
-    np.bitwise_or(turned >> 1, turned << 31, out=np.frombuffer(out, np.uint32))
+    words = np.frombuffer(out, np.uint32)
+    for plane in np.frombuffer(plain, np.uint8).reshape(4, -1):
+        words <<= 8  # Four shifts push out whatever was there.
+        words |= plane
 
 
 class Packer:
@@ -51,28 +49,26 @@ class Packer:
 
     def __init__(self) -> None:
         self.on = False
-        self._cpu_s_a_byte = 1.5e-9  # A guess, until something has been packed.
+        self._cpu_s_a_byte = _GUESSED_CPU_S_A_BYTE
         self._packed: list[tuple[int, int, float]] = []  # Bytes before and after, and CPU seconds.
-        self._sent_bytes, self._blocked_s = 0, 0.0
         self._pause = 0
+        # Threads that take turns do not spend their time passing the interpreter's lock around.
+        self._turn = threading.Lock()
 
     def pack(self, data: memoryview) -> bytes:
         """The result is used only if it is shorter than `data`."""
-        began = time.thread_time()
-        packed = bytes(data) if len(data) % 4 else pack(data)
-        self._packed.append((len(data), len(packed), time.thread_time() - began))
+        with self._turn:
+            began = time.thread_time()
+            packed = bytes(data) if len(data) % 4 else pack(data)
+            self._packed.append((len(data), len(packed), time.thread_time() - began))
         return packed
 
     def unpack(self, packed: memoryview, out: memoryview) -> None:
-        with suppress(zstd.ZstdError, ValueError):  # The checksum will show that it is damaged.
+        with self._turn, suppress(zstd.ZstdError, ValueError):  # The checksum will show damage.
             unpack(packed, out)
 
-    def review(self, sent_bytes: int, blocked_s: float) -> None:
-        """Takes running totals: the bytes sent, and the time during which a socket was full."""
-        if sent_bytes - self._sent_bytes < _SAMPLE_BYTES:
-            return
-        wire_s_a_byte = (blocked_s - self._blocked_s) / (sent_bytes - self._sent_bytes)
-        self._sent_bytes, self._blocked_s = sent_bytes, blocked_s
+    def review(self, wire_s_a_byte: float) -> None:
+        """Takes how long the links have lately needed for each byte that was sent."""
         packed, self._packed = self._packed, []
         before, after, cpu_s = map(sum, zip((0, 0, 0.0), *packed, strict=True))
         self._pause = max(self._pause - 1, 0)
@@ -80,4 +76,7 @@ class Packer:
             self._cpu_s_a_byte = cpu_s / before
             if after > _MOST_RATIO * before:
                 self._pause = _RETRY_SAMPLES  # The data may be of another kind by then.
-        self.on = not self._pause and wire_s_a_byte > _WIRE_OVER_CPU * self._cpu_s_a_byte
+        else:  # A busy spell must not keep packing off for ever.
+            self._cpu_s_a_byte += (_GUESSED_CPU_S_A_BYTE - self._cpu_s_a_byte) / 8
+        worthwhile = max(1 / _FASTEST_LINK, _WIRE_OVER_CPU * self._cpu_s_a_byte)
+        self.on = not self._pause and wire_s_a_byte > worthwhile

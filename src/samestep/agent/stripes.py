@@ -2,7 +2,8 @@
 
 With few peers every thread has a stripe to each, and a chunk stays on one thread from its first
 byte to its last. With many there is one stripe to each, and the threads share the peers out. All
-stripes share one budget of unacknowledged bytes, so that many senders cannot flood one receiver.
+peers share one budget of unacknowledged bytes, so that many senders cannot flood one receiver.
+Each further stripe adds to that budget, and so they are used only on links that prove fast.
 """
 
 import os
@@ -24,6 +25,7 @@ from samestep.transport.tcp import Endpoint, limit_in_flight
 THREADS = min(len(CORES), 8)
 _MOST_STRIPES = 8
 _MOST_LINKS = 32  # There are several stripes to each peer only while they add up to no more.
+_FAST, _SLOW = 400e6, 200e6  # Bytes a second. Between them, the stripes in use stay as they are.
 _IN_FLIGHT_BYTES = 4 << 20  # Enough for 4 GB/s at a round trip of a millisecond.
 _LEAST_SHARE_BYTES = 128 << 10
 
@@ -40,6 +42,7 @@ class Stripes:
         unreachable: Callable[[Machine, str], None],
     ) -> None:
         self.count = 1  # How many go to each peer.
+        self._fast = False
         self._engine, self._unreachable = engine, unreachable
         self._endpoint = Endpoint(
             loop, secret, Greeting, self._answered, self._unanswered, timeout_s=timeout_s
@@ -64,13 +67,18 @@ class Stripes:
         links = max(team_size(machines) - 1, 1)
         self._share_bytes = max(_IN_FLIGHT_BYTES // links, _LEAST_SHARE_BYTES)
 
+    def review(self, wire_s_a_byte: float) -> None:
+        """Takes how long the links have lately needed for each byte that was sent."""
+        self._fast = wire_s_a_byte * (_SLOW if self._fast else _FAST) < 1
+
     def sender(self, machine: Machine, stripe: int) -> "_data_path.Sender":
         """It can be used at once. The connection is made and authenticated in the background."""
+        stripe, stripes = (stripe, self.count) if self._fast else (0, 1)
         if (machine.id, stripe) not in self._senders:
-            number, thread = next(self._numbers), self._deal(stripe, self.count, incoming=False)
+            number, thread = next(self._numbers), self._deal(stripe, stripes, incoming=False)
             sender = _data_path.new_sender(self._engine, thread, number)
             link = self._endpoint.dial(machine.address)
-            link.send(Greeting(machine.id, (stripe, self.count)))
+            link.send(Greeting(machine.id, (stripe, stripes)))
             limit_in_flight(link, self._share_bytes)
             self._senders[machine.id, stripe], self._machines[number] = sender, machine
             self._dialling[link] = number, sender
