@@ -38,9 +38,8 @@ for name, vector in {"one machine": machines[0], "all eight": sum(machines)}.ite
     for way, size_of in WAYS.items():
         began = time.thread_time()
         ratio = sum(map(size_of, chunks)) / chunks.nbytes
-        print(
-            f"{name}, {way}: {ratio:.3f}, {chunks.nbytes / (time.thread_time() - began) / 1e9:.2f} GB/s"
-        )
+        speed = chunks.nbytes / (time.thread_time() - began) / 1e9
+        print(f"{name}, {way}: {ratio:.3f}, {speed:.2f} GB/s")
     packed, out = [pack(chunk.data.cast("B")) for chunk in chunks], np.empty(1 << 18, np.uint8)
     began = time.thread_time()
     for each in packed:

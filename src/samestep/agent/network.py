@@ -127,11 +127,8 @@ class TcpNetwork:
     def _greet(self, link: Link, greeting: Greeting) -> None:
         if greeting.stripe is None:
             self._greeted.add(link)
-            return
-        link.send(greeting)
-        link.flush()
-        if not link.closed:
-            self._stripes.accept(link.detach(), *greeting.stripe)
+        else:
+            self._stripes.accept(link, greeting, *greeting.stripe)
 
     def _closed(self, link: Link, reason: str) -> None:
         self._greeted.discard(link)

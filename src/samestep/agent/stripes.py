@@ -7,7 +7,6 @@ Each further stripe adds to that budget, and so they are used only on links that
 """
 
 import os
-import socket
 import threading
 from asyncio import AbstractEventLoop
 from collections import Counter
@@ -84,10 +83,13 @@ class Stripes:
             self._dialling[link] = number, sender
         return self._senders[machine.id, stripe]
 
-    def accept(self, sock: socket.socket, stripe: int, stripes: int) -> None:
-        """Takes over an incoming connection, whose other end has proved itself."""
-        thread = self._deal(stripe, stripes, incoming=True)
-        _data_path.add_receiver(self._engine, thread, sock.detach())
+    def accept(self, link: Link, greeting: Greeting, stripe: int, stripes: int) -> None:
+        """Answers a peer that has proved itself, and gives its connection to a thread."""
+        link.send(greeting)
+        link.flush()
+        if not link.closed:
+            thread = self._deal(stripe, stripes, incoming=True)
+            _data_path.add_receiver(self._engine, thread, link.detach())
 
     def lost(self, number: int, error: int) -> None:
         if machine := self._machines.get(number):
@@ -104,7 +106,7 @@ class Stripes:
         return thread
 
     def _answered(self, link: Link, _greeting: Greeting, _payload: memoryview | None) -> None:
-        _data_path.connect_sender(self._dialling.pop(link)[1], link.detach().detach())
+        _data_path.connect_sender(self._dialling.pop(link)[1], link.detach())
 
     def _unanswered(self, link: Link, reason: str) -> None:
         if link in self._dialling:

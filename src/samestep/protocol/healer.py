@@ -98,8 +98,12 @@ class Healer:
                 self._takers.pop()(state)
             self._changed("")
 
-        self.loading = True
-        self._port.compute(lambda: checksum(state), hashed)
+        view = self._view
+        if self._step == view.start and (view.needy or view.state_digest is not None):
+            self.loading = True
+            self._port.compute(lambda: checksum(state), hashed)
+        else:  # No machine will fetch it, and there is nothing to compare it with.
+            hashed(0)
 
     def serve(self, fetch: Fetch) -> None:
         def send(state: Bytes) -> None:

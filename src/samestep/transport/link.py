@@ -129,11 +129,11 @@ class Link:
             while self.descriptors:
                 socket.close(self.descriptors.pop())
 
-    def detach(self) -> socket.socket:
-        """Ends the link, and gives up its socket. No frame may be half read or half written."""
-        sock = self.socket.dup()
+    def detach(self) -> int:
+        """Ends the link, and gives up its descriptor. No frame may be half read or written."""
+        descriptor = socket.dup(self._fd)
         self.close()
-        return sock
+        return descriptor
 
     def fail(self, reason: str) -> None:
         """Closes the link. `on_close` runs later, so that no sender is ever re-entered."""
