@@ -79,7 +79,6 @@ class OneCopy:
 
     def fill(self, index: int, entry: Entry) -> None:
         """Writes this worker's values to the machine's copy. No worker may be attached to it."""
-        self.memory.reserve(self._places[index].span)
         for key, tensor in entry.tensors.items():
             self._places[index].shaped(self.memory.shared, key).copy_(tensor.detach())
 

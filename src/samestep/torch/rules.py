@@ -5,6 +5,7 @@ the whole tensor's bits if each element's update depends on that element alone, 
 at multiples of `CUT` elements, so that the same elements fall to each kernel's scalar tail.
 """
 
+import inspect
 import sys
 from collections import defaultdict
 from typing import Any
@@ -59,10 +60,11 @@ class Rule:
         self._group = self._optimizer.param_groups[0]
         own = [_plain(group.get(key)) for key in self._group if key != "params"]
         self.settings = kind.__name__, own
-        self._group.update(group, params=[sample])
-        self._optimizer.step()
-        self.first_state: State = self._optimizer.state.get(sample, {})
+        self._group.update(group)
+        self._step = inspect.unwrap(kind.step)  # Without the profiler's marks, which take time.
+        self.first_state: State = {}
         """What a first update leaves, for a tensor of two elements."""
+        self.apply({sample: self.first_state})
         self.keys = tuple(key for key in self.first_state if key != STEP)
         """Those of the state's tensors that have the parameter's shape."""
 
@@ -81,11 +83,12 @@ class Rule:
             and all(_form(state[key]) == own for key in self.keys)
         )
 
+    @torch.no_grad()
     def apply(self, pieces: dict[Tensor, State]) -> None:
         """Updates the pieces from their `.grad`. An empty state is filled with new tensors."""
         self._group["params"] = list(pieces)
         self._optimizer.state = defaultdict(dict, pieces)
-        self._optimizer.step()
+        self._step(self._optimizer)
 
 
 def _form(value: Any) -> object:

@@ -151,6 +151,10 @@ class Sharing:
         _, given = self._link.meet(Meet(), brought)
         if self.copy is None and given is not None and (lent := region_of(given)):
             self.copy = OneCopy(self._places, MachineMemory(Region(os.dup(lent.fileno()))))
+        if not any(have):
+            if self.copy is not None:
+                self.copy.memory.reserve(self.index, self.count)
+            self._link.meet(Meet())  # Pages that were being written to could not be made huge.
 
 
 def _same(values: list[object]) -> bool:

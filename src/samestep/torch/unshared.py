@@ -68,9 +68,9 @@ class _Placeholder(Tensor):
         placeholder = next(each for each in values if isinstance(each, _Placeholder))
         raise UsageError(
             f"the loop uses the gradient of {_name(placeholder.leaf())}, which is not in the model "
-            "that `backward` was given, nor trained by an optimizer in the job's state. So the "
+            "that the loop was given, nor trained by an optimizer in the job's state. So the "
             "ranks have not added up its gradients. Put both it and its optimizer in the state, "
-            "or pass `backward` a torch.nn.ModuleDict that holds it and the model"
+            "or give the loop a torch.nn.ModuleDict that holds it and the model"
         )
 
 

@@ -21,7 +21,7 @@ from samestep.torch.pieces import cut_share, whole_share
 from samestep.torch.rules import STEP, Rule, State, is_elementwise
 from samestep.torch.sharing import Sharing
 
-_PIECE = 1 << 17  # In elements. Smaller ones cost more in calls than they gain from the cache.
+_PIECE = 1 << 18  # In elements. Smaller ones cost more in calls than they gain from the cache.
 
 
 class Update:
@@ -122,7 +122,7 @@ class Update:
         for index, part in pieces:
             rule = shared[index].rule
             assert rule is not None
-            if part.stop - part.start < _PIECE // 16:
+            if part.stop - part.start < _PIECE // 32:
                 small[rule, not shared[index].state].append((index, part))
             else:
                 self._apply(copy, shared, rule, [(index, part)])

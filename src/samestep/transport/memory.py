@@ -28,7 +28,7 @@ MIN_SHARED_BYTES = 8 << 10
 
 _MAP_FIXED = 0x10
 _MREMAP_MAYMOVE_FIXED_DONTUNMAP = 1 | 2 | 4
-_TABLE_BYTES = 2 << 20  # One page table maps this much, and an aligned one moves whole.
+HUGE_PAGE_BYTES = 2 << 20  # One page table maps this much, and an aligned one moves whole.
 _MADV_COLLAPSE = 25  # From Linux 6.1, even where shared memory has no huge pages by default.
 _FAILED = ctypes.c_void_p(-1).value
 _IDLE_STEPS = 16
@@ -61,7 +61,7 @@ class _Addresses:
     """A reserved run of addresses. It stays mapped while any array looks at it."""
 
     def __init__(self, size: int) -> None:
-        slack = _TABLE_BYTES if size >= _TABLE_BYTES else 0
+        slack = HUGE_PAGE_BYTES if size >= HUGE_PAGE_BYTES else 0
         first = _mmap(None, size + slack, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1)
         self.start = first + (-first % slack if slack else 0)
         weakref.finalize(self, _libc.munmap, first, size + slack).atexit = False
@@ -120,11 +120,10 @@ class Region:
         Those are quicker to write to and to look up. But a virtual machine may take several times
         as long to get them, so they suit memory that is used again and again.
         """
-        first = start - start % _TABLE_BYTES
-        last = min(stop + -stop % _TABLE_BYTES, self.size - self.size % _TABLE_BYTES)
+        first, last = start + -start % HUGE_PAGE_BYTES, stop - stop % HUGE_PAGE_BYTES
         try:
             if huge and first < last:
-                for offset in range(first, last, _TABLE_BYTES):  # An empty one is not collapsed.
+                for offset in range(first, last, HUGE_PAGE_BYTES):  # An empty one stays so.
                     os.posix_fallocate(self._descriptor, offset, mmap.PAGESIZE)
                 _libc.madvise(self.addresses.start + first, last - first, _MADV_COLLAPSE)
             os.posix_fallocate(self._descriptor, start, stop - start)
@@ -166,7 +165,7 @@ def huge_pages_work() -> bool:
     """Some kernels before 6.11 report every huge page of a private mapping as written to."""
     if not can_tell_writes():
         return False
-    shared = Region.create(_TABLE_BYTES, huge=True)
+    shared = Region.create(HUGE_PAGE_BYTES, huge=True)
     private = Region(os.dup(shared.fileno()), private=True)
     private.lend(1).sum()  # Reading it maps it.
     return 1 not in Writes().pages(private.addresses.start, private.size)
@@ -212,7 +211,7 @@ class Pool:
         with self._lock:
             free = self._free.setdefault(_whole_pages(size), deque())
             used = free.pop()[1] if free else None
-        region = used or Region.create(size, huge=size >= _TABLE_BYTES and huge_pages_work())
+        region = used or Region.create(size, huge=size >= HUGE_PAGE_BYTES and huge_pages_work())
         return region.lend(size, Lease(lambda: free.append((self._step, region))))
 
     def age(self) -> None:

@@ -9,7 +9,8 @@ import mmap
 
 import numpy as np
 
-from samestep.transport.memory import Region, huge_pages_work
+from samestep.core.tree import cut
+from samestep.transport.memory import HUGE_PAGE_BYTES, Region, huge_pages_work
 from samestep.transport.writes import Writes
 
 
@@ -21,8 +22,12 @@ class MachineMemory:
         """That of `private`."""
         self._region, self._writes = region, Writes()
 
-    def reserve(self, span: range) -> None:
-        self._region.reserve(span.start, span.stop, huge=huge_pages_work())
+    def reserve(self, index: int, count: int) -> None:
+        """Gets the pages of one worker's share. It takes seconds for a large model."""
+        size = self._region.size
+        if own := cut(-(-size // HUGE_PAGE_BYTES), count, index):
+            start, stop = own.start * HUGE_PAGE_BYTES, min(own.stop * HUGE_PAGE_BYTES, size)
+            self._region.reserve(start, stop, huge=huge_pages_work())
 
     def written(self, spans: list[range]) -> list[bool]:
         """Whether each span has a private page. None of them may have had one at the last call."""
