@@ -56,6 +56,6 @@ def test_a_machine_has_a_subtree_for_each_binary_digit_at_most(counts):
 
 
 def test_slots_move_only_where_the_extra_vectors_pay():
-    slot_s = np.array([1.0] * 7 + [2.0])
-    assert sorted(best_counts(slot_s, 0.5, 64).tolist()) == [4, 8, 8, 8, 9, 9, 9, 9]
-    assert {count.bit_count() for count in best_counts(slot_s, 20.0, 64).tolist()} == {1}
+    costs = np.array([1.0] * 7 + [2.0]), np.ones(8, int)
+    assert sorted(best_counts(*costs, 0.5, 64).tolist()) == [4, 8, 8, 8, 9, 9, 9, 9]
+    assert {count.bit_count() for count in best_counts(*costs, 20.0, 64).tolist()} == {1}
