@@ -81,6 +81,9 @@ So a buffer under 2 MiB is copied. A step of one 1 MiB buffer is no slower for i
 In the simulator, slots now and then call in an order of their own, and differently in a retry.
 It catches the planted bug in which machines never compare their packs.
 
+Groups, idle ranks and slots that call in different orders came later, in
+[keys-in-any-order.md](keys-in-any-order.md).
+
 ## What is left
 
 The goal allows 2.3 ms for 300 keys. On an idle core, one worker's loop over them takes 4.2 ms:
