@@ -88,12 +88,24 @@ that we had weakened, and that the independent check made us restore, showed it.
 
 ## What no proof sees
 
-A variable outside `state` that acts later is reset on all ranks alike by a resume. We considered
-hashing the variables of the loop's frame, and comparing them after the replay. Nearly every real
-program would be flagged, for a timer or a running loss, so it could not stop anything. Replaying
-short jobs from step 0 would have hidden the fault until the job was long. Neither was built.
+A variable outside `state` that acts later is reset on all ranks alike by a resume. We first wrote
+that down as a limit. An independent trial then showed how ordinary it is: with one worker, 13 of 37
+mistaken NumPy programs ended with exit 0 and another result, among them a patience counter,
+`best = inf`, `islice` and `enumerate`.
 
-The most ordinary programs of this kind keep an average of the weights, or the best weights, and
-export them after the loop. Those can be told apart: the variable is bound before the loop, is read
-after it, and holds arrays shaped like the state's. `worker/model_copies.py` stops them. A patience
-counter that meets a resume before it meets a live replacement is still missed.
+| Option | Outcome |
+| --- | --- |
+| Hash every variable of the loop's frame, and compare after the replay | Nearly every real program is flagged, for a timer or a running loss |
+| Save and restore those variables | They differ by rank, and `enumerate`'s count cannot be set |
+| Replay every short job from step 0 | It hides the fault until the job is long |
+| Read the bytecode for copies of the model that are used after the loop | Built first. It stopped averages and best weights, but could not tell a decision from logging |
+| Read the loop's source for what decides anything, and watch which of those change | Kept |
+
+The analysis is an estimate, so its answers only stop a job in the one precise case, a copy of the
+model. Otherwise they cost time: the variable is named at once, and a young job resumes from its
+first step, which is right by construction. A long job only says what it lost, since a wrong guess
+must not cost days.
+
+Still missed: a variable that only a called function touches, rank 0's own `best` after a live
+replacement, an edited configuration file whose value acts later, and a generator that one slot
+draws from now and then.

@@ -5,11 +5,11 @@ import pytest
 from .small_jobs import result, run, status, write
 
 slow = pytest.mark.slow
-HIDDEN = {
+HIDDEN = {  # In places where reading the loop's source cannot find it.
     "in the compute": {
         "before": """
-            rng = np.random.default_rng(0)
-            gradient = lambda part: {"g": np.ones(2) * rng.random()}
+            draw = np.random.default_rng(0).random
+            gradient = lambda part: {"g": np.ones(2) * draw()}
         """,
         "loop": "",
     },
@@ -20,7 +20,10 @@ HIDDEN = {
         """,
         "loop": "",
     },
-    "in the update": {"before": "rate = 1.0", "loop": "rate /= 2; state['w'] += rate"},
+    "in the update": {
+        "before": "rates = iter(0.5 ** np.arange(1, 99))",
+        "loop": "state['w'] += next(rates)",
+    },
 }
 
 
@@ -97,7 +100,7 @@ def test_the_self_test_restarts_one_worker_and_is_no_fault(shell):
 COPIES = {
     "average": ("kept = np.zeros(2)", "kept += state['w']"),
     "best": ("kept = None", "if n < 5: kept = {'w': state['w'].copy()}"),
-    "attribute": ("kept = type('Holder', (), {})(); kept.w = None", "kept.w = state['w'].copy()"),
+    "attribute": ("class Holder: w = None\nkept = Holder()", "kept.w = state['w'].copy()"),
 }
 
 
@@ -146,6 +149,48 @@ def test_a_young_job_that_was_stopped_for_other_bits_begins_again(shell):
     write(shell, **LATENT)
     run(shell, "--keep-every", 1, workers=3, code=4)
     assert result(run(shell, workers=3)) == 24
+
+
+LATE_VARIABLES = {
+    "a count": LATENT,
+    "patience": {"before": "misses = 0", "loop": "misses += 1\nif misses == 10: break"},
+    "an object": {
+        "before": """
+            class Stopper:
+                calls = 0
+                def __call__(self): self.calls += 1; return self.calls == 10
+            stop = Stopper()
+        """,
+        "loop": "if stop(): break",
+    },
+    "a generator": {
+        "before": "rng = np.random.default_rng(0)",
+        "loop": "if n % 5 == 0: state['w'] += rng.integers(1000)",
+    },
+}
+
+
+@pytest.mark.parametrize("variable", LATE_VARIABLES)
+def test_a_variable_that_acts_later_is_named_and_rebuilt(shell, variable):
+    write(shell, **LATE_VARIABLES[variable])
+    unbroken = run(shell, workers=1, folder="unbroken")
+    assert "the loop seems to depend on `" in unbroken.err
+    run(shell, "--until", 7, workers=1, code=75)
+    resumed = run(shell, workers=1)
+    assert result(resumed) == result(unbroken)
+    assert "replays from its first step" in resumed.err
+
+
+def test_variables_that_are_saved_or_only_logged_are_not_named(shell):
+    before = "import time; began, running, losses, best, limit = time.time(), 0, [], 0, 99"
+    loop = """
+        running += total["g"][0]; losses.append(running); size = total["g"].sum()
+        if n % 4 == 3: print(running, time.time() - began); running, began = 0, time.time()
+        if size > best: best = size; state["best"] = best
+        if n == limit: break
+    """
+    write(shell, before=before, loop=loop)
+    assert "seems to depend" not in run(shell).err
 
 
 def test_a_resume_after_a_stop_replays_one_step(shell):

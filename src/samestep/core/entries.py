@@ -128,6 +128,7 @@ class StateCheck(Record, frozen=True):
     digest: int
     marks: bytes  # Two bytes of each part's digest, as in `Commit.marks`.
     nans: tuple[str, ...]  # The state's keys that hold a NaN.
+    unsaved: tuple[str, ...] = ()  # Variables outside the state on which training may depend.
 
 
 class Commit(Record, frozen=True, tag=3):

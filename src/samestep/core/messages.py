@@ -82,6 +82,7 @@ class Findings(Record, frozen=True):
     names: tuple[str, ...] | None = None  # For a checkpoint. None if it missed the loop's pass.
     work: dict[str, int] = field(default_factory=dict)  # Digests of the proof's contributions.
     modes: dict[str, int] = field(default_factory=dict)  # Compared like `state`, but not recorded.
+    unsaved: tuple[str, ...] = ()  # See `StateCheck`. Here ranks may differ.
 
 
 class Vote(Record, frozen=True, tag=True):

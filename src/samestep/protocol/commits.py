@@ -54,7 +54,7 @@ def state_check(tally: Tally) -> StateCheck | None:
         return None
     digests = sorted(tally.findings.state.items())
     marks = _marks([digest for _, digest in digests])
-    return StateCheck(digest_of(digests), marks, tally.findings.nans)
+    return StateCheck(digest_of(digests), marks, tally.findings.nans, tally.findings.unsaved)
 
 
 def differing_keys(

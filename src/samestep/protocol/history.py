@@ -74,6 +74,8 @@ class History:
         self.trial_begun = False  # Whether a view has restarted workers for it.
         self.refuted = False  # The job stopped for other bits, and has committed nothing since.
         self.self_test: int | None = None  # Its step, if it came since the last halt.
+        self.unsaved: list[str] = []  # The program's variables that a restore would lose.
+        self.run_s = 0.0  # About how long the steps since the last fork took.
         self.nans: list[TurnedNan] = []
         self.broke_at: int | None = None
         self.finished = False
@@ -145,6 +147,8 @@ class History:
                 self.step_in_view = self.cursor
                 self.slots, self.chain = entry.next_slots, entry.chain
                 self.recent_commits.append(entry)
+                timing = entry.timing
+                self.run_s += (timing.read_us + timing.compute_us + timing.reduce_us) / 1e6
                 self._note_state(entry.step, entry.state)
                 self.trial, self.edited, self.refuted = None, False, False
                 if not self.skips(entry.step):
@@ -205,11 +209,12 @@ class History:
                 self.forks.append(entry)
                 self.job = digest_of((self.job, entry.step, entry.time)) >> 1
                 self.finished, self.broke_at, self.trial, self.own_steps = False, None, None, 0
-                self.nans.clear()
+                self.nans, self.unsaved, self.run_s = [], [], 0.0
 
     def _note_state(self, step: int, state: StateCheck | None) -> None:
         if state is None or step < self.cursor - 1:  # A checkpoint may be recorded steps later.
             return
+        self.unsaved += (name for name in state.unsaved if name not in self.unsaved)
         if self._nan_names is None:
             self._nan_names = set(state.nans)  # It began with these, so they are meant.
         if fresh := [name for name in state.nans if name not in self._nan_names]:

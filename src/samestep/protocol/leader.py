@@ -32,7 +32,7 @@ from samestep.core.messages import Beat, Farewell, Vote
 from samestep.protocol import proofs
 from samestep.protocol.arrivals import Arrivals
 from samestep.protocol.history import History
-from samestep.protocol.notices import notices
+from samestep.protocol.notices import Notices
 from samestep.protocol.ports import LeaderPort
 from samestep.protocol.roll_call import EndOfView, RollCall
 from samestep.protocol.running import Running
@@ -50,7 +50,7 @@ class Leader:
         self._appended_at: float | None = None  # Set while an entry is on its way to a majority.
         self._queued: list[Resize | Evaluation] = []
         self._must_halt: Farewell | None = None
-        self._nans_told = len(history.nans)
+        self._notices = Notices(history)
 
     @property
     def waiting_for(self) -> str:
@@ -99,9 +99,8 @@ class Leader:
         term, now = self.term, self._port.now()
         term.commit_us = round((now - (self._appended_at or now)) * 1e6)
         self._appended_at = None
-        for text in notices(self._history, entry, self._nans_told):
+        for text in self._notices.about(entry):
             self._port.warn(text)
-        self._nans_told = len(self._history.nans)
         term.saving.reconsider(entry)
         match entry, self._phase:
             case View() as view, _:

@@ -2,15 +2,34 @@
 
 from collections.abc import Iterator
 
-from samestep.core.entries import Checkpoint, Commit, Entry, Start, Trial, View
+from samestep.core.entries import Entry, Source, Start, Trial, View
 from samestep.core.spec import spell
 from samestep.protocol.agreement import changes
 from samestep.protocol.history import History, TurnedNan
 from samestep.protocol.proofs import rank_to_restart
 
 
-def notices(history: History, entry: Entry, nans_before: int) -> Iterator[str]:
-    """About an entry that the history has just applied, which had `nans_before` NaNs until then."""
+class Notices:
+    """Says each thing once in a leader's term."""
+
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._nans, self._unsaved = len(history.nans), len(history.unsaved)
+
+    def about(self, entry: Entry) -> Iterator[str]:
+        """Call with each entry, once the history has applied it."""
+        history = self._history
+        yield from _about_entry(history, entry)
+        yield from map(_turned_nan, history.nans[self._nans :])
+        if fresh := history.unsaved[self._unsaved :]:
+            yield (
+                f"the loop seems to depend on {_listed(fresh)}, which a restarted worker would "
+                "begin afresh. Keep such a value in `state`, or work it out from `step.number`"
+            )
+        self._nans, self._unsaved = len(history.nans), len(history.unsaved)
+
+
+def _about_entry(history: History, entry: Entry) -> Iterator[str]:
     if isinstance(entry, Trial) and (rank := rank_to_restart(history)) is not None:
         yield (
             f"the self-test restarts rank {rank} at step {entry.commit.step}, which loses whatever "
@@ -30,8 +49,14 @@ def notices(history: History, entry: Entry, nans_before: int) -> Iterator[str]:
                 f"{entry.start - 1}, and will not run it again ({entry.reason}). Whatever only "
                 "that rank does there, such as logging or exporting, may be missing"
             )
-        case Commit() | Checkpoint() | Trial():
-            yield from map(_turned_nan, history.nans[nans_before:])
+        case View() if history.unsaved and entry.source is not Source.LIVE and not history.trial:
+            lost = f"step {entry.start}, without" if entry.start > history.origin else ""
+            where = lost or "its first step, to rebuild"
+            yield f"the job replays from {where} what `state` lacks: {_listed(history.unsaved)}"
+
+
+def _listed(names: list[str]) -> str:
+    return ", ".join(f"`{name}`" if " " not in name else name for name in names)
 
 
 def closing_words(history: History) -> str:

@@ -10,7 +10,7 @@ from samestep.protocol.history import History
 from samestep.protocol.tally import Verdict
 
 _MAX_DONORS = 16
-_YOUNG_STEPS = 1000
+_YOUNG_STEPS, _YOUNG_S = 1000, 600.0  # A job within either is worth running again from its start.
 
 
 class Recovery(NamedTuple):
@@ -52,7 +52,8 @@ def _begins_again(history: History) -> bool:
     """Whether only workers that have run every step can be trusted, and that is affordable."""
     if history.trial is not None:
         return history.trial.restart is Restart.FROM_ORIGIN
-    return history.refuted and history.cursor - history.origin <= _YOUNG_STEPS
+    young = history.cursor - history.origin <= _YOUNG_STEPS or history.run_s <= _YOUNG_S
+    return young and (history.refuted or bool(history.unsaved))
 
 
 def newest_checkpoint(
@@ -111,7 +112,7 @@ def plan_recovery(
         return plan(last, Source.FRESH, None, [machines[0]])
     if patient and history.cursor:
         return None
-    if not history.edited and not _begins_again(history):
+    if not (history.edited or history.refuted or history.trial):
         found = newest_checkpoint(history, beats, last, latest_start(history, policy))
     if found:
         checkpoint, keepers = found

@@ -104,6 +104,7 @@ class Tally:
             theirs.names if ours.names is None else ours.names,
             ours.work | theirs.work,
             ours.modes or theirs.modes,
+            max(ours.unsaved, theirs.unsaved, key=len),
         )
 
 

@@ -2,6 +2,7 @@
 
 from samestep.core.errors import UsageError
 from samestep.core.messages import Findings
+from samestep.worker.loop_variables import LoopVariables
 from samestep.worker.state import State
 from samestep.worker.state_digest import Survey, survey
 
@@ -21,6 +22,10 @@ class Audit:
         self._latest = survey(state.values)
         self._is_current = True  # Whether the loop has had no pass since the latest look.
         self._names: dict[str, Survey] | None = None  # With the state at each call.
+        self._variables: LoopVariables | None = None
+
+    def begin_loop(self) -> None:
+        self._variables = LoopVariables(self._values)
 
     def look(self) -> Survey:
         self._latest, self._is_current = survey(self._values), True
@@ -86,4 +91,8 @@ class Audit:
                     "saves the state as the loop's pass leaves it, so call it after the update"
                 )
         modes = self._state.mode_digests() if computed else {}
-        return Findings(now.digests, now.nans, names, work or {}, modes)
+        unsaved: tuple[str, ...] = ()
+        if self._variables is not None:
+            self._variables.refuse_copy_of_model()
+            unsaved = self._variables.unsaved()
+        return Findings(now.digests, now.nans, names, work or {}, modes, unsaved)

@@ -66,6 +66,7 @@ class Loop:
             why = "Every restart runs it again"
             self.audit.require_unchanged("the code between `join` and the loop", why)
             self._state.begin_loop()
+            self.audit.begin_loop()
             while not self._over:
                 # Nothing here refers to the last step's results, so their memory can be reused.
                 committed = self._next(body, collect)

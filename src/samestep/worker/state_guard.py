@@ -21,7 +21,6 @@ import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
 from samestep.core.errors import UsageError
-from samestep.worker.model_copies import ModelCopies
 from samestep.worker.own_code import is_own
 from samestep.worker.state_digest import array_digest
 from samestep.worker.state_parts import parts
@@ -36,8 +35,9 @@ class Guard:
         self._values = values
         # By id, how each object was when first seen. None once the state is known to keep it.
         self._seen: dict[int, tuple[weakref.ref[Any], Counter[Leaf] | None]] = {}
-        self._copies: ModelCopies | None = None
+        self._begun = False
         self.check()
+        self._begun = True
 
     def excuse_body(self) -> None:
         """Call after the first body. A model that it changed is one that it fills or works in.
@@ -54,14 +54,9 @@ class Guard:
 
     def check(self) -> None:
         """Raises `UsageError` for an object that has changed since the first check that saw it."""
-        live, is_first = _live_objects(), self._copies is None
+        if not (live := _live_objects()):
+            return
         saved = _Saved(self._values, live)
-        self._copies = self._copies or ModelCopies(saved.arrays, saved.holds)
-        if name := self._copies.first_changed(saved.holds):
-            raise UsageError(
-                f"the loop keeps a copy of the model in `{name}`, which the code after the loop "
-                "reads, but a restarted worker would lose it; keep it in the job's state instead"
-            )
         outside = [each for each in live if id(each) not in saved.objects]
         outside += [x for each in saved.optimizers for x in _parameters(each) if not saved.holds(x)]
         self._seen = {key: seen for key, seen in self._seen.items() if seen[0]() is not None}
@@ -69,7 +64,7 @@ class Guard:
             if saved.is_side_work(each):
                 continue
             if id(each) not in self._seen:
-                if not is_first and is_optimizer(each) and any(each.state.values()):
+                if self._begun and is_optimizer(each) and any(each.state.values()):
                     raise _left_out(each)  # It was made during training, and has changed already.
                 with suppress(TypeError):  # It has `__slots__`, and cannot be told from the next.
                     self._seen[id(each)] = weakref.ref(each), saved.leaves_outside(each)
@@ -94,7 +89,7 @@ class _Saved:
             for each in live:
                 self._note_next_call(each, undo)
             flattener.flatten(values, "")
-        self.arrays = flattener.arrays  # This keeps their addresses from being reused.
+        self._arrays = flattener.arrays  # This keeps their addresses from being reused.
         self._spans = [byte_bounds(array) for array in flattener.arrays.values()]
         self._starts = {start for start, _ in self._spans}
         optimizers = list(filter(is_optimizer, live))
