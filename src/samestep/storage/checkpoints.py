@@ -14,12 +14,13 @@ from numpy.typing import NDArray
 
 from samestep.core.arithmetic import checksum
 from samestep.core.errors import DataError
-from samestep.data.atomic import write_durably
+from samestep.data.atomic import replacing, sync_name
 
 FOLDER = "checkpoints"
 """Inside an agent's own folder."""
 
 _PIECE_BYTES = 1 << 20
+_SYNCED_BYTES = 8 << 20
 # Version 0.2 put no job in a name, and marked a fork's first checkpoint.
 _NAME = re.compile(r"step-(\d+)-([0-9a-f]{16})(?:\.([0-9a-f]{16})|\.fork)?\.safetensors")
 
@@ -58,7 +59,7 @@ class Checkpoints:
         digest = checksum(state)
         path = self._folders[0] / f"step-{step:09d}-{digest:016x}.{job:016x}.safetensors"
         try:
-            write_durably(path, state.data)
+            _write_durably(path, state.data)
         except OSError as error:
             raise DataError(f"cannot write {path}: {error.strerror}") from error
         return digest
@@ -97,6 +98,17 @@ class Checkpoints:
 
     def _listing(self) -> list[Path]:
         return [path for folder in self._folders for path in folder.glob("step-*")]
+
+
+def _write_durably(path: Path, content: memoryview) -> None:
+    """It syncs as it goes, since a commit on the same disk waits for the sync that is under way."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with replacing(path) as draft, draft.open("wb") as file:
+        for start in range(0, len(content), _SYNCED_BYTES):
+            if start:
+                os.fdatasync(file.fileno())
+            file.write(content[start : start + _SYNCED_BYTES])
+    sync_name(path)
 
 
 def _key(name: re.Match[str]) -> tuple[int, int]:
