@@ -22,7 +22,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-import psutil
 import torch
 from torch import distributed
 from torch.nn.parallel import DistributedDataParallel
@@ -32,6 +31,7 @@ import samestep.torch
 from samestep.worker.seeding import part_seed, seed_generators
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "examples"))
+import psutil  # After torch, which the workers share only if the script opens with it.
 from gpt import GPT
 
 SYSTEMS = ["alone", "barrier", "ddp", "ddp-views", "backward", "train"]
