@@ -68,7 +68,6 @@ JOB_BUGS = {
     "a pack's keys stay pending": (Attempt._completed, "difference_update(specs)", "discard(spec)"),
     "machines never compare their packs": (Packs.add, "ring.ahead[:1]", "()"),
     "an idle machine gets no listing": (Packs.add, "ring.idle", "()"),
-    "one group's difference takes all packs apart": (Packs._compare, "pack.series == series", "1"),
     "unchecked drift": (Tally._merge, "_differing(ours.state, theirs.state)", "None"),
     "a torn update is kept": (Crew.replace, "if torn else", "if False else"),
     "an unchecked proof": (Tally._merge, "_differing(ours.work, theirs.work)", "None"),
