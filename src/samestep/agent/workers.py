@@ -81,6 +81,7 @@ class WorkerProcesses:
         worker = self._workers.pop(seat)
         worker.process.kill(show_stack=show_stack)
         worker.link.close()
+        worker.post.close()
         if show_stack and not worker.process.pid and worker.process.template is self._template:
             self._replace_template()  # It is late too, and would hold up the next worker.
 

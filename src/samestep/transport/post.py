@@ -73,6 +73,11 @@ class Post:
         lease = Lease(partial(self._give_back, ticket, region))
         return region.lend(size, lease, writable=not self._private)
 
+    def close(self) -> None:
+        """The other end is gone, and so will give nothing back. Borrowed arrays stay usable."""
+        self._lent.clear()
+        self._borrowed.clear()
+
     def tidy(self) -> None:
         """Undoes writes to what was given back. It takes time, so call it when there is some."""
         while self._used:

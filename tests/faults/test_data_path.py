@@ -1,0 +1,297 @@
+"""The data threads of several machines in one process, joined by real connections."""
+
+import asyncio
+import random
+from itertools import count
+
+import numpy as np
+import pytest
+
+from samestep.agent import data_path, packer
+from samestep.core import arithmetic, schedule
+from samestep.core.entries import Machine, Source, View
+from samestep.core.peer_messages import Greeting
+from samestep.core.spec import Spec
+from samestep.protocol.layout import Layout
+from samestep.protocol.plans import Plans
+from samestep.transport.memory import region_of
+from samestep.transport.tcp import Endpoint
+
+SECRET = b"secret"
+MACHINES = 6
+
+
+class Agent:
+    def __init__(self, loop, number):
+        self.path = data_path.ThreadedDataPath(loop, SECRET, 10)
+        self.path.connect(self)
+        self.troubles = []
+        server = Endpoint(loop, SECRET, Greeting, self._greeted, lambda *_: None).listen(
+            "127.0.0.1:0"
+        )
+        self.machine = Machine(number, f"127.0.0.1:{server.getsockname()[1]}", 1, "")
+        self.server = server
+
+    def _greeted(self, link, greeting, _payload):
+        self.path.stripes.accept(link, greeting, *greeting.stripe)
+
+    def unreachable(self, machine, reason):
+        self.troubles.append(reason)
+
+    def damaged(self, view, step):
+        self.troubles.append("damaged")
+
+
+class Job:
+    """The tests share one, since data threads never end. Each attempt has a view of its own."""
+
+    def __init__(self, loop):
+        self.loop, self._numbers = loop, count(1)
+        self.agents = [Agent(loop, number) for number in range(MACHINES)]
+
+    def enter(self, machines, slots):
+        """`machines` is a count of the job's own, or a list."""
+        if isinstance(machines, int):
+            machines = [agent.machine for agent in self.agents[:machines]]
+        number = next(self._numbers)
+        self.view = View(number, tuple(machines), 0, Source.FRESH, None, (), (), (), "", 0)
+        self.slots, self.results, self.running = slots, {}, []
+        for agent in self.agents:
+            agent.troubles.clear()
+            agent.path.stripes.reset(len(machines))
+            agent.path.move_to(number, 0)
+
+    def start(self, place, spec, leaves):
+        layout = Layout(self.view, place, self.slots)
+        own = {
+            (leaf, leaf + 1): leaves[leaf].view(np.uint8)
+            for run in spec.leaves_of(layout.own_slots)
+            for leaf in range(*run)
+        }
+        results, plan = self.results, Plans(layout).plan(spec)
+
+        def done(result, checksum):
+            results[place] = result, checksum
+
+        self.running.append(self.agents[place].path.start((self.view.number, 0), plan, own, done))
+        return self.running[-1]
+
+    def cancel(self):
+        while self.running:
+            self.running.pop().cancel()
+
+    def until(self, condition):
+        async def wait():
+            while not condition():
+                await asyncio.sleep(0.001)
+
+        self.loop.run_until_complete(asyncio.wait_for(wait(), 30))
+
+
+@pytest.fixture(scope="module")
+def shared_job():
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(data_path, "_ADDERS", 2)
+        loop = asyncio.new_event_loop()
+        job = Job(loop)
+        yield job
+        for agent in job.agents:
+            agent.server.close()
+        loop.close()
+
+
+@pytest.fixture
+def job(shared_job):
+    yield shared_job
+    shared_job.cancel()
+
+
+def spec_of(op, leaves, first=0):
+    return Spec("", "key", op, leaves[0].dtype.name, leaves[0].shape, False, (), first, len(leaves))
+
+
+def expected(op, leaves):
+    if op == "gather":
+        return np.stack(leaves)
+    dtype = leaves[0].dtype
+    values = [leaf.astype(arithmetic.partial_dtype(dtype)) for leaf in leaves]
+    while len(values) > 1:
+        join = np.maximum if op == "max" else np.add
+        values = [*map(join, values[::2], values[1::2]), *values[len(values) // 2 * 2 :]]
+    total = values[0] / len(leaves) if op == "mean" else values[0]
+    return total.astype(arithmetic.result_dtype(dtype, op))
+
+
+def check(job, places, right):
+    job.until(lambda: len(job.results) == places)
+    for result, checksum in job.results.values():
+        assert result.tobytes() == right.tobytes()
+        assert checksum == arithmetic.checksum(right.tobytes())
+    assert not any(agent.troubles for agent in job.agents)
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_every_machine_gets_the_bits_of_the_tree(job, monkeypatch, seed):
+    """In teams or not, packed or not, on one stripe or several, and with machines that lag."""
+    choose, values = random.Random(seed), np.random.default_rng(seed)
+    monkeypatch.setattr(schedule, "DIRECT_MACHINES", choose.choice([2, 64]))
+    monkeypatch.setattr(schedule, "MIN_SLICE_BYTES", choose.choice([64, 4096]))
+    monkeypatch.setattr(schedule, "CHUNK_BYTES", choose.choice([2048, 1 << 18]))
+    machines = choose.randint(1, MACHINES)
+    slots = choose.randint(machines, 20)
+    first = choose.choice([0, 0, choose.randrange(slots)])  # Machines before it have no leaves.
+    dtype = arithmetic.DTYPES[choose.choice(["float32", "float32", "bfloat16", "float64", "int8"])]
+    op, length = choose.choice(["sum", "mean", "max", "gather"]), choose.choice([1, 999, 100_003])
+    leaves = [(values.normal(size=length) * 30).astype(dtype) for _ in range(first, slots)]
+    job.enter(machines, slots)
+    for place in choose.sample(range(machines), machines):
+        path = job.agents[place].path
+        path._packer.on, path.stripes._fast = choose.random() < 0.4, choose.random() < 0.5
+        job.start(place, spec_of(op, leaves, first), leaves)
+        job.loop.run_until_complete(asyncio.sleep(choose.choice([0, 0.01])))
+    check(job, machines, expected(op, leaves))
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_cancelled_transfer_never_reaches_the_next_attempt(job, seed):
+    """The pool gives the same memory to each attempt as soon as it can."""
+    length, choose = 6_000_000, random.Random(seed)
+    old, new = ([np.full(length, first + n, np.float32) for n in range(3)] for first in (1, 10))
+    job.enter(3, 3)
+    for place in range(3):
+        job.agents[place].path.has_moved()
+        job.start(place, spec_of("sum", old), old)
+    job.until(job.agents[choose.randrange(3)].path.has_moved)
+    cancelled, finished = job.results, len(job.results)
+    job.cancel()
+    job.enter(3, 3)
+    for place in range(3):
+        job.start(place, spec_of("sum", new), new)
+    check(job, 3, expected("sum", new))
+    assert len(cancelled) == finished
+
+
+class Relay:
+    """Stands before a machine. It passes `limit` bytes on, and then calls `meddle` on the next."""
+
+    def __init__(self, job, agent, limit, meddle):
+        self._address, self._left, self._meddle = agent.machine.address.split(":"), limit, meddle
+        self.struck = False
+        self.server = job.loop.run_until_complete(asyncio.start_server(self._serve, "127.0.0.1"))
+        address = f"127.0.0.1:{self.server.sockets[0].getsockname()[1]}"
+        self.machine = Machine(agent.machine.id, address, 1, "")
+
+    async def _serve(self, reader, writer):
+        far_reader, far_writer = await asyncio.open_connection(*self._address)
+        await asyncio.gather(self._copy(reader, far_writer), self._copy(far_reader, writer))
+
+    async def _copy(self, reader, writer):
+        while data := await reader.read(4096):
+            self._left -= len(data)
+            if self._left < 0 and not self.struck:
+                self.struck = True
+                data = await self._meddle(data)
+            writer.write(data)
+        writer.close()
+
+    def end(self, job):
+        job.cancel()
+        job.enter(1, 1)
+        self.server.close()
+        job.until(lambda: len(asyncio.all_tasks()) <= 2)
+
+
+def through_relay(job, limit, meddle):
+    """Two machines sum 512 KiB. The second gets 256 KiB of a leaf, and then as much of the sum."""
+    relay = Relay(job, job.agents[1], limit, meddle)
+    leaves = [np.full(128 << 10, leaf + 1, np.float32) for leaf in range(2)]
+    job.enter([job.agents[0].machine, relay.machine], 2)
+    for place in range(2):
+        job.agents[place].path._packer.on = job.agents[place].path.stripes._fast = False
+        job.start(place, spec_of("sum", leaves), leaves)
+    return relay
+
+
+def test_memory_that_a_cancelled_chunk_is_still_filling_goes_to_nobody_else(job):
+    resume = asyncio.Event()
+
+    async def hold(data):
+        await resume.wait()
+        return data
+
+    relay = through_relay(job, 384 << 10, hold)
+    job.until(lambda: relay.struck)
+    job.loop.run_until_complete(asyncio.sleep(0.2))  # The thread reads the first half meanwhile.
+    region, size, path = region_of(job.running[1].result), 512 << 10, job.agents[1].path
+    job.cancel()
+    path.move_to(job.view.number, 1)
+    others = [path.allocate(size) for _ in range(8)]
+    assert region not in map(region_of, others)
+    resume.set()
+    job.until(lambda: path._pool.has(size))
+    assert region_of(path.allocate(size)) is region
+    assert 1 not in job.results
+    relay.end(job)
+
+
+@pytest.mark.parametrize("limit", [100 << 10, 400 << 10])
+def test_a_changed_bit_is_reported_and_gives_no_result(job, limit):
+    async def flip(data):
+        return bytes([data[0] ^ 1]) + data[1:]
+
+    relay = through_relay(job, limit, flip)
+    job.until(lambda: job.agents[1].troubles)
+    assert job.agents[1].troubles == ["damaged"]
+    assert 1 not in job.results
+    relay.end(job)
+
+
+def test_no_chunk_goes_to_a_peer_with_another_secret(job):
+    heard, leaves = [], [np.ones(100_000, np.float32)] * 2
+    stranger = Endpoint(
+        job.loop, b"other", Greeting, lambda *all: heard.append(all), lambda *_: None
+    )
+    with stranger.listen("127.0.0.1:0") as server:
+        machine = Machine(99, f"127.0.0.1:{server.getsockname()[1]}", 1, "")
+        job.enter([job.agents[0].machine, machine], 2)
+        job.start(0, spec_of("sum", leaves), leaves)
+        job.until(lambda: job.agents[0].troubles)
+        job.loop.remove_reader(server.fileno())
+    assert not heard
+
+
+def gradient(*, autocast=False):
+    values = np.random.default_rng(0).normal(size=1 << 16).astype(np.float32)
+    return values.astype(arithmetic.DTYPES["bfloat16"]).astype(np.float32) if autocast else values
+
+
+def test_packing_keeps_every_bit_pattern():
+    words = np.random.default_rng(0).integers(2**32, size=50_001, dtype=np.uint32)
+    out = np.ones_like(words)
+    packer.unpack(packer.pack(words.data.cast("B")), out.data.cast("B"))
+    assert np.array_equal(out, words)
+
+
+@pytest.mark.parametrize(("autocast", "most"), [(False, 0.87), (True, 0.38)])
+def test_packing_shrinks_gradients(autocast, most):
+    data = gradient(autocast=autocast).data.cast("B")
+    assert len(packer.pack(data)) < most * len(data)
+
+
+def test_packing_is_on_only_for_a_slow_link_and_data_that_shrinks(monkeypatch):
+    monkeypatch.setattr(packer.time, "thread_time", lambda: 0.0)
+    deciding, slow, fast = packer.Packer(), 1 / 60e6, 1 / 500e6
+
+    def after(wire_s_a_byte, data=None):
+        if data is not None:
+            deciding.pack(data.data.cast("B"))
+        deciding.review(wire_s_a_byte)
+        return deciding.on
+
+    assert not after(fast)
+    assert after(slow) and after(slow, gradient())
+    assert not after(fast, gradient())
+    assert after(slow)
+    assert not after(slow, np.random.default_rng(0).integers(256, size=1 << 18, dtype=np.uint8))
+    assert not after(slow)
+    assert any(after(slow) for _ in range(100))
