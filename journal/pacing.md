@@ -54,5 +54,5 @@ On 64 one-core machines with no cap, a paced step took 2,261 ms and an unpaced o
 3 and 7 steps, six minutes apart, so it may be drift. It may also be that a small buffer runs dry
 while the only core does something else.
 
-To repeat a row, change `_IN_FLIGHT_BYTES` and `_LEAST_SHARE_BYTES` in `agent/network.py`, or set the
+To repeat a row, change `_IN_FLIGHT_BYTES` and `_LEAST_SHARE_BYTES` in `agent/stripes.py`, or set the
 option in `limit_in_flight`.
