@@ -24,7 +24,7 @@ from samestep.protocol.stored_sums import LedgerPort, StoredSums
 _PATIENCE_S = 2.0  # For a task, or three times the longest so far if that is more.
 _ABANDONED_S = 60.0
 
-Worker = tuple[int, int]  # An agent's id and a seat.
+Asker = tuple[int, int]  # An agent's id and a seat.
 
 
 class FarmPort(LedgerPort, Protocol):
@@ -34,7 +34,7 @@ class FarmPort(LedgerPort, Protocol):
 
 @dataclass
 class _Lease:
-    worker: Worker
+    worker: Asker
     since: float
 
 
@@ -47,10 +47,10 @@ class _SharedPass:
         self._fresh = iter(range(tasks))
         self._done: set[int] = set()
         self._leases: dict[int, _Lease] = {}  # Oldest first.
-        self._held: dict[Worker, int] = {}
+        self._held: dict[Asker, int] = {}
         self._longest_s = 0.0
 
-    def take(self, worker: Worker, wanted: Wanted, now: float) -> None:
+    def take(self, worker: Asker, wanted: Wanted, now: float) -> None:
         task = wanted.done
         if task is not None and wanted.sums is not None and task not in self._done:
             self._done.add(task)
@@ -58,7 +58,7 @@ class _SharedPass:
                 self._longest_s = max(self._longest_s, now - lease.since)
             self.sum.add(task, wanted.sums)
 
-    def give(self, worker: Worker, now: float) -> int | None:
+    def give(self, worker: Asker, now: float) -> int | None:
         task = self._held.get(worker)
         if task in self._leases:
             return task  # The last grant was lost.
@@ -80,7 +80,7 @@ class Farm:
         self._stored = StoredSums(port, history)
         self._agents: set[int] = set()  # Those of the current view.
         self._open: dict[tuple[int, int], _SharedPass] = {}
-        self._waiting: dict[tuple[int, int], dict[Worker, Ask]] = {}  # For the ledger.
+        self._waiting: dict[tuple[int, int], dict[Asker, Ask]] = {}  # For the ledger.
 
     def ask(self, ask: Ask, now: float, deadline_s: float) -> None:
         if ask.agent not in self._agents:

@@ -67,16 +67,15 @@ def trial_of(commit: Commit, dispute: str, history: History, policy: Policy) -> 
 
 
 def rank_to_restart(history: History) -> int | None:
-    """For a trial of one worker: the last that has a slot."""
-    trial, view = history.trial, history.view
-    if (
-        trial is None
-        or trial.restart is not Restart.LAST_RANK
-        or history.trial_begun
-        or view is None
-    ):
+    """For a trial of one worker: the last that is sure to have records."""
+    trial, view, start = history.trial, history.view, history.start
+    if trial is None or trial.restart is not Restart.LAST_RANK or history.trial_begun:
         return None
-    return min(view.world_size, trial.commit.slots) - 1
+    assert view is not None and start is not None
+    batches = (batch for _, batch in start.settings.global_batch)
+    working = min(view.world_size, trial.commit.slots, *batches)
+    # With `balance`, the ranks that go without are not the last ones.
+    return 0 if start.balance and working < view.world_size else working - 1
 
 
 def explained(farewell: Farewell, history: History) -> str:
