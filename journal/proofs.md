@@ -86,6 +86,22 @@ on all ranks alike, and finish with another model. Within its first 1,000 steps 
 That rule at first swallowed the self-test's own restart too, so the second run passed it. A test
 that we had weakened, and that the independent check made us restore, showed it.
 
+## What the proofs cost
+
+Four workers on a busy 32-core machine. The tiny model's figures are medians of three runs, and the
+others are single runs of a model of 135 million parameters whose steps took about 2 s.
+
+| | Tiny model | 135M |
+| --- | --- | --- |
+| The self-test, once | 0.11 s | 6.5 s |
+| A resume, to its third new step | 5.4 s, against 5.9 s in 0.2.0, which is noise | 23.2 s, against 21.6 s |
+| A live replacement: the witness's slots | 3 ms | 1.7 to 3.0 s |
+| The same: digests and checks in each of the next two steps | | 0.3 s |
+
+The simulator later found two more holes, one seed in thousands each. With `balance` and fewer slots
+than workers, the self-test restarted a rank that got no slot. And a worker that died between its
+agent's answer to the roll call and the new view was never counted as having missed the `break`.
+
 ## What no proof sees
 
 A variable outside `state` that acts later is reset on all ranks alike by a resume. We first wrote

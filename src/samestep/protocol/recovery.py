@@ -42,6 +42,17 @@ def latest_restore(history: History, policy: Policy, beats: Sequence[Beat]) -> i
     return min(latest_start(history, policy), max(provable, history.origin))
 
 
+def reason_to_go_back(history: History, view: View, policy: Policy, beats: Sequence[Beat]) -> str:
+    """Why the view starts too late, given what its members have said since it was made."""
+    if view.source is Source.LIVE:
+        missed_break = view.start == history.broke_at and _must_break_again(history, beats)
+        lost_pass = missed_break or any(beat.rewind for beat in beats)
+        return "a worker ended during the roll call, and its pass must run again" * lost_pass
+    excused = view.unproven and not history.edited
+    is_late = view.start > latest_restore(history, policy, beats) and not excused
+    return "the changed program must reproduce the last steps" * is_late
+
+
 def _must_break_again(history: History, beats: Sequence[Beat]) -> bool:
     """A new worker must take the `break` itself, since the code that follows may depend on it."""
     end = history.broke_at

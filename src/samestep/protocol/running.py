@@ -2,14 +2,14 @@
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Entry, Source, Timing, View
+from samestep.core.entries import Entry, Timing, View
 from samestep.core.messages import Beat, Standing, Task, Vote
 from samestep.protocol import proofs
 from samestep.protocol.agreement import Agreement
 from samestep.protocol.closing import REPLAYED, close_step
 from samestep.protocol.layout import vote_heads
 from samestep.protocol.monitor import Monitor
-from samestep.protocol.recovery import latest_restore
+from samestep.protocol.recovery import reason_to_go_back
 from samestep.protocol.roll_call import EndOfView
 from samestep.protocol.tally import Tally
 from samestep.protocol.term import Term
@@ -109,10 +109,8 @@ class Running:
         term, view = self._term, self._view
         if start := self._agreement.to_record():
             return start
-        latest = latest_restore(term.history, term.roster.policy, term.member_beats)
-        excused = view.source is Source.LIVE or (view.unproven and not term.history.edited)
-        if view.start > latest and not excused:
-            return EndOfView("the changed program must reproduce the last steps", planned=True)
+        if reason := reason_to_go_back(term.history, view, term.roster.policy, term.member_beats):
+            return EndOfView(reason, planned=True)
         self._admitting = True
         term.tell_all(replace(term.standing, admit=True))
         return None
