@@ -63,11 +63,11 @@ The last two rows are within the noise of each other, so the trace is the only e
 - A fork that writes the file. The next update would then fault on every page, and the weights that
   `samestep.torch.train` shares would change under the fork.
 - A share of the copy for each worker. The donor's threads use the same cores with no new messages.
-- Taking the donor's first digest from its copy, on a thread. That is a third of what is left.
+- Taking the donor's first digest from its copy, on a thread. That is about a third of what is left.
 
 A checkpoint by name, by `--keep-every` or at a stop is not announced, so it pays for fresh memory.
 With a model of a thousand tensors, listing them takes 24 ms each time, and a checkpoint lists them
-five times on the donor. A tiny model's comparison at every step is nearly all that: 0.26 ms for 16
+four times on the donor. A tiny model's comparison at every step is nearly all that: 0.26 ms for 16
 tensors, and 0.02 ms for one NumPy array.
 
 ## Wrong guesses

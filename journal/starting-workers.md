@@ -1,7 +1,8 @@
 # Starting workers: a template for two libraries, and no rehearsal
 
 Every worker is now a plain fork of the template. The standbys and rehearsals below were both built
-and taken out again; [the last steps](#which-variables-a-library-sees) say why.
+and taken out again; [the last steps](#which-variables-a-library-sees) say why. The template
+later came to [load more](#a-real-program), for all workers alike.
 
 ## The problem
 
@@ -160,6 +161,73 @@ state, and take 30 ms longer each.
 
 A checkpoint costs its machine the same snapshot and digests: 70 ms on one step, and about 50 over
 the next five while it is written. Once a minute, that is 0.2%.
+
+## A real program
+
+The figures above had no optimizer. With AdamW each replacement imported `torch._dynamo`, and the gap
+was a second or more. We also counted only the longest step, though a fault slows four.
+`benchmarks/recovery.py` now adds up the time lost over all of them.
+
+| Option | Why not, or why |
+| --- | --- |
+| A worker for each rank that waits in `join` | It runs the script's start twice in every job, beside the live worker, and doubles the memory |
+| A fork of each worker, frozen at `join` | A replacement would share its predecessor's draws, temporary names and file offsets |
+| Patching torch so that an optimizer does not import it | It rests on private names, and `transformers` imports it anyway |
+| The template loads it, for every worker | We built this one (`worker/ahead.py`) |
+
+Our earlier guess at `torch._dynamo` changed bits because only replacements got it early. Now first
+workers do too, so a fault cannot make a difference. What remains is a difference from plain Python:
+the import reads 280 variables, and a program may set one after `import torch`. So the template notes
+the names. If the script holds one of them, the template starts again and loads less. If other code
+changes one before `join`, that worker starts again in a new interpreter, on each of its starts. That
+runs the start of such a program twice, which we had refused for all programs, and accept for these.
+
+Two differences are left. The import sets `TORCHINDUCTOR_CACHE_DIR`, so a library's `setdefault` of
+it comes too late. And a module that imported a function of torch's by name does not see the
+program replace it. Neither depends on a fault.
+
+Each figure is the median time lost, with 4 workers, on 32 cores of an AMD EPYC that other jobs kept
+a third to fully busy. torchrun loads no checkpoint.
+
+| | A step | 0.2.0 | Now | torchrun |
+| --- | --- | --- | --- | --- |
+| A tiny model with AdamW, 5 kills | 0.01 s | 1.52 s | 0.11 s | 4.29 s |
+| A Llama of 135M parameters from a folder, 2 kills | 2.0 s | 11.5 s | 7.9 s | 10.5 s |
+
+On a quiet machine 0.2.0 took 1.13 s for the tiny model, and torchrun 3.09. Loading ahead took that
+model's gap from 1.38 to 0.16 s by itself. For the Llama it moves 2.3 s of imports into the template.
+Since the template freezes its objects, the search for objects left out of `state` has less to walk.
+
+**The goal for the Llama was 3 s, and we missed it.** These are the parts of one replacement, in
+seconds, before and after [the work on copies and digests](checkpoint-stalls.md). All traces have
+the imports loaded ahead. The first ran on a busier machine, and a range spans two later ones.
+
+| | Before | After |
+| --- | --- | --- |
+| The script's start. Beside it and after it, the donor ends its body and copies its state | 1.65 | 1.5 to 2.1 |
+| Restoring the state and checking it | 1.14 | 0.53 |
+| Digests and checks before the first body | 0.93 | 0.26 |
+| The first body, where a normal one takes 1.5 to 1.9 | 2.2 | 3.0 to 3.5 |
+| The witness's slots | 1.7 | 2.1 to 3.0 |
+| Digests and checks in each of the next two steps | 0.9 | 0.3 |
+
+Three computes follow each other: the one that was lost, the new worker's own, and the witness's. So
+3 s is out of reach where a step takes 2 s, unless survivors take over the lost rank's slots, and
+only `balance` allows that. The rest is mostly fresh memory. In one profile the first body spent
+1.3 s in `posix_fallocate` for its 540 MB of gradients, and in another 0.26 s. A new worker could
+map those buffers while it waits for the state, if it were told their sizes. That is not built.
+Huge pages for `malloc` halved the restore's copy, to 0.15 s, and left the gap as it was in one run.
+
+### What the proofs cost
+
+From `experiments/proof_costs.py` and the traces. The tiny model's figures are medians of three runs,
+and the Llama's single runs.
+
+| | Tiny | Llama |
+| --- | --- | --- |
+| Steps 1 to 5: with the self-test; without; in 0.2.0 | 0.20; 0.08; 0.07 s | 18.3; 11.8; 12.0 s |
+| A resume, from the command to its third new step: now; in 0.2.0 | 5.4; 5.9 s | 23.2; 21.6 s |
+| A live replacement: the witness's slots | 0.003 s | 1.7 to 3.0 s |
 
 ## Wrong guesses
 

@@ -33,7 +33,6 @@ for _ in range(int(repeats)):
             at = run(folder, 9, *options)
             figures = {"to step 0": at[0], "steps 1 to 5": at[5] - at[0]}
             if not options:
-                figures["a step"] = (at[8] - at[6]) / 2
                 figures["a resume, to its third new step"] = run(folder, 12)[11]
         for name, seconds in figures.items():
             found.setdefault(" ".join([name, *options]), []).append(seconds)
