@@ -15,7 +15,7 @@ demo: $(INSTALLED)
 
 # The tests that need PyTorch are skipped until `make lint` or `make test-slow` has installed it.
 test: $(INSTALLED)
-	$(BIN)/pytest
+	$(BIN)/pytest -n $$(( $$(nproc) / 4 + 2 ))
 
 # A test may run a whole cluster, so each gets a few cores.
 test-slow: $(WITH_TORCH)

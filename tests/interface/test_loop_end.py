@@ -6,6 +6,7 @@ import samestep
 
 from .small_jobs import result, run, status, write
 
+slow = pytest.mark.slow
 GUARDED_BREAK = "if n == 6 and not step.replayed: break"
 
 
@@ -13,6 +14,7 @@ def saved(shell, which=None):
     return samestep.load_state(shell.folder / "run", which)["w"][0]
 
 
+@slow
 @pytest.mark.parametrize("last", [6, 11])
 def test_a_break_saves_the_state_and_ends_the_job_for_good(shell, last):
     write(shell, loop=f"if n == {last} and not step.replayed: break")
@@ -20,6 +22,7 @@ def test_a_break_saves_the_state_and_ends_the_job_for_good(shell, last):
     assert status(shell)["committed_steps"] == last + 1
 
 
+@slow
 @pytest.mark.parametrize("workers", [1, 3])
 @pytest.mark.parametrize("where", ["loop", "inside", "after"])
 def test_a_kill_around_a_break_changes_nothing(shell, where, workers):
@@ -31,6 +34,7 @@ def test_a_kill_around_a_break_changes_nothing(shell, where, workers):
     assert (shell.folder / "died").exists()
 
 
+@slow
 @pytest.mark.parametrize("workers", [1, 3])
 def test_a_restarted_worker_takes_the_break_itself(shell, workers):
     loop = "if n == 6 and not step.replayed: early = True; break"
@@ -39,6 +43,7 @@ def test_a_restarted_worker_takes_the_break_itself(shell, workers):
     assert [result(run(shell, workers=workers)) for _ in range(2)] == [70, 70]
 
 
+@slow
 def test_a_replay_that_breaks_earlier_is_stopped(shell):
     write(shell, loop="if n == 6 or (n == 3 and os.path.exists('STOP')): break")
     run(shell)
@@ -53,6 +58,7 @@ def test_an_exit_with_success_is_a_break(shell):
     assert saved(shell) == 7
 
 
+@slow
 def test_a_break_on_one_rank_is_refused(shell):
     write(shell, loop="if (n, job.rank) == (6, 1): break")
     assert "rank 1 left the loop, while the others went on" in run(shell, code=3).err
@@ -64,6 +70,7 @@ def test_an_exit_with_an_error_ends_the_job_at_once(shell):
     assert ("diverged" in done.err, done.out.count("leaving")) == (True, 1)
 
 
+@slow
 @pytest.mark.parametrize("failure", ["raise OSError('no disk')", "os._exit(3)"])
 def test_a_pass_that_fails_runs_again_or_stops_the_job(shell, failure):
     export = "if (n, job.rank) == (6, 0) and not step.replayed:\n    if {}: {}\n    print('sent')"
@@ -74,11 +81,13 @@ def test_a_pass_that_fails_runs_again_or_stops_the_job(shell, failure):
     assert "at step 7, 3 times" in run(shell, workers=3, code=1, folder="other").err
 
 
+@slow
 def test_passing_failures_at_different_steps_do_not_add_up(shell):
     write(shell, loop="if n % 2 and job.rank == 1 and once(f'failed-{n}'): raise OSError")
     assert result(run(shell)) == 12
 
 
+@slow
 def test_a_silent_exit_in_the_loop_is_no_success(shell):
     write(shell, loop="if n == 6: os._exit(0)")
     assert "os._exit(0)" in run(shell, code=1).err
@@ -91,12 +100,14 @@ def hold_the_iterator(shell):
     script.write_text(script.read_text().replace(loop, held))
 
 
+@slow
 def test_a_break_is_noticed_while_the_program_holds_the_iterator(shell):
     write(shell, loop=GUARDED_BREAK, inside="state['w'] *= 10")
     hold_the_iterator(shell)
     assert (result(run(shell)), saved(shell)) == (70, 7)
 
 
+@slow
 def test_one_iterator_serves_one_loop(shell):
     write(shell, inside="for _ in steps: pass")
     hold_the_iterator(shell)
@@ -108,6 +119,7 @@ def test_a_pass_that_a_kill_cuts_short_is_reported(shell):
     assert "rank 0 may not have finished the loop's pass for step 6" in run(shell).err
 
 
+@slow
 def test_a_swallowed_failure_of_the_body_is_no_success(shell):
     write(shell, before="gradient = lambda part: {'g': 1 / (5 - int(state['w'][0]))}")
     script = shell.folder / "train.py"
@@ -118,12 +130,14 @@ def test_a_swallowed_failure_of_the_body_is_no_success(shell):
     assert "ZeroDivisionError" in run(shell, code=1).err
 
 
+@slow
 @pytest.mark.parametrize("first", ["", "if n == 6: break"])
 def test_a_second_loop_is_refused(shell, first):
     write(shell, loop=first, inside="for _ in job.map_reduce(gradient): pass")
     assert "a job has one loop" in run(shell, code=2).err
 
 
+@slow
 def test_a_program_with_no_loop_does_not_end_the_job(shell):
     write(shell)
     script = shell.folder / "train.py"
@@ -139,6 +153,7 @@ def test_a_program_with_no_loop_does_not_end_the_job(shell):
 BEST = "if n in (3, 5) and not step.replayed: job.checkpoint('best')\n"
 
 
+@slow
 @pytest.mark.parametrize("workers", [1, 3])
 @pytest.mark.parametrize("loop", [BEST + "{}", "{}" + BEST], ids=["after", "before"])
 def test_a_named_checkpoint_outlasts_a_kill_and_pruning(shell, loop, workers):
@@ -150,6 +165,7 @@ def test_a_named_checkpoint_outlasts_a_kill_and_pruning(shell, loop, workers):
         saved(shell, 4)
 
 
+@slow
 @pytest.mark.parametrize(
     ("loop", "inside", "words"),
     [

@@ -27,6 +27,7 @@ HIDDEN = {  # In places where reading the loop's source cannot find it.
 }
 
 
+@slow
 @pytest.mark.parametrize("workers", [1, 3])
 @pytest.mark.parametrize("hidden", HIDDEN)
 def test_hidden_state_fails_the_self_test(shell, hidden, workers):
@@ -35,6 +36,7 @@ def test_hidden_state_fails_the_self_test(shell, hidden, workers):
     assert status(shell)["committed_steps"] <= 3
 
 
+@slow
 @pytest.mark.parametrize("workers", [1, 3])
 @pytest.mark.parametrize("hidden", HIDDEN)
 def test_running_again_after_a_failed_self_test_gives_no_other_model(shell, hidden, workers):
@@ -47,6 +49,7 @@ def test_running_again_after_a_failed_self_test_gives_no_other_model(shell, hidd
         assert status(shell)["committed_steps"] == 2
 
 
+@slow
 def test_a_generator_that_is_first_used_at_the_step_of_a_kill(shell):
     before = """
         rng = np.random.default_rng(0)
@@ -65,7 +68,8 @@ def test_hidden_state_fails_a_resume(shell, hidden):
     assert status(shell)["committed_steps"] == 6
 
 
-@pytest.mark.parametrize("machines", [1, pytest.param(3, marks=slow)])
+@slow
+@pytest.mark.parametrize("machines", [1, 3])
 @pytest.mark.parametrize(
     ("hidden", "commits"), [("in the compute", 6), ("in each slot", 6), ("in the update", 7)]
 )
@@ -76,6 +80,7 @@ def test_hidden_state_fails_a_live_replacement(shell, hidden, commits, machines)
     assert status(shell)["committed_steps"] == commits
 
 
+@slow
 @pytest.mark.parametrize("use", ["np.ones(2) * (rank + 1)", "own[part.slot]"])
 def test_a_program_that_knows_only_its_own_rank_survives_a_kill(shell, use):
     before = f"""
@@ -104,6 +109,7 @@ COPIES = {
 }
 
 
+@slow
 @pytest.mark.parametrize("copy", COPIES)
 def test_a_copy_of_the_model_outside_the_state_is_stopped_only_if_it_is_used(shell, copy):
     before, loop = COPIES[copy]
@@ -113,6 +119,7 @@ def test_a_copy_of_the_model_outside_the_state_is_stopped_only_if_it_is_used(she
     assert result(run(shell, folder="unused")) == 12
 
 
+@slow
 def test_a_record_of_training_or_an_alias_is_no_copy_of_the_model(shell):
     before = "w, first, path, grad = state['w'], state['w'].copy(), [], None"
     loop = "grad = total['g'] * n\nif n: path.append(w.copy())"
@@ -140,11 +147,13 @@ def test_plain_sgd_outside_the_state_needs_its_rate_set_at_each_step(shell, rate
 LATENT = {"before": "held = 0", "loop": "held += 1\nif n % 4 == 3: state['w'] += held; held = 0"}
 
 
+@slow
 def test_the_self_test_of_a_lone_worker_leaves_no_trace(shell):
     write(shell, **LATENT)
     assert result(run(shell, workers=1)) == 24
 
 
+@slow
 def test_a_young_job_that_was_stopped_for_other_bits_begins_again(shell):
     write(shell, **LATENT)
     run(shell, "--keep-every", 1, workers=3, code=4)
@@ -170,6 +179,7 @@ LATE_VARIABLES = {
 }
 
 
+@slow
 @pytest.mark.parametrize("variable", LATE_VARIABLES)
 def test_a_variable_that_acts_later_is_named_and_rebuilt(shell, variable):
     write(shell, **LATE_VARIABLES[variable])
@@ -181,6 +191,7 @@ def test_a_variable_that_acts_later_is_named_and_rebuilt(shell, variable):
     assert "replays from its first step" in resumed.err
 
 
+@slow
 def test_variables_that_are_saved_or_only_logged_are_not_named(shell):
     before = "import time; began, running, losses, best, limit = time.time(), 0, [], 0, 99"
     loop = """
@@ -204,17 +215,20 @@ LARGE = "state['large'] = np.zeros(8 << 20)"
 DRIFT = "if (n, job.rank) == (10, 1): state['large'][-1] = 1\n"
 
 
+@slow
 def test_drift_in_a_large_state_is_found_within_64_steps(shell):
     write(shell, before=LARGE, loop=DRIFT, steps=200)
     assert "step 64: the state's key 'large' differs" in run(shell, code=4).err
 
 
-@pytest.mark.parametrize("workers", [2, pytest.param(4, marks=slow)])
+@slow
+@pytest.mark.parametrize("workers", [2, 4])
 def test_drift_is_not_lost_by_a_copy(shell, workers):
     write(shell, before=LARGE, loop=DRIFT + "if (n, job.rank) == (12, 0): die_once()", steps=40)
     assert "the state's key 'large' differs" in run(shell, workers=workers, code=4).err
 
 
+@slow
 def test_a_replay_names_the_key_that_it_missed(shell):
     loop = "if n == 5 and not step.replayed: state['best'] = 1\nif n == 8: die_once()"
     write(shell, before="state['best'] = 0", loop=loop)
@@ -226,6 +240,7 @@ def test_a_replay_names_the_key_that_it_missed(shell):
 RATE = "state['rate'] = float(sys.argv[1])"
 
 
+@slow
 def test_a_resume_names_other_arguments_and_the_value_that_it_overrides(shell):
     write(shell, before=RATE)
     run(shell, "--until", 6, arguments=[0.5], code=75)
@@ -235,6 +250,7 @@ def test_a_resume_names_other_arguments_and_the_value_that_it_overrides(shell):
     assert result(done) == 12
 
 
+@slow
 @pytest.mark.parametrize("until", [6, 100])
 def test_an_edit_goes_on_only_if_it_reproduces_the_last_steps(shell, until):
     write(shell)
@@ -246,6 +262,7 @@ def test_an_edit_goes_on_only_if_it_reproduces_the_last_steps(shell, until):
     assert (result(done), "train.py has been edited" in done.err) == (12, True)
 
 
+@slow
 def test_too_many_keys_are_refused(shell):
     write(shell, before="gradient = lambda part: dict.fromkeys(map(str, range(100_001)), 1)")
     assert "at most 100,000 keys" in run(shell, workers=1, code=2).err
