@@ -122,7 +122,9 @@ class Sender:
             self.used.add(parameter)
             if gradient.is_sparse:
                 self.sparse_indices[parameter] = gradient._indices()
-            gradient = gradient.detach().to_dense().to(bucket.dtype)
+            is_plain = gradient.layout is torch.strided and gradient.dtype is bucket.dtype
+            if gradient.requires_grad or not is_plain:
+                gradient = gradient.detach().to_dense().to(bucket.dtype)
         if isinstance(target, Draft):
             target.write(bucket.offsets[parameter], _elements(gradient, parameter), self.weight)
         elif gradient is None:
@@ -142,8 +144,8 @@ def _elements(gradient: Tensor | None, parameter: Tensor) -> NDArray[np.float32]
     """In the order that they have in a bucket."""
     if gradient is None:
         return np.zeros(parameter.numel(), np.float32)
-    if gradient.is_contiguous() and parameter.is_contiguous():
-        return gradient.resolve_neg().numpy().ravel()
+    if gradient.is_contiguous() and parameter.is_contiguous() and not gradient.is_neg():
+        return gradient.numpy().ravel()
     vector = torch.empty(parameter.numel(), dtype=torch.float32)
     shaped_like(vector, parameter).copy_(gradient)
     return vector.numpy()

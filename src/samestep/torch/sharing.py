@@ -145,8 +145,7 @@ class Sharing:
         brought = None
         if self.index == (have.index(True) if any(have) else 0):
             if self.copy is None:
-                region = Region.unreserved(self._places[-1].span.stop)
-                self.copy = OneCopy(self._places, MachineMemory(region))
+                self.copy = OneCopy(self._places, MachineMemory.create(self._places[-1].span.stop))
             brought = self.copy.memory.shared
         _, given = self._link.meet(Meet(), brought)
         if self.copy is None and given is not None and (lent := region_of(given)):

@@ -6,6 +6,7 @@ worker's own.
 """
 
 import mmap
+from typing import Self
 
 import numpy as np
 
@@ -22,11 +23,15 @@ class MachineMemory:
         """That of `private`."""
         self._region, self._writes = region, Writes()
 
+    @classmethod
+    def create(cls, size: int) -> Self:
+        """Linux aligns a mapping for huge pages only if it is a whole number of them long."""
+        return cls(Region.unreserved(size + -size % HUGE_PAGE_BYTES))
+
     def reserve(self, index: int, count: int) -> None:
         """Gets the pages of one worker's share. It takes seconds for a large model."""
-        size = self._region.size
-        if own := cut(-(-size // HUGE_PAGE_BYTES), count, index):
-            start, stop = own.start * HUGE_PAGE_BYTES, min(own.stop * HUGE_PAGE_BYTES, size)
+        if own := cut(self._region.size // HUGE_PAGE_BYTES, count, index):
+            start, stop = own.start * HUGE_PAGE_BYTES, own.stop * HUGE_PAGE_BYTES
             self._region.reserve(start, stop, huge=huge_pages_work())
 
     def written(self, spans: list[range]) -> list[bool]:
