@@ -89,9 +89,9 @@ class LoopSource:
                         )
             elif isinstance(statement, ast.Expr) and isinstance(statement.value, ast.Call):
                 if not _LOGGING.search(ast.unparse(statement.value.func).lower()):
-                    may_train = isinstance(statement.value.func, ast.Name) or any(
+                    may_train = any(
                         map(is_saved, used)
-                    )
+                    )  # Otherwise it may only be keeping records.
                     deciding |= conditions | (used if may_train else set())
             elif isinstance(statement, ast.Break | ast.Continue | ast.Return | ast.Raise):
                 deciding |= conditions
