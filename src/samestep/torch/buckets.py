@@ -36,12 +36,11 @@ class Bucket:
         self.offsets[parameter] = self.size
         self.size += parameter.numel()
 
-    def new_target(self, part: Part) -> Draft | NDArray[Any]:
-        """Where a slot puts its gradients."""
-        if self.dtype is torch.float32 and (
-            draft := part._run.draft(part.slot, self.key, self.size)
-        ):
-            return draft
+    def new_draft(self, part: Part) -> Draft | None:
+        is_float32 = self.dtype is torch.float32
+        return part._run.draft(part.slot, self.key, self.size) if is_float32 else None
+
+    def new_vector(self, part: Part) -> NDArray[Any]:
         length = self.size * (2 if self.dtype.is_complex else 1)
         vector: NDArray[Any] = part.buffer(self.key, (length,), as_dtype(self.dtype.to_real()))
         return vector
@@ -81,7 +80,10 @@ class Sender:
         self._part = part
         self.weight = weight
         self._missing = {bucket: set(bucket.offsets) for bucket in buckets}
-        self._targets: dict[Bucket, Draft | NDArray[Any]] = {}
+        # Made together, since between two layers' kernels each would find the caches cold.
+        self._targets: dict[Bucket, Draft | NDArray[Any]] = {
+            bucket: draft for bucket in buckets if (draft := bucket.new_draft(part))
+        }
         self.used: set[Tensor] = set()
         self.sparse_indices: dict[Tensor, Tensor] = {}
 
@@ -116,7 +118,7 @@ class Sender:
 
     def _put(self, bucket: Bucket, parameter: Tensor, gradient: Tensor | None) -> None:
         if bucket not in self._targets:
-            self._targets[bucket] = bucket.new_target(self._part)
+            self._targets[bucket] = bucket.new_vector(self._part)
         target = self._targets[bucket]
         if gradient is not None:
             self.used.add(parameter)
