@@ -65,6 +65,8 @@ def test_workers_with_threads(shell):
         ("Reshapes", ALL - UP - 601 + 20, ALL - UP - 601 + 20),
         ("SecondOptimizer", ALL - 1, ALL - 1),
         ("Misaligned", ALL, ALL),
+        ("Balanced", ALL, ALL),
+        ("WithoutPageMap", 0, 0),
     ],
 )
 def test_a_program_gets_the_plain_loops_result(shell, name, least, most):

@@ -7,6 +7,7 @@ At its end each rank prints what share of the updates was shared. If TRAP is set
 import os
 import signal
 import sys
+import time
 import warnings
 from contextlib import suppress
 
@@ -44,7 +45,7 @@ class Net(nn.Module):
 
 
 class Program:
-    clip = 0.5
+    clip, balance = 0.5, False
 
     def __init__(self):
         self.model = Net()
@@ -215,6 +216,21 @@ class Misaligned(Program):
         assert self.model.down.weight.data_ptr() % 64 == 12
 
 
+class Balanced(Program):
+    """The other ranks stand in for a slow one."""
+
+    balance = True
+
+    def loss(self, part):
+        time.sleep(0.2 if os.environ["RANK"] == "0" else 0)
+        return super().loss(part)
+
+
+class WithoutPageMap(Program):
+    def build(self):
+        sharing.can_tell_writes = lambda: False
+
+
 class DecaysOnOneRank(Program):
     def after_update(self, number, rank):
         if rank == 1 and number == 5:
@@ -289,6 +305,7 @@ def main(loop, name, steps=12):
         set_trap(program)
     run = samestep.torch.train if os.environ.get("LOOP", loop) == "train" else plain_loop
     settings = {"seed": 3, "global_batch": 11, "slots": 5, "steps": int(steps)}
+    settings["balance"] = program.balance
     with samestep.join(samestep.Manifest.from_counts([80]), state=program.state, **settings) as job:
         for step, _ in run(job, program.model, program.optimizer, program.loss, program.clip):
             program.scheduler.step()
