@@ -52,8 +52,11 @@ knows no schedule and no tree. `tests/faults/test_data_path.py` compares it with
 
 Only the first three changes at 4 agents, and the larger chunks, stand out from the noise. In C,
 small chunks win, since a chunk stays in the cache from its sum to its send. With 8 agents nothing
-helps. We take that to be the memory's bandwidth, as they copy 1.75 GiB a step between them. Sending
-with `sendfile` would save one of the two copies, and was not tried.
+helps. We take that to be the memory's bandwidth, as they copy 1.75 GiB a step between them.
+
+`sendfile` should save one of the two copies (`experiments/sendfile.patch`). On a busy machine, in
+two runs each, whole jobs took 39 and 36 s of CPU without it and 40 and 35 with it at 4 agents, and
+62 and 61 against 64 and 60 at 8. So it showed no gain, and we left it out.
 
 On 64 four-core machines, whose network is tunnelled through their own cores, a bare step went from
 558 to 481 ms, where the median machine's wire allowed 360. In a GPT's step the agent's CPU time fell
