@@ -32,6 +32,13 @@ A sender packs when its sockets were full for long enough that the link carried 
 core can keep up with it, and the data shrank by 5%. The header says whether a chunk is packed, so
 machines need not agree. The checksum is that of the plain bytes.
 
+## What it gains
+
+On 8 namespaces at 500 Mbit/s, on a quiet machine, float32 took 1,769 ms a step against Gloo's
+1,926. Before packing stayed on, a busy machine gave about 2,060. Under autocast we have only runs on
+a busy machine, from 1,478 to 2,061 ms, where the packed bytes need about 1,200. We have not found
+where the rest goes.
+
 ## Wrong guesses
 
 - That giving the exponent a plane to itself would help. It was worse in all four cases.

@@ -150,3 +150,15 @@ The fifth that polling gained above did not show there. At 4 KiB, three alternat
 
 Everything takes twice as long on that host, Gloo too, and we did not find out why. So the gain is
 shown on one host and absent on another, and we claim none.
+
+### Measured once more
+
+Six alternating pairs of runs at 4 KiB, on two quiet machines:
+
+| p50, ms | | | | | | | Median |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Polling | 3.29 | 3.99 | 3.34 | 4.41 | 3.65 | 5.52 | 3.82 |
+| Not polling | 4.04 | 3.51 | 3.82 | 4.75 | 4.60 | 4.88 | 4.32 |
+
+Polling won four pairs, and the median by 12%, so it stays. The evidence is weak. In the last three
+pairs a step often took over 4 ms, and polling then turns itself off.
