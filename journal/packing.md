@@ -36,7 +36,7 @@ machines need not agree. The checksum is that of the plain bytes.
 
 On 8 namespaces at 500 Mbit/s, on a quiet machine, float32 took 1,769 ms a step against Gloo's
 1,926. Before packing stayed on, a busy machine gave about 2,060. Under autocast we have only runs on
-a busy machine, from 1,478 to 2,061 ms, where the packed bytes need about 1,200. We have not found
+a busy machine, from 1,412 to 2,061 ms, where the packed bytes need about 1,200. We have not found
 where the rest goes.
 
 ## Wrong guesses
