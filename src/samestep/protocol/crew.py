@@ -110,6 +110,12 @@ class Seat:
         return self.proofs_due == PROVING_STEPS
 
     @property
+    def has_computed(self) -> bool:
+        """Whether its run has had slots, its own or a witness's."""
+        run = self.run
+        return run is not None and (bool(run.slots) or run.assignment.proof is not None)
+
+    @property
     def unhurried_work(self) -> bool:
         """Whether it is at work that no deadline applies to, such as the code after a `break`."""
         after_loop = self.leaving is not None and not self.left

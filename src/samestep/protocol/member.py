@@ -152,7 +152,8 @@ class Member:
     def unreachable(self, machine: Machine, reason: str) -> None:
         if self.crew.seats and all(seat.finished for seat in self.crew.seats):
             return  # Ranks that have left the loop need nobody, and nobody should be waited for.
-        if self.view and (machine in self.view.machines or machine in self.view.donors):
+        needed = self.view.machines + self.view.donors if self.view else ()
+        if machine in needed and self._me in needed:  # A new spare's old links may still fail.
             self._unreachable.add(machine.id)
             self._abort(f"{self._me.address} cannot reach {machine.address}: {reason}")
 
@@ -235,11 +236,14 @@ class Member:
 
     def _commit(self, attempt: Attempt, *, replayed: bool) -> None:
         passed = [seat for seat in self.crew.seats if seat.run and seat.run.done]
+        live = self.view is not None and self.view.source is Source.LIVE
         for seat in passed:
             attempt.deliver(seat)
             ran = seat.run is not None and seat.run.assignment.task is Task.RUN
             seat.passed = seat.in_pass = ran
-            seat.proofs_due = max(seat.proofs_due - ran, 0)
+            # After a resume, the ranks that had slots have shown that the restore is sound.
+            shown = not live or not seat.needs_witness or seat.has_computed
+            seat.proofs_due = max(seat.proofs_due - (ran and shown), 0)
             seat.step, seat.run = self.step + 1, None
         self._earlier = {}
         self._begin(self.step + 1)  # First, so that the workers get their buffers back.
