@@ -7,14 +7,14 @@ from samestep.core.entries import Machine, Source, View
 from samestep.protocol.pace import Pace
 
 
-def play(slowness, *, workers, slots, balance, noise=0.0, steps=120, seed=0):
+def play(slowness, *, workers, slots, balance, cores=None, noise=0.0, steps=120, seed=0):
     """Returns the pace afterwards, and each step's time. A slot usually takes a second."""
     machines = tuple(Machine(at, f"m{at}", workers, f"home{at}") for at in range(len(slowness)))
     pace, draw, took = Pace(), np.random.default_rng(seed), []
     pace.seat(View(1, machines, 0, Source.FRESH, None, (), (), (), "", 0.0))
     for _ in range(steps):
         counts = np.array(pace.counts or [slots // len(machines)] * len(machines))
-        busy = np.ceil(counts / workers) * slowness * draw.lognormal(0, noise, len(machines))
+        busy = np.ceil(counts / (cores or workers)) * slowness * draw.lognormal(0, noise, len(machines))
         took.append(busy.max() + 0.1)
         pace.learn(dict(enumerate(busy)), took[-1], 0.1, sum(took), slots=slots, balance=balance)
     return pace, took
@@ -53,3 +53,11 @@ def test_a_slow_machine_stays_if_the_steps_would_end_as_late_without_it():
         pace.learn(busy, 1.7, 0.1, 1.7 * step, slots=8, balance=False)
     assert list(pace.slow) == [7]
     assert not pace.to_swap(np.inf)
+
+
+def test_with_one_slot_for_each_worker_a_very_slow_machine_still_gives_some_away():
+    job = {"workers": 8, "slots": 64, "balance": True}
+    _, took = play([1] * 7 + [4], cores=4, **job)
+    assert took[-1] < 0.6 * took[0]
+    _, took = play([1] * 7 + [4], cores=8, **job)  # Nothing can gain here, so few trials follow.
+    assert np.mean(took) <= 1.01 * took[0]

@@ -88,7 +88,7 @@ class Pace:
         else:
             firsts = (ranks[0] for ranks in ranks_by_place(view))
             rounds = np.array([len(tree.cut(slots, view.world_size, rank)) for rank in firsts])
-        self._round_s.extend(np.array(self._busy) / np.maximum(rounds, 1))
+        self._round_s.extend(np.array(self._busy) / np.where(rounds, rounds, 1))
         self._busy, self._steps = [], []
         self._note_slow(view.machines, busy, rounds, step_s, now)
         self._worth_swapping = self._choose_swaps(rounds, step_s)
@@ -106,7 +106,7 @@ class Pace:
         self.slow = {place: slow for place, slow in self.slow.items() if place not in places}
 
     def _note_slow(
-        self, machines: Sequence[Machine], busy: Times, rounds: Counts, step_s: float, now: float
+        self, machines: Sequence[Machine], busy: Times, rounds: Times, step_s: float, now: float
     ) -> None:
         working = rounds > 0
         usual = rounds * np.quantile(busy[working] / rounds[working], 0.5, method="lower")
@@ -116,7 +116,7 @@ class Pace:
             since, windows = (old[place].since, old[place].windows) if place in old else (now, 0)
             self.slow[place] = Slow(machines[place], float(costs[place]), since, windows + 1)
 
-    def _choose_swaps(self, rounds: Counts, step_s: float) -> list[Slow]:
+    def _choose_swaps(self, rounds: Times, step_s: float) -> list[Slow]:
         """The machines that stay slow, unless the steps would end about as late without them."""
         stayed = [
             place
@@ -190,9 +190,13 @@ def _gain_s(now: Times, then: Times) -> float:
     return float(np.median(now.max(axis=1) - then.max(axis=1)))
 
 
-def _rounds(counts: Counts, workers: Counts) -> Counts:
-    """How many slots a machine's busiest worker gets."""
-    return -(-counts // workers)
+def _rounds(counts: Counts, workers: Counts) -> Times:
+    """How many slots a machine's busiest worker gets.
+
+    With fewer slots than workers it is a fraction, in the hope that idle workers leave their cores
+    to the others. The trial of new counts shows whether they do.
+    """
+    return np.where(counts < workers, counts / workers, np.ceil(counts / workers))
 
 
 def _times(round_s: Times, workers: Counts, send_s: float, counts: Counts) -> Times:
