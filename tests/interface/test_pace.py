@@ -14,7 +14,8 @@ def play(slowness, *, workers, slots, balance, cores=None, noise=0.0, steps=120,
     pace.seat(View(1, machines, 0, Source.FRESH, None, (), (), (), "", 0.0))
     for _ in range(steps):
         counts = np.array(pace.counts or [slots // len(machines)] * len(machines))
-        busy = np.ceil(counts / (cores or workers)) * slowness * draw.lognormal(0, noise, len(machines))
+        rounds = np.ceil(counts / (cores or workers))
+        busy = rounds * slowness * draw.lognormal(0, noise, len(machines))
         took.append(busy.max() + 0.1)
         pace.learn(dict(enumerate(busy)), took[-1], 0.1, sum(took), slots=slots, balance=balance)
     return pace, took
