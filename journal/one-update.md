@@ -94,6 +94,10 @@ caches cold: beginning the buckets there took 2.2 ms a step, and before the pass
 With 8 micro-batches a worker holds three partial sums where DDP holds one, since the order of the
 sum is fixed. For two workers that outweighs the copy of the state that they save.
 
+We expected to beat DDP at 135 million parameters with 4 workers, and only drew level, in two
+separate measurements. Of a worker's 1,877 ms of CPU there, 119 went into the sum and 131 into the
+update. We did not profile DDP, and do not know why the shared update gains nothing there.
+
 ## Once for the whole job: not built
 
 Each machine owns a 64th of the sum. It could update that slice, and send out weights in place of
