@@ -45,7 +45,7 @@ def test_a_slow_worker_computes_fewer_slots_only_with_balance(shell):
 @slow
 def test_a_slow_machine_gives_slots_to_the_others(shell):
     arguments = "map_reduce", "--steps", 40
-    balanced = start(shell, 3, 1, *arguments, "--balance", "--slow", "agent-1")
+    balanced = start(shell, 3, 1, *arguments, "--balance", "--slow", 1)
     assert digest(balanced) == digest(start(shell, 1, 2, *arguments))
     assert slots_by_rank(balanced, 38)[1] < 8
 
@@ -71,13 +71,11 @@ def test_survivors_cover_a_lost_machine_evenly_and_it_comes_back(shell):
 @slow
 def test_a_machine_that_stays_slow_changes_places_with_a_spare(shell):
     arguments, options = ("map_reduce", "--steps", 60), ["--machine-timeout", 2, "--spares", 1]
-    job = start(shell, 3, 1, *arguments, "--slow", "agent-1", options=options, folder="run")
+    job = start(shell, 3, 1, *arguments, "--slow", 1, options=options, folder="run")
     before = shell.status_when(lambda now: now.slow_machines)
     ((address, cost_s),) = before.slow_machines
-    assert (cost_s > 0, address) == (
-        True,
-        next(a for a in before.agents if "-1" in a.home[-2:]).address,
-    )
+    assert cost_s > 0
+    assert address == next(a for a in before.agents if a.id == before.workers[1].agent).address
     after = shell.status_when(lambda now: now.faults)
     assert after.faults[0].reason == f"a spare took over from {address}, which stayed slow"
     assert [agent.address for agent in after.agents if agent.spare] == [address]

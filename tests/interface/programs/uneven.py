@@ -12,12 +12,16 @@ parser = argparse.ArgumentParser()
 parser.add_argument("form", choices=["map_reduce", "rounds", "listed", "unfinished"])
 parser.add_argument("--balance", action="store_true")
 parser.add_argument("--steps", type=int, default=12)
-parser.add_argument("--slow", default="", help="A rank, or the name of an agent's folder.")
+parser.add_argument("--slow", help="A rank. Its first machine stays slow, and no other is.")
 parser.add_argument("--die-at", type=int)
 args = parser.parse_args()
 
-with open(f"/proc/{os.getppid()}/cmdline") as agent:
-    slow = args.slow == os.environ["RANK"] or f"/{args.slow}\0" in agent.read()
+slow = False
+if args.slow == os.environ["RANK"]:
+    with open(f"slow-agents-{args.balance}", "a+") as agents:
+        print(os.getppid(), file=agents, flush=True)
+        agents.seek(0)
+        slow = int(agents.readline()) == os.getppid()
 state = {"weights": np.ones(600_000, np.float32), "step": 0}
 ramp = np.linspace(0.1, 3, 600_000, dtype=np.float32)
 odd = samestep.Group("odd", range(1, 24, 2))
