@@ -2,7 +2,7 @@
 
 from setuptools import Extension, setup
 
-ARITHMETIC = ["src/samestep/core/_levels.h", "src/samestep/core/_loops.h"]
+ARITHMETIC = ["src/samestep/core/reduce/_levels.h", "src/samestep/core/reduce/_loops.h"]
 DATA_PATH = [f"src/samestep/agent/{name}.h" for name in ("_engine", "_chunks", "_sockets")]
 # These follow the user's CFLAGS, so they win. Ignoring traps changes no value, and lets loops that
 # compare floats be vectorised.
@@ -18,8 +18,8 @@ sums = [
         py_limited_api=True,
     )
     for name, headers in [
-        ("samestep/core/_kernels", ARITHMETIC),
-        ("samestep/core/_scale", ARITHMETIC),
+        ("samestep/core/reduce/_kernels", ARITHMETIC),
+        ("samestep/core/reduce/_scale", ARITHMETIC),
         ("samestep/agent/_data_path", ARITHMETIC + DATA_PATH),
     ]
 ]
@@ -33,7 +33,7 @@ loops = [
         py_limited_api=True,
     )
     for name, headers in [
-        ("samestep/core/_permute", []),
+        ("samestep/core/order/_permute", []),
         ("samestep/data/_records", ["src/samestep/data/_scan.h"]),
     ]
 ]

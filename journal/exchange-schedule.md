@@ -16,7 +16,7 @@ differ in hops, and in how many peers a machine has.
   many together get about 400, so they went no further.
 
 Median ms of `benchmarks/worker.py`, on virtual machines. To get the other schedule, change
-`DIRECT_MACHINES` in `core/schedule.py`. Two figures are two runs.
+`DIRECT_MACHINES` in `core/reduce/schedule.py`. Two figures are two runs.
 
 | Machines | Size | Direct | Two rounds |
 | --- | --- | --- | --- |

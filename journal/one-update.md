@@ -61,9 +61,9 @@ be free to fuse the multiplication, and so to change bits.
 | --- | --- | --- |
 | `torch.mul` into shared memory | 4.8 | 3.5 |
 | NumPy in pieces, then a streaming copy | 6.2 | 4.1 |
-| `core/_scale.c` | 4.9 | 3.0 |
+| `core/reduce/_scale.c` | 4.9 | 3.0 |
 | Multiply and add: NumPy in pieces, then `fold` in place | 12.5 | 12.4 |
-| Multiply and add: `core/_scale.c` | 7.1 | 4.8 |
+| Multiply and add: `core/reduce/_scale.c` | 7.1 | 4.8 |
 
 So with one slot the kernel itself gains little. What went with it was the sealing, 1.9 ms a step,
 and the tensor views for each parameter. In a real step the whole way in fell from about 21 ms of a

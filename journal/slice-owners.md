@@ -38,7 +38,7 @@ had tested as ordinary 17 minutes earlier. So they must come from each step's ow
 At first we did not build that, fearing a control loop inside the commit protocol. That was a wrong
 guess. The leader's standing already reaches every machine before a step, and is fixed for the
 attempt, so the weights ride in it as one byte a machine. They need no ledger entry, since a new
-leader makes a new view and starts from equal. `protocol/balance.py` is 60 lines.
+leader makes a new view and starts from equal. `protocol/leader/slice_shares.py` is 60 lines.
 
 | Signal | Why it does or does not serve |
 | --- | --- |

@@ -108,7 +108,7 @@ room, and a truncation cut off only zeros.
 
 ### Decision
 
-The agent and the coordinators now follow the workers' rule (`transport/vigil.py`): poll for up to
+The agent and the coordinators now follow the workers' rule (`system/polling.py`): poll for up to
 4 ms, and only after a step that was that short. Together they then use 3.4 cores instead of 1.35.
 At 5 ms a step they use 0.6, as before. They stop whenever one of their own threads has work, since
 a polling loop hardly lets go of the GIL.

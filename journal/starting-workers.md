@@ -173,7 +173,7 @@ was a second or more. We also counted only the longest step, though a fault slow
 | A worker for each rank that waits in `join` | It runs the script's start twice in every job, beside the live worker, and doubles the memory |
 | A fork of each worker, frozen at `join` | A replacement would share its predecessor's draws, temporary names and file offsets |
 | Patching torch so that an optimizer does not import it | It rests on private names, and `transformers` imports it anyway |
-| The template loads it, for every worker | We built this one (`worker/ahead.py`) |
+| The template loads it, for every worker | We built this one (`worker/start/ahead.py`) |
 
 Our earlier guess at `torch._dynamo` changed bits because only replacements got it early. Now first
 workers do too, so a fault cannot make a difference. What remains is a difference from plain Python:

@@ -15,7 +15,7 @@ under a load of about 30. The state is a GPT of 16.4 million parameters with Ada
 | Writer | Time |
 | --- | --- |
 | `safetensors.torch.save`, before any copy into shared memory | 306 ms |
-| `core/snapshot.py`, straight into a used buffer | 26 ms |
+| `state/safetensors_file.py`, straight into a used buffer | 26 ms |
 
 The library also orders metadata at random: 30 saves of the same three keys gave all 6 orders. The
 layout takes a page of code, and a test opens our files with the library.

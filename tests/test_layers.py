@@ -11,14 +11,20 @@ SOURCE = Path(__file__).parents[1] / "src" / "samestep"
 LAYERS = {
     "core": 0,
     "protocol": 1,
-    "data": 2,
+    "system": 2,
+    "data": 3,
+    "state": 3,
     "transport": 3,
     "storage": 4,
     "coordinator": 5,
     "agent": 5,
     "worker": 5,
-    "cli": 6,
+    "launcher": 6,
+    "postmortem": 7,
+    "cli": 8,
 }
+# These two still take their options and their client from the commands that call them.
+UPWARD = {"launcher": ["samestep.cli"], "postmortem": ["samestep.cli"]}
 IMPURE = (
     *("asyncio", "concurrent", "multiprocessing", "select", "selectors", "socket", "uvloop"),
     *("datetime", "time", "threading", "queue", "signal", "subprocess", "os", "sqlite3"),
@@ -57,6 +63,7 @@ def breaches(layer, text):
     found = {name for name in names if within(name, banned)}
     if layer in LAYERS:
         below = [f"samestep.{other}" for other in LAYERS if LAYERS[other] < LAYERS[layer]]
+        below += UPWARD.get(layer, [])
         own = {name for name in names if name.startswith("samestep.")}
         found |= {name for name in own if not within(name, [*below, f"samestep.{layer}"])}
     return found

@@ -15,7 +15,7 @@ PACKAGE = Path(__file__).parent.parent / "src" / "samestep"
 def test_every_function_is_declared_on_other_processors(source, tmp_path):
     for path in PACKAGE.rglob("*.[ch]"):
         copy = tmp_path / path.relative_to(PACKAGE)
-        copy.parent.mkdir(exist_ok=True)
+        copy.parent.mkdir(parents=True, exist_ok=True)
         copy.write_text(path.read_text().replace("__x86_64__", "ANOTHER_CPU"))
     flags = "-fsyntax-only", "-Werror=implicit-function-declaration"
     include = f"-I{sysconfig.get_path('include')}"

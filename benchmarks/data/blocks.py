@@ -11,8 +11,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from samestep.core.order import Order
-from samestep.core.order_shuffle import Blocks
+from samestep.core.order.order import Order
+from samestep.core.order.shuffle import Blocks
 from samestep.data.block_plan import choose_blocks
 from samestep.data.feed import Feed
 from samestep.data.index import build

@@ -3,8 +3,8 @@
 import corpora
 import peers
 
-from samestep.core.order import Order
-from samestep.core.order_shuffle import Blocks
+from samestep.core.order.order import Order
+from samestep.core.order.shuffle import Blocks
 from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest, Source
 

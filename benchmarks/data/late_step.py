@@ -14,7 +14,7 @@ from pathlib import Path
 import corpora
 import numpy as np
 
-from samestep.core.order import Order
+from samestep.core.order.order import Order
 from samestep.data import table
 from samestep.data._records import checksum
 from samestep.data.feed import Feed

@@ -10,7 +10,7 @@ from pathlib import Path
 import corpora
 import peers
 
-from samestep.core.order import Order
+from samestep.core.order.order import Order
 from samestep.data.feed import Feed
 from samestep.data.index import build
 from samestep.data.manifest import Manifest

@@ -8,11 +8,11 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from samestep.core.errors import DataError, JobFailed, SamestepError, UsageError
-    from samestep.core.order import Order
+    from samestep.core.order.order import Order
     from samestep.data.manifest import Manifest
+    from samestep.postmortem.load import load_state
     from samestep.worker.group import Group
     from samestep.worker.job import Job, join
-    from samestep.worker.saved import load_state
     from samestep.worker.step import Part, Step
 
 __all__ = [
@@ -31,12 +31,12 @@ __all__ = [
 ]
 _MODULES = (
     "core.errors",
-    "core.order",
+    "core.order.order",
     "data.manifest",
     "worker.group",
     "worker.step",
     "worker.job",
-    "worker.saved",
+    "postmortem.load",
 )
 
 

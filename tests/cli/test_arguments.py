@@ -6,9 +6,9 @@ import sys
 
 import pytest
 
-from samestep.cli.hosts import expand, own_place
 from samestep.cli.main import main
 from samestep.core.errors import UsageError
+from samestep.launcher.hosts import expand, own_place
 
 SECRET = "--secret-file secret"
 

@@ -14,10 +14,10 @@ from samestep.agent.disk import BackgroundDisk
 from samestep.core.errors import UsageError
 from samestep.storage import claims
 from samestep.storage.checkpoints import Checkpoints
-from samestep.storage.claims import Claim
+from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
 from samestep.storage.shared_folder import occupy_shared
-from samestep.transport.loop import run
+from samestep.system.event_loop import run
 
 STATE = np.arange(8, dtype=np.uint8)
 SHARED = "--checkpoint-dir", "shared"
@@ -51,7 +51,7 @@ def save(folder, shared, job, step, discard=()):
 
 def test_of_many_claims_at_once_one_wins(tmp_path):
     for attempt in range(20):
-        claim, together = Claim(tmp_path / str(attempt)), threading.Barrier(8)
+        claim, together = FolderClaim(tmp_path / str(attempt)), threading.Barrier(8)
 
         def make(owner, claim=claim, together=together):
             together.wait()
@@ -63,8 +63,8 @@ def test_of_many_claims_at_once_one_wins(tmp_path):
 
 def test_a_claim_whose_maker_was_killed_does_not_block_the_folder(tmp_path, monkeypatch):
     monkeypatch.setattr(claims, "_PATIENCE_S", 0.05)
-    Claim(tmp_path).path.touch()
-    assert Claim(tmp_path).make(7) == Claim(tmp_path).make(8) == 7
+    FolderClaim(tmp_path).path.touch()
+    assert FolderClaim(tmp_path).make(7) == FolderClaim(tmp_path).make(8) == 7
 
 
 def test_an_agent_neither_writes_nor_deletes_in_another_jobs_folder(tmp_path):
@@ -74,7 +74,7 @@ def test_an_agent_neither_writes_nor_deletes_in_another_jobs_folder(tmp_path):
     with pytest.raises(UsageError, match="belongs to another job"):
         save(tmp_path / "b", shared, 2, 9, discard=list(Checkpoints([shared]).paths()))
     assert listing(shared) == before
-    assert [Claim(tmp_path / name).owner() for name in ("a", "b", "shared")] == [1, 0, 1]
+    assert [FolderClaim(tmp_path / name).owner() for name in ("a", "b", "shared")] == [1, 0, 1]
 
 
 def test_old_names_load_and_go_but_another_jobs_files_stay(tmp_path):
@@ -159,5 +159,5 @@ def test_runs_may_be_copied_moved_and_forked(shell):
         shell.run(*job(name), shell.script)
         assert load_state(shell.folder / name)["total"] == shell.total
         jobs.append(RunFiles(shell.folder / name).history().job)
-        assert Claim(shell.folder / name / "agent-0").owner() == jobs[-1]
+        assert FolderClaim(shell.folder / name / "agent-0").owner() == jobs[-1]
     assert jobs[0] == jobs[1] != jobs[2]

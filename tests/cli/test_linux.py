@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from samestep.transport.linux import pidfd_open
+from samestep.system.linux import pidfd_open
 
 PROGRAM = """
 import os, numpy, samestep

@@ -70,7 +70,7 @@ def test_a_replacement_runs_what_the_first_workers_did(shell, victim):
 def test_own_code_has_the_same_names_wherever_it_lies(shell):
     program = """
         import json, numpy, samestep, installed, parts.model
-        from samestep.worker.environment import own_code
+        from samestep.worker.start.environment import own_code
         print(json.dumps(own_code()))
     """
     write(shell, "libraries/installed.py", "")

@@ -12,7 +12,7 @@ import pytest
 
 from samestep import load_state
 from samestep.core.errors import UsageError
-from samestep.storage.lock import is_locked, lock_folder
+from samestep.system.lock import is_locked, lock_folder
 from samestep.transport import memory
 
 RUN = "run", "--dir", "run", "--coordinators", 1

@@ -12,8 +12,8 @@ from contextlib import suppress
 import pytest
 
 from samestep.cli.control import stop
-from samestep.cli.run_folder import RunFolder
-from samestep.storage.mark import mark_path
+from samestep.launcher.run_folder import RunFolder
+from samestep.storage.rollback_guard import mark_path
 
 RUN = "run", "--dir", "run"
 SMALL = *RUN, "--coordinators", 1

@@ -8,8 +8,8 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from samestep.core import _kernels, tree
-from samestep.core.arithmetic import (
+from samestep.core.reduce import _kernels, tree
+from samestep.core.reduce.arithmetic import (
     DTYPES,
     OPS,
     checksum,

@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 
 from samestep.core.entries import Machine
-from samestep.protocol.balance import Balance
+from samestep.protocol.leader.slice_shares import SliceShares
 
 
 def seated(count):
-    balance = Balance()
+    balance = SliceShares()
     balance.seat([Machine(place, f"host:{place}", 1, "") for place in range(count)])
     return balance
 

@@ -4,8 +4,8 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from samestep.core import _kernels
-from samestep.core.arithmetic import checksum, scan
+from samestep.core.reduce import _kernels
+from samestep.core.reduce.arithmetic import checksum, scan
 
 
 @pytest.fixture(autouse=True, params=[0, 1, 2])

@@ -4,7 +4,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from samestep.core.entries import encode
-from samestep.core.spec import Spec, runs
+from samestep.core.reduce.spec import Spec, runs
 
 
 @settings(derandomize=True, deadline=None)

@@ -2,7 +2,7 @@ from itertools import combinations, pairwise
 
 import pytest
 
-from samestep.core import tree
+from samestep.core.reduce import tree
 
 
 def levels(leaves):

@@ -11,8 +11,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from samestep.core.errors import DataError
-from samestep.core.order import Order
-from samestep.core.tree import cut
+from samestep.core.order.order import Order
+from samestep.core.reduce.tree import cut
 from samestep.data import blocks, reader, retry
 from samestep.data.feed import Feed
 from samestep.data.index import build

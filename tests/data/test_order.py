@@ -9,9 +9,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from samestep.core.errors import UsageError
-from samestep.core.order import ORDER_VERSION, Order
-from samestep.core.order_shuffle import Blocks, permute
-from samestep.core.tree import cut
+from samestep.core.order.order import ORDER_VERSION, Order
+from samestep.core.order.shuffle import Blocks, permute
+from samestep.core.reduce.tree import cut
 from samestep.data.manifest import Manifest, Source
 
 seeded = settings(derandomize=True, deadline=None, max_examples=60, database=None)

@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from samestep.core.errors import DataError
-from samestep.core.order import Order
+from samestep.core.order.order import Order
 from samestep.data import ranges, retry
 from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest

@@ -5,8 +5,8 @@ import math
 import numpy as np
 import pytest
 
-from samestep.core.order import Order
-from samestep.core.order_shuffle import Blocks, FullShuffle, derive_key
+from samestep.core.order.order import Order
+from samestep.core.order.shuffle import Blocks, FullShuffle, derive_key
 from samestep.data.manifest import Manifest, Source
 
 SAMPLES = 60_000

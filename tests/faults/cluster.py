@@ -16,10 +16,10 @@ from typing import NamedTuple
 
 from samestep.cli.client import Target
 from samestep.cli.run import reserve_port
-from samestep.cli.run_folder import RunFolder
 from samestep.core import entries
 from samestep.core.errors import Exit, Unavailable
-from samestep.core.messages import ResizeRequest, StopRequest
+from samestep.core.messages.agents import ResizeRequest, StopRequest
+from samestep.launcher.run_folder import RunFolder
 from samestep.storage.ledger import most_advanced_log
 
 from .traps import Trap

@@ -8,12 +8,12 @@ import numpy as np
 import pytest
 
 from samestep.agent import data_path, packer
-from samestep.core import arithmetic, schedule
-from samestep.core.entries import Machine, Source, View
-from samestep.core.peer_messages import Greeting
-from samestep.core.spec import Spec
+from samestep.core.entries import Machine, StateSource, View
+from samestep.core.messages.peers import Greeting
+from samestep.core.reduce import arithmetic, schedule
+from samestep.core.reduce.spec import Spec
 from samestep.protocol.layout import Layout
-from samestep.protocol.plans import Plans
+from samestep.protocol.member.plans import Plans
 from samestep.transport.memory import region_of
 from samestep.transport.tcp import Endpoint
 
@@ -54,7 +54,7 @@ class Job:
         if isinstance(machines, int):
             machines = [agent.machine for agent in self.agents[:machines]]
         number = next(self._numbers)
-        self.view = View(number, tuple(machines), 0, Source.FRESH, None, (), (), (), "", 0)
+        self.view = View(number, tuple(machines), 0, StateSource.FRESH, None, (), (), (), "", 0)
         self.slots, self.results, self.running = slots, {}, []
         for agent in self.agents:
             agent.troubles.clear()
@@ -280,7 +280,7 @@ def test_packing_shrinks_gradients(autocast, most):
 
 def test_packing_is_on_only_for_a_slow_link_and_data_that_shrinks(monkeypatch):
     monkeypatch.setattr(packer.time, "thread_time", lambda: 0.0)
-    deciding, slow, fast = packer.Packer(), 1 / 60e6, 1 / 500e6
+    deciding, slow, fast = packer.ChunkCompressor(), 1 / 60e6, 1 / 500e6
 
     def after(wire_s_a_byte, data=None):
         if data is not None:

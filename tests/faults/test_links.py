@@ -7,7 +7,7 @@ import threading
 
 from samestep.transport.frames import encode
 from samestep.transport.link import Link
-from samestep.transport.tcp import Endpoint, Line
+from samestep.transport.tcp import Endpoint, RedialingLink
 
 
 def test_a_reset_behind_unread_frames_still_closes_the_link():
@@ -54,7 +54,7 @@ def test_a_peer_is_redialled_by_name_off_the_loop_and_found_when_it_appears(monk
         peer = Endpoint(loop, b"secret", str, lambda _, text, __: heard.set_result(text), print)
         with peer.listen("127.0.0.1:0") as server:
             address = f"peer.invalid:{server.getsockname()[1]}"
-            line = Line(loop, address, b"secret", str, print, hello=lambda: "hello")
+            line = RedialingLink(loop, address, b"secret", str, print, hello=lambda: "hello")
             assert await asyncio.wait_for(heard, 20) == "hello"
             assert line.problem == "Name or service not known"
             line.close()

@@ -50,7 +50,7 @@ def voted(job):
     trap.release()
 
 
-def healing(point, rank):
+def awaiting_state(point, rank):
     def phase(job):
         first, trap = job.hold("computing", STEP, RANK), job.trap(point, STEP, rank)
         job.kill(first.pid)
@@ -103,8 +103,8 @@ PHASES = {
     "between reductions": held_at("between"),
     "voted": voted,
     "committed": held_at("committed"),
-    "donating": healing("donating", NEIGHBOUR),
-    "restoring": healing("restoring", RANK),
+    "donating": awaiting_state("donating", NEIGHBOUR),
+    "restoring": awaiting_state("restoring", RANK),
     "supplying": supplying,
     "checkpointing": writing(1),
     "replaying": replaying,

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from samestep.transport import vigil
+from samestep.system import polling
 
 TURN_S = 0.0001
 
@@ -34,17 +34,17 @@ class Core:
 @pytest.fixture
 def core(monkeypatch):
     core = Core()
-    monkeypatch.setattr(vigil, "time", SimpleNamespace(monotonic=lambda: core.now))
-    monkeypatch.setattr(vigil, "os", SimpleNamespace(sched_yield=core.offer))
-    monkeypatch.setattr(vigil, "getrusage", lambda _: SimpleNamespace(ru_nivcsw=core.switches))
-    core.vigil = vigil.Vigil(core)
+    monkeypatch.setattr(polling, "time", SimpleNamespace(monotonic=lambda: core.now))
+    monkeypatch.setattr(polling, "os", SimpleNamespace(sched_yield=core.offer))
+    monkeypatch.setattr(polling, "getrusage", lambda _: SimpleNamespace(ru_nivcsw=core.switches))
+    core.busy_poll = polling.BusyPoll(core)
     return core
 
 
 def steps(core, seconds, count):
     awake_s = 0.0
     for _ in range(count):
-        core.vigil.step_passed()
+        core.busy_poll.step_passed()
         awake_s += core.awake_s(seconds)
     return awake_s
 
@@ -55,12 +55,12 @@ def test_ordinary_steps_are_slept_through(core):
 
 def test_polling_ends_soon_after_the_short_steps_do(core):
     assert steps(core, 0.001, 11) == pytest.approx(0.01)
-    assert core.awake_s(1) <= vigil.SHORT_STEP_S
+    assert core.awake_s(1) <= polling.SHORT_STEP_S
 
 
 def test_polling_ends_when_a_thread_has_work(core):
     steps(core, 0.001, 5)
-    core.vigil.rest()
+    core.busy_poll.rest()
     assert core.awake_s(0.001) == 0
 
 

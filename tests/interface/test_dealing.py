@@ -6,10 +6,10 @@ import random
 import numpy as np
 import pytest
 
-from samestep.core import tree
-from samestep.protocol.dealer import Dealer
+from samestep.core.reduce import tree
 from samestep.protocol.layout import aligned_slots
-from samestep.protocol.pace import best_counts
+from samestep.protocol.leader.pace import best_counts
+from samestep.protocol.member.dealer import Dealer
 
 
 def play(dealer, slots, costs, began=0.0):

@@ -6,12 +6,12 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from samestep.core import packing
-from samestep.core.messages import Packed
-from samestep.core.spec import Spec
-from samestep.protocol.packs import Packs
+from samestep.core.messages.agents import Packed
+from samestep.core.reduce import packing
+from samestep.core.reduce.spec import Spec
+from samestep.protocol.member.packs import Packs
 from samestep.transport.memory import Pool
-from samestep.worker.rows import Rows
+from samestep.worker.body.rows import Rows
 
 PROGRAM = Path(__file__).with_name("programs") / "many_keys.py"
 

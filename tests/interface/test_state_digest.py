@@ -4,7 +4,7 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from samestep.worker.state_digest import plain_values, survey
+from samestep.state.digest import plain_values, survey
 
 
 @pytest.mark.parametrize("dtype", ["f2", "f4", "f8", "c8", ml_dtypes.bfloat16])

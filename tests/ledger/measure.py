@@ -16,7 +16,7 @@ from pathlib import Path
 
 from replicas import Served, free_addresses, until
 
-from samestep.storage.mark import remove_mark
+from samestep.storage.rollback_guard import remove_mark
 
 PAYLOAD = os.urandom(100)
 

@@ -12,7 +12,7 @@ from xxhash import xxh3_128_digest
 from samestep.core.errors import DataError
 from samestep.protocol.consensus import Block, Outline, Position, Write
 from samestep.storage.ledger import DATABASE, Ledger, most_advanced_log, read_log
-from samestep.storage.mark import Mark, mark_path, remove_mark
+from samestep.storage.rollback_guard import RollbackGuard, mark_path, remove_mark
 
 PAYLOADS = [b"entry %d" % number for number in range(300)]
 
@@ -118,7 +118,9 @@ def addresses():
 def vouches(address, folder, name="id", promised=5, position=(4, 10)):
     """Starts with this disk, and leaves a mark if it is the default one."""
     database_id = xxh3_128_digest(f"{name}{folder}".encode())
-    with closing(Mark(address, folder, database_id, promised, Position(*position))) as mark:
+    with closing(
+        RollbackGuard(address, folder, database_id, promised, Position(*position))
+    ) as mark:
         if (name, promised, position) == ("id", 5, (4, 10)):
             mark.write(promised, Position(*position))
         return mark.vouches

@@ -10,7 +10,7 @@ from replicas import Served, free_addresses, until
 
 from samestep.core.errors import UsageError
 from samestep.storage.ledger import DATABASE, most_advanced_log, read_log
-from samestep.storage.mark import mark_path, remove_mark
+from samestep.storage.rollback_guard import mark_path, remove_mark
 
 
 class Cluster:

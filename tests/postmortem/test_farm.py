@@ -11,12 +11,12 @@ import numpy as np
 import pytest
 
 from samestep.core import entries
-from samestep.core.entries import Commit, Evaluation, Fork, Machine, Source, Timing, View
-from samestep.core.evaluation import Answer, Ask, Call, Value, Wanted
-from samestep.protocol.crew import Seat
-from samestep.protocol.farm import Errands, Farm
+from samestep.core.entries import Commit, Evaluation, Fork, Machine, StateSource, Timing, View
+from samestep.core.messages.evaluation import Answer, Ask, Call, Value, Wanted
 from samestep.protocol.history import History
-from samestep.protocol.stored_sums import MAX_RESULTS
+from samestep.protocol.leader.evaluations import EvaluationRelay, EvaluationScheduler
+from samestep.protocol.leader.stored_sums import MAX_RESULTS
+from samestep.protocol.member.local_workers import Worker
 
 DEADLINE_S = 60.0
 
@@ -57,21 +57,21 @@ class Cluster:
 
     def send(self, agent, message):
         if isinstance(message, Answer) and self.all_are_stored:
-            assert any(
-                entries.encode(message.sums) in entry.sums for entry in self.evaluations()
-            ), "a rank was given sums that the ledger lacks"
+            assert any(entries.encode(message.sums) in entry.sums for entry in self.committed()), (
+                "a rank was given sums that the ledger lacks"
+            )
         self.wire.append((agent, message))
 
     # What happens to the job.
 
-    def evaluations(self):
+    def committed(self):
         every = map(entries.decode, self.ledger)
         return [entry for entry in every if isinstance(entry, Evaluation)]
 
     def append(self, entry):
         self.ledger.append(entries.encode(entry))
         self.history.apply(len(self.ledger) - 1, entry)
-        self.farm.learned(len(self.ledger) - 1, entry)
+        self.evaluations.learned(len(self.ledger) - 1, entry)
 
     def drain(self):
         while self.queued:
@@ -87,7 +87,7 @@ class Cluster:
         self.ledger += map(entries.encode, self.queued[: self.random.randint(0, 1)])
         payloads, self.ledger, self.queued = self.ledger, [], []
         self.history = History()
-        self.farm = Farm(self, self.history)
+        self.evaluations = EvaluationScheduler(self, self.history)
         for payload in payloads:
             self.append(entries.decode(payload))
         self.leaders += 1
@@ -97,7 +97,7 @@ class Cluster:
         self.agents, self.inbox = {}, []
         for place in range(self.machines):
             agent = next(self._ids)
-            seats = [Seat(at, place * self.workers + at) for at in range(self.workers)]
+            seats = [Worker(at, place * self.workers + at) for at in range(self.workers)]
             port = SimpleNamespace(
                 now=self.date,
                 network=SimpleNamespace(to_leader=lambda ask: self.wire.append((None, ask))),
@@ -105,9 +105,9 @@ class Cluster:
                     send=lambda at, reply, seats=seats: self.inbox.append((seats[at], reply))
                 ),
             )
-            self.agents[agent] = Errands(port, SimpleNamespace(seats=seats), agent), seats
+            self.agents[agent] = EvaluationRelay(port, SimpleNamespace(seats=seats), agent), seats
         machines = tuple(Machine(agent, "", self.workers, "") for agent in self.agents)
-        self.append(View(1, machines, 0, Source.CHECKPOINT, None, (), (), (), "", 0.0))
+        self.append(View(1, machines, 0, StateSource.CHECKPOINT, None, (), (), (), "", 0.0))
 
     def chance(self, probability):
         return self.random.random() < probability * self.faults
@@ -116,7 +116,7 @@ class Cluster:
         agent, message = self.wire.pop(self.random.randrange(len(self.wire)) if self.faults else 0)
         for _ in range(1 - self.chance(0.2) + self.chance(0.2)):
             if isinstance(message, Ask):
-                self.farm.ask(message, self.time, DEADLINE_S)
+                self.evaluations.ask(message, self.time, DEADLINE_S)
             elif agent in self.agents:
                 self.agents[agent][0].hear(message)
 
@@ -124,10 +124,10 @@ class Cluster:
         """Each rank's answer. With `tasks` the call has a name. A rank that dies calls again."""
         step, answers, calls = self.history.cursor, {}, {}
         self.all_are_stored = bool(tasks) or self.world_size <= MAX_RESULTS
-        errands = {
+        evaluations = {
             seat.rank: (each, seat) for each, seats in self.agents.values() for seat in seats
         }
-        for rank in errands if ranks is None else ranks:
+        for rank in evaluations if ranks is None else ranks:
             alone = None if tasks else rank
             calls[rank] = Call(step, key(rank), in_pass, 1, self.world_size, alone)
         late = list(calls)
@@ -139,7 +139,7 @@ class Cluster:
             if self.queued and self.random.random() < 0.1:
                 self.append(self.queued.pop(0))
             if late and self.random.random() < 0.05:
-                agent, seat = errands[late.pop()]
+                agent, seat = evaluations[late.pop()]
                 agent.want(seat, Wanted(calls[seat.rank], tasks or 1))
             if tick % 20 == 0:
                 for agent, _ in self.agents.values():
@@ -157,7 +157,7 @@ class Cluster:
                     self.computed += 1
                     sums = function(seat.rank, reply.task)
                     wanted = Wanted(calls[seat.rank], tasks or 1, reply.task, sums)
-                    errands[seat.rank][0].want(seat, wanted)
+                    evaluations[seat.rank][0].want(seat, wanted)
             if len(answers) == len(calls):
                 return answers
         pytest.fail("some ranks never got an answer")
@@ -188,7 +188,7 @@ def test_with_a_name_every_rank_and_every_replay_gets_the_fixed_trees_sum(seed):
     assert answers[0]["x"] == value(by_the_book(leaves))
     assert all(sums == answers[0] for sums in answers.values())
     assert cluster.replay(tasks=tasks) == answers
-    assert len(cluster.evaluations()) == 1
+    assert len(cluster.committed()) == 1
 
 
 @pytest.mark.parametrize("seed", range(60))
@@ -224,7 +224,7 @@ def test_ranks_that_agree_cost_two_entries_and_replay_without_computing(ranks):
     cluster = Cluster(0, machines=64, workers=8, faults=0)
     answers = cluster.evaluate(lambda rank, task: {"x": value(1)}, ranks=ranks)
     cluster.commit()
-    assert len(cluster.evaluations()) == 2
+    assert len(cluster.committed()) == 2
     cluster.history.cursor -= 1  # A replay is at the earlier step.
     cluster.launch()
     assert cluster.evaluate(None, ranks=ranks) == answers
@@ -236,7 +236,7 @@ def test_ranks_that_all_differ_cost_a_bounded_number_of_entries(key):
     answers = cluster.evaluate(lambda rank, task: {"x": value(rank)}, key=key)
     cluster.commit()
     assert answers == {rank: {"x": value(rank)} for rank in range(512)}
-    assert 0 < len(cluster.evaluations()) <= MAX_RESULTS
+    assert 0 < len(cluster.committed()) <= MAX_RESULTS
 
 
 @pytest.mark.parametrize("tasks", [None, 3])

@@ -8,7 +8,7 @@ import samestep
 from samestep.coordinator.archivist import Archivist
 from samestep.core.errors import DataError, UsageError
 from samestep.storage.archive import Archive
-from samestep.storage.claims import Claim
+from samestep.storage.claims import FolderClaim
 
 slow = pytest.mark.slow
 
@@ -45,9 +45,9 @@ def test_another_history_is_neither_taken_up_nor_overwritten(tmp_path, count):
 
 
 def test_no_history_is_written_to_a_folder_that_another_job_has_claimed(tmp_path):
-    Claim(tmp_path).make(2)
+    FolderClaim(tmp_path).make(2)
     asyncio.run(archivist(tmp_path, payloads(5)).save())
-    assert list(tmp_path.iterdir()) == [Claim(tmp_path).path]
+    assert list(tmp_path.iterdir()) == [FolderClaim(tmp_path).path]
 
 
 @pytest.mark.parametrize("damage", [lambda old: old[:-3], lambda old: old[:-1] + b"!", None])

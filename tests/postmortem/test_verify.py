@@ -18,14 +18,14 @@ from samestep.core.entries import (
     Fork,
     Machine,
     Settings,
-    Source,
     Start,
+    StateSource,
     Timing,
     View,
 )
-from samestep.core.order import ORDER_VERSION
-from samestep.core.order_shuffle import FullShuffle
-from samestep.core.order_steps import Steps
+from samestep.core.order.order import ORDER_VERSION
+from samestep.core.order.shuffle import FullShuffle
+from samestep.core.order.steps import Steps
 from samestep.protocol.consensus import Block, Outline, Write
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import Checkpoints
@@ -39,7 +39,7 @@ def story(steps=20, records=61, batch=8, salt=0):
             1,
             (Machine(1, "a:1", 2, "a"),),
             0,
-            Source.FRESH,
+            StateSource.FRESH,
             None,
             (),
             (),

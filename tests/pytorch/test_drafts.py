@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from samestep.core._scale import scale
-from samestep.core.spec import Spec
+from samestep.core.reduce._scale import scale
+from samestep.core.reduce.spec import Spec
 from samestep.transport.memory import Pool
-from samestep.worker.subtrees import Subtrees
+from samestep.worker.body.subtrees import Subtrees
 
 LENGTH = 3001
 

@@ -8,10 +8,12 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from samestep.core import schedule
 from samestep.core.entries import Policy
 from samestep.core.errors import Exit
-from samestep.protocol import balance, healer, layout, pace, plans
+from samestep.core.reduce import schedule
+from samestep.protocol import layout
+from samestep.protocol.leader import pace, slice_shares
+from samestep.protocol.member import plans, state_transfer
 
 from . import program
 from .consensus import small_blocks
@@ -89,9 +91,11 @@ class Job:
     def end(self):
         return min(self.start.limit, self.habits.breaks_at or self.start.limit)
 
-    def left(self, agent, farewell):
-        told = self.referee.history.farewells.get(agent.machine.id) == farewell
-        require(told or farewell.code is Exit.STOPPED, f"{agent.address} left: {farewell.reason}")
+    def left(self, agent, exit_order):
+        told = self.referee.history.exit_orders.get(agent.machine.id) == exit_order
+        require(
+            told or exit_order.code is Exit.STOPPED, f"{agent.address} left: {exit_order.reason}"
+        )
         self.world.after(self.world.duration(), self.start_agents, agent.address)
 
     def ended(self):
@@ -99,7 +103,7 @@ class Job:
 
     def stuck(self):
         leaders = [each.leader for each in self.ledger.running() if each.leader]
-        return [(leader.term.standing, leader.waiting_for) for leader in leaders]
+        return [(leader.term.directive, leader.waiting_for) for leader in leaders]
 
 
 class JobFaults(Faults):
@@ -109,7 +113,16 @@ class JobFaults(Faults):
         *("fail_in_pass", "stray_agent"),
     )
     TRIGGERS = (
-        *("Append", "Stored", "Chunk", "Vote", "Standing", "Briefing", "Fetch", "Piece"),
+        *(
+            "Append",
+            "Stored",
+            "Chunk",
+            "Vote",
+            "Directive",
+            "HeartbeatReply",
+            "StateRequest",
+            "StatePiece",
+        ),
         *("Joined", "Admit", "Go", "Result", "Done", "Committed", "Donate", "Donation"),
         *("Began", "Leaving", "Left", "Meet", "Met"),
     )
@@ -201,16 +214,18 @@ class JobFaults(Faults):
             each.after(0, lambda each=each: each.leader and request(each.leader))
 
     def _worker(self, victim):
-        agents = [agent for agent in self.job.agents() if agent.crew]
+        agents = [agent for agent in self.job.agents() if agent.local_workers]
         named = [agent for agent in agents if agent.address == victim]
-        return agents and self.random.choice([*self.random.choice(named or agents).crew.values()])
+        return agents and self.random.choice(
+            [*self.random.choice(named or agents).local_workers.values()]
+        )
 
 
 def shrunk(random):
     """Limits so low that a few machines and a short vector take every path of a large job."""
     stack = ExitStack()
     stack.enter_context(small_blocks())
-    stack.enter_context(patch.object(balance, "_STEPS", 1))
+    stack.enter_context(patch.object(slice_shares, "_STEPS", 1))
     stack.enter_context(patch.multiple(pace, _WINDOW_STEPS=1, _SLOW_WINDOWS=1))
     stack.enter_context(patch.object(schedule, "BALANCED_SLICE_BYTES", 256))
     for module, name, choices in [
@@ -220,7 +235,7 @@ def shrunk(random):
         (schedule, "DIRECT_MACHINES", [2, 64]),
         (layout, "VOTE_FAN_IN", [2, 32]),
         (layout, "CHECKPOINT_COPIES", [1, 3]),
-        (healer, "PIECE_BYTES", [512, 65536]),
+        (state_transfer, "PIECE_BYTES", [512, 65536]),
     ]:
         stack.enter_context(patch.object(module, name, random.choice(choices)))
     return stack

@@ -3,7 +3,7 @@
 from random import Random
 
 from samestep.protocol.consensus import TICK_S, Node, Outline, Write
-from samestep.protocol.consensus.replication import Leader
+from samestep.protocol.consensus.replication import LogLeader
 
 from .world import Process, require
 
@@ -153,7 +153,7 @@ class Ledger:
         return [process for process in processes if process and process.alive]
 
     def leaders(self):
-        return [each for each in self.running() if isinstance(each.node.role, Leader)]
+        return [each for each in self.running() if isinstance(each.node.role, LogLeader)]
 
     def start(self, *addresses):
         running = [each.address for each in self.running()]
@@ -181,7 +181,7 @@ class Ledger:
             seat.back_up()
 
     def check_write(self, coordinator, write):
-        if write.voter and write.block is None and isinstance(coordinator.node.role, Leader):
+        if write.voter and write.block is None and isinstance(coordinator.node.role, LogLeader):
             ballot = coordinator.node.role.ballot
             winner = self._winners.setdefault(ballot.term, ballot)
             require(winner == ballot, f"term {ballot.term} was won twice")

@@ -5,20 +5,20 @@ import sys
 import textwrap
 from unittest.mock import patch
 
-from samestep.protocol import closing
-from samestep.protocol.attempt import Attempt
 from samestep.protocol.consensus.election import Candidate
 from samestep.protocol.consensus.log import Log
 from samestep.protocol.consensus.node import Node
-from samestep.protocol.consensus.replication import Follower, Leader
-from samestep.protocol.crew import Crew
+from samestep.protocol.consensus.replication import LogFollower, LogLeader
 from samestep.protocol.history import History
-from samestep.protocol.member import Member
-from samestep.protocol.packs import Packs
-from samestep.protocol.roster import Roster
-from samestep.protocol.running import Running
+from samestep.protocol.leader import closing
+from samestep.protocol.leader.roster import Roster
+from samestep.protocol.leader.running import Running
+from samestep.protocol.leader.term import Term
+from samestep.protocol.member.attempt import Attempt
+from samestep.protocol.member.local_workers import LocalWorkers
+from samestep.protocol.member.member import Member
+from samestep.protocol.member.packs import Packs
 from samestep.protocol.tally import Tally
-from samestep.protocol.term import Term
 
 LEDGER_BUGS = {
     "early rejoin": (Log.__init__, "= found.voter", "= True"),
@@ -28,23 +28,27 @@ LEDGER_BUGS = {
     "no confirm round": (Candidate._count, "self._promises.keys() - {self._peers.me}", "set()"),
     "the longest log wins": (Candidate._copy_if_confirmed, ".position", ".length"),
     "no fence": (Node._admit, "and ballot.term >= self.log.promised", ""),
-    "a vote before the copy ends": (Follower.take, "copy.held < self._opening", "False"),
-    "an adopted entry is reported": (Leader.__init__, "| None = None", "= adopted.length"),
+    "a vote before the copy ends": (LogFollower.take, "copy.held < self._opening", "False"),
+    "an adopted entry is reported": (LogLeader.__init__, "| None = None", "= adopted.length"),
     "an acknowledgement counted twice": (
-        Leader._count,
+        LogLeader._count,
         "self._stored[address] =",
         "self._stored[address] = self._stored[address * 2] =",
     ),
-    "an old term's acknowledgement": (Leader.acknowledge, "stored.ballot == self.ballot", "True"),
-    "acknowledged before the sync": (Follower._acknowledge, ".durable.outline", ".outline"),
-    "a stale confirmation": (Leader.is_confirmed, "echoed >= probe", "True"),
+    "an old term's acknowledgement": (
+        LogLeader.acknowledge,
+        "stored.ballot == self.ballot",
+        "True",
+    ),
+    "acknowledged before the sync": (LogFollower._acknowledge, ".durable.outline", ".outline"),
+    "a stale confirmation": (LogLeader.is_confirmed, "echoed >= probe", "True"),
 }
 
 JOB_BUGS = {
     "no fence on frames": (
         Member.from_peer,
         "(message.view, message.step)",
-        "(self.standing.view, self.step)",
+        "(self.directive.view, self.step)",
     ),
     "no fence on votes": (Tally.add, "(vote.view, vote.step) != (self.view, self.step)", "False"),
     "no fence on the leader's word": (
@@ -59,17 +63,17 @@ JOB_BUGS = {
     ),
     "a vote without every result": (Attempt.try_vote, "or self._pending", ""),
     "a replay with today's slots": (
-        Running._standing_for,
+        Running._directive_for,
         "recorded.slots",
         "history.slots",
     ),
     "an unchecked retry": (Attempt._completed, ".checksum != outcome.checksum", " is None"),
-    "a worker of another step is kept": (Crew.arrange, "and seat.step == view.start", ""),
+    "a worker of another step is kept": (LocalWorkers.arrange, "and seat.step == view.start", ""),
     "a pack's keys stay pending": (Attempt._completed, "difference_update(specs)", "discard(spec)"),
     "machines never compare their packs": (Packs.add, "ring.ahead[:1]", "()"),
     "an idle machine gets no listing": (Packs.add, "ring.idle", "()"),
     "unchecked drift": (Tally._merge, "_differing(ours.state, theirs.state)", "None"),
-    "a torn update is kept": (Crew.replace, "if torn else", "if False else"),
+    "a torn update is kept": (LocalWorkers.replace, "if torn else", "if False else"),
     "an unchecked proof": (Tally._merge, "_differing(ours.work, theirs.work)", "None"),
     "a resume at the cursor": (History._note_state, "provable = self.last_run", "provable = step"),
     "an unchecked update": (
@@ -77,13 +81,13 @@ JOB_BUGS = {
         "step: int) -> StateCheck | None:",
         "step: int) -> None:\n    return None",
     ),
-    "the last pass counts as done": (Running._standing_for, "step < history.checked", "True"),
+    "the last pass counts as done": (Running._directive_for, "step < history.checked", "True"),
     "a named checkpoint is not awaited": (
         closing._must_save_first,
         "names or lasting",
         "lasting",
     ),
-    "the newest agent's options": (Roster.choose_policy, " if not beat.enlisted", ""),
+    "the newest agent's options": (Roster.choose_policy, " if not heartbeat.enlisted", ""),
 }
 
 

@@ -9,10 +9,10 @@ from functools import cache
 
 import numpy as np
 
-from samestep.core import packing
 from samestep.core.entries import Settings, Start
-from samestep.core.order import Order
-from samestep.core.spec import Spec, runs
+from samestep.core.order.order import Order
+from samestep.core.reduce import packing
+from samestep.core.reduce.spec import Spec, runs
 from samestep.data.manifest import Manifest
 
 RECORDS, BATCH, WIDTH = 53, 12, 256

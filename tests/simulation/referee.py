@@ -15,10 +15,10 @@ skipped nor pruned, and the ledger's options hold.
 
 from itertools import accumulate
 
-from samestep.core.arithmetic import checksum
-from samestep.core.entries import Break, Checkpoint, Commit, Finish, Halt, Source, Trial, View
+from samestep.core.entries import Break, Checkpoint, Commit, Finish, Halt, StateSource, Trial, View
 from samestep.core.errors import Exit
-from samestep.core.messages import Task
+from samestep.core.messages.agents import Action
+from samestep.core.reduce.arithmetic import checksum
 from samestep.protocol.history import History
 
 from . import program
@@ -99,7 +99,9 @@ class Referee:
         elif halt.code is not Exit.STOPPED:
             self.ending = self.ending or halt
         view = self.history.view
-        initial_state_lost = view and view.source is not Source.CHECKPOINT and view.state_digest
+        initial_state_lost = (
+            view and view.source is not StateSource.CHECKPOINT and view.state_digest
+        )
         hopeless = self._job.unseeded and initial_state_lost and halt.code is _OTHER_BITS
         if halt.code is _OTHER_BITS and self._job.habits.forgets and self.restored:
             self._world.events["failed proof"] += 1
@@ -109,15 +111,15 @@ class Referee:
     def entered(self, worker):
         step, task = worker.step, worker.go.assignment
         require(step <= self.history.cursor, f"{worker.address} is past the cursor")
-        if task.task is Task.FINISH:
+        if task.task is Action.FINISH:
             require(step == self._finished_at == self._job.end, "left the loop early")
             took_break = worker.left or self.history.broke_at is None or self.history.view.unproven
             require(took_break, "a worker went past a `break` that it had not taken")
             self._finishers.add((step, task.rank))
-        sure = self._job.habits.forgets != "update" or task.task is Task.FINISH
+        sure = self._job.habits.forgets != "update" or task.task is Action.FINISH
         if self._sound and sure and step:  # A fresh initial state is on trial until step 0 passes.
             require(_same(worker.state, self._states[step]), f"wrong state at step {step}")
-        if step and task.task is Task.RUN:
+        if step and task.task is Action.RUN:
             require(task.slots == self._commits[step - 1].next_slots, f"step {step} changed slots")
 
     def discarded(self, file):

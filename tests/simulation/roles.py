@@ -3,14 +3,14 @@
 import numpy as np
 
 from samestep.core import entries
-from samestep.core.arithmetic import checksum
 from samestep.core.entries import Machine
-from samestep.core.messages import Beat, FromLeader, Vote
-from samestep.core.peer_messages import Chunk
+from samestep.core.messages.agents import FromLeader, Heartbeat, Vote
+from samestep.core.messages.peers import Chunk
+from samestep.core.reduce.arithmetic import checksum
 from samestep.protocol.history import History
-from samestep.protocol.leader import Leader
-from samestep.protocol.member import Member
-from samestep.protocol.reduction import Reduction
+from samestep.protocol.leader.leader import Leader
+from samestep.protocol.member.member import Member
+from samestep.protocol.member.reduction import Reduction
 
 from .ledger import Coordinator
 from .worker import Worker
@@ -27,17 +27,17 @@ class Agent(Process):
         self.job, self.home = job, home
         self.network, self.workers, self.disk = self, self, Disk(self)
         self.machine = Machine(next(job.ids), home.address, home.workers, home.address)
-        self.crew = {}
+        self.local_workers = {}
         self.written = {}  # By step, the shares of the update that its workers have written.
         self.data = DataPath(self)
         self.member = Member(self, self.machine, job.policy)
         job.addresses_by_id[self.machine.id] = self.address
-        self.after(0, self.member.beat)
+        self.after(0, self.member.heartbeat)
         self.after(_TICK_S * self.world.random.random(), self._tick)
 
     def die(self):
         super().die()
-        for worker in self.crew.values():
+        for worker in self.local_workers.values():
             worker.die()
 
     def receive(self, _sender, message, recipient, payload=None, lost=lambda: None):
@@ -53,21 +53,21 @@ class Agent(Process):
             self.member.from_peer(message, payload)
 
     def from_worker(self, worker, message, *data):
-        if self.crew.get(worker.seat) is worker:
+        if self.local_workers.get(worker.seat) is worker:
             self.world.announce(worker.address, self.address, message)
             self.member.from_worker(worker.seat, message, *data)
 
     def exited(self, worker, how):
-        if self.crew.get(worker.seat) is worker:
-            self.crew.pop(worker.seat).die()
+        if self.local_workers.get(worker.seat) is worker:
+            self.local_workers.pop(worker.seat).die()
             self.member.worker_exited(worker.seat, how, killed=how == "was killed")
 
     def _tick(self):
-        self.after(self.job.policy.beat_s / 2, self._tick)
+        self.after(self.job.policy.heartbeat_s / 2, self._tick)
         self.member.tick()
 
     def _check_workers(self):
-        kept = {seat.step for seat in self.member.crew.seats if seat.can_donate}
+        kept = {seat.step for seat in self.member.local_workers.seats if seat.can_donate}
         require(kept <= {self.member.step}, f"{self.address} kept a worker of another step")
 
     # MemberPort.
@@ -85,15 +85,15 @@ class Agent(Process):
         self._check_workers()
         self.after(self.world.duration(0.01), lambda: then(work()))
 
-    def leave(self, farewell):
-        self.world.note("agent leaves", self.address, farewell)
+    def leave(self, exit_order):
+        self.world.note("agent leaves", self.address, exit_order)
         self.die()
-        self.job.left(self, farewell)
+        self.job.left(self, exit_order)
 
     # Network.
 
     def to_leader(self, message):
-        if isinstance(message, Beat) and not message.failure:
+        if isinstance(message, Heartbeat) and not message.failure:
             self._check_workers()
         for coordinator in self.job.ledger.running():
             if coordinator.leader:  # Deposed ones too, until they know it.
@@ -103,8 +103,8 @@ class Agent(Process):
         def lost():
             self.after(self.world.duration(1), self.member.unreachable, machine, "lost")
 
-        self.world.events["uneven counts"] += bool(self.member.standing.counts)
-        self.world.events["uneven shares"] += bool(self.member.standing.shares)
+        self.world.events["uneven counts"] += bool(self.member.directive.counts)
+        self.world.events["uneven shares"] += bool(self.member.directive.shares)
         payload = None if payload is None else payload.copy()
         self.world.send(
             self.address, machine.address, message, machine.id, payload, lost, lost=lost
@@ -116,16 +116,16 @@ class Agent(Process):
     # Workers.
 
     def start(self, seat, rank, world_size):
-        self.crew[seat] = Worker(self, seat)
+        self.local_workers[seat] = Worker(self, seat)
 
     def kill(self, seat, *, show_stack=False):
-        if seat in self.crew:
-            self.crew.pop(seat).die()
+        if seat in self.local_workers:
+            self.local_workers.pop(seat).die()
         if show_stack:
             self.world.note("eviction", self.address, seat)
 
     def send(self, seat, message, data=None):
-        if worker := self.crew.get(seat):
+        if worker := self.local_workers.get(seat):
             self.world.announce(self.address, worker.address, message)
             worker.after(0, worker.hear, message, data)
 
@@ -228,10 +228,10 @@ class JobCoordinator(Coordinator):
         self.after(_TICK_S, self._tick_leader)
 
     def receive(self, sender, message):
-        if not isinstance(message, Beat | Vote):
+        if not isinstance(message, Heartbeat | Vote):
             super().receive(sender, message)
         elif self.leader:
-            (self.leader.beat if isinstance(message, Beat) else self.leader.vote)(message)
+            (self.leader.heartbeat if isinstance(message, Heartbeat) else self.leader.vote)(message)
 
     def learned(self, index, payload):
         entry = entries.decode(payload)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from samestep.core.entries import Policy, Source
+from samestep.core.entries import Policy, StateSource
 from samestep.core.errors import Exit
 
 from .job import Job
@@ -43,7 +43,7 @@ def test_a_spare_waits_one_time_out_for_the_machine_with_the_checkpoint(returns)
     if returns:
         job.start_agents(keeper)
     assert world.run(20, job.ended)
-    assert history.view.source is (Source.CHECKPOINT if returns else Source.FRESH)
+    assert history.view.source is (StateSource.CHECKPOINT if returns else StateSource.FRESH)
     assert job.referee.ending.code is (Exit.FINISHED if returns else Exit.NOT_REPRODUCIBLE)
 
 
@@ -57,7 +57,7 @@ def test_the_wait_is_made_even_if_every_machine_that_saved_is_back_with_an_empty
     assert world.run(5, lambda: history.view.number > 1 or "a machine" in waiting_for(job)[0])
     assert history.view.number == 1
     assert world.run(60, lambda: history.view.number > 1)
-    assert history.view.source is Source.FRESH
+    assert history.view.source is StateSource.FRESH
 
 
 def test_that_wait_starts_anew_if_the_spare_is_lost_too():
@@ -82,7 +82,7 @@ def test_a_silent_machine_is_replaced_in_one_round_trip_from_its_time_out():
     world, leader = job.world, next(iter(job.ledger.running())).leader
     victim = next(agent for agent in job.agents() if agent.member.place == 1)
     victim.pause(20)
-    assert world.run(5, lambda: victim.machine.id not in leader.term.roster.beats)
+    assert world.run(5, lambda: victim.machine.id not in leader.term.roster.heartbeats)
     leader.tick = lambda: None  # The survivor's answer must be enough.
     assert world.run(1, lambda: job.referee.history.view.number == 2)
 
@@ -107,9 +107,9 @@ def test_the_leader_knows_when_the_next_time_out_ends():
     world.run(0.5 * TIMEOUT_S)
     due = roster.next_expiry
     roster.expire(due - 1e-6)
-    assert roster.beats
+    assert roster.heartbeats
     roster.expire(due + 1e-6)
-    assert not roster.beats
+    assert not roster.heartbeats
 
 
 def test_a_spare_that_slept_through_the_end_does_not_resume_the_job():

@@ -4,8 +4,8 @@ from collections import Counter
 
 import pytest
 
-from samestep.core import schedule
 from samestep.core.entries import Policy
+from samestep.core.reduce import schedule
 
 from . import scale
 from .job import Job

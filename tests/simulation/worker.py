@@ -4,14 +4,11 @@ from collections import deque
 
 import numpy as np
 
-from samestep.core import packing, tree
-from samestep.core.arithmetic import checksum
-from samestep.core.meeting import Meet, Met
-from samestep.core.messages import Findings, Task
-from samestep.core.worker_messages import (
+from samestep.core.messages.agents import Action, Findings
+from samestep.core.messages.meeting import Meet, Met
+from samestep.core.messages.workers import (
     Admit,
     Began,
-    Claim,
     Committed,
     Contribution,
     Donate,
@@ -22,9 +19,12 @@ from samestep.core.worker_messages import (
     Leaving,
     Left,
     Result,
+    SlotClaim,
     Slots,
     Waiting,
 )
+from samestep.core.reduce import packing, tree
+from samestep.core.reduce.arithmetic import checksum
 
 from . import program
 from .world import Process, require
@@ -165,7 +165,7 @@ class Worker(Process):
         require(go.assignment.step == self.step, f"{self.address} was told to run another step")
         self.go, self._results, self._body = go, {}, None
         self.job.referee.entered(self)
-        if go.assignment.task is Task.FINISH:
+        if go.assignment.task is Action.FINISH:
             self._work(self.world.duration(0.3), self.agent.after, 0, self.agent.exited, self, None)
         elif go.assignment.last or not self.left:
             self._body = self._run(go)
@@ -178,7 +178,7 @@ class Worker(Process):
 
     def _run(self, go):
         task, random = go.assignment, self.world.random
-        if task.task is Task.RUN:
+        if task.task is Action.RUN:
             held = []
             for slots in self._claims(go):
                 if slots is None:
@@ -225,12 +225,12 @@ class Worker(Process):
             if more.last:
                 return
             self.world.events["claim"] += 1
-            self._say(Claim(go.run, settle=self.world.random.random() < 0.1))
+            self._say(SlotClaim(go.run, settle=self.world.random.random() < 0.1))
             while self._more is None:
                 yield None
 
     def _proof(self, task):
-        if task.task is not Task.RUN or task.proof is None:
+        if task.task is not Action.RUN or task.proof is None:
             return {}
         self.world.events["proof before a witness"] += 1
         value = program.leaf("grad", self.state, {}, self.step, 0, task.slots)

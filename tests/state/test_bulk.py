@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from samestep.worker.bulk import copy_all, scan_all, scan_one
+from samestep.state.bulk import copy_all, scan_all, scan_one
 
 LONG = 5_000_003  # Float32 values: two pieces and an odd rest.
 

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from samestep.core.errors import UsageError
+from samestep.state.state import State, decode
 from samestep.worker.seeding import seed_generators
-from samestep.worker.state import State, decode
 
 torch = pytest.importorskip("torch")
 prune = pytest.importorskip("torch.nn.utils.prune")

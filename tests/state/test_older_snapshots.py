@@ -6,8 +6,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from samestep.worker.state import State, decode
-from samestep.worker.state_digest import digests
+from samestep.state.digest import digests
+from samestep.state.state import State, decode
 
 FOLDER = Path(__file__).parent / "written"
 STATES = runpy.run_path(str(FOLDER / "states.py"))["STATES"]

@@ -8,7 +8,7 @@ import pytest
 import safetensors.numpy
 
 from samestep.core.errors import UsageError
-from samestep.worker.state import State, decode
+from samestep.state.state import State, decode
 
 STEPS = 6
 

@@ -12,8 +12,8 @@ from hypothesis import strategies as st
 from hypothesis.extra import numpy as arrays
 
 from samestep.core.errors import DataError, UsageError
-from samestep.worker.state import State, decode
-from samestep.worker.state_digest import digests
+from samestep.state.digest import digests
+from samestep.state.state import State, decode
 
 
 def snapshot(state, fill=0xAB):
@@ -195,7 +195,9 @@ def test_other_keys_and_plain_values_are_drift():
 def test_torch_is_never_imported():
     program = """if True:
         import sys, numpy as np
-        from samestep.worker import environment, seeding, state, tensors
+        from samestep.state import state, tensors
+        from samestep.worker import seeding
+        from samestep.worker.start import environment
         s = state.State({"w": tensors.as_array(1.0)})
         s.restore(s.snapshot(lambda n: np.empty(n, np.uint8)))
         seeding.seed_generators(1)

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from samestep.core.errors import UsageError
-from samestep.worker import tensors
+from samestep.state import tensors
+from samestep.state.digest import digests
+from samestep.state.state import State, decode
 from samestep.worker.seeding import seed_generators
-from samestep.worker.state import State, decode
-from samestep.worker.state_digest import digests
 
 torch = pytest.importorskip("torch")
 nn, optim, schedules = torch.nn, torch.optim, torch.optim.lr_scheduler

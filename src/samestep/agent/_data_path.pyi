@@ -2,12 +2,12 @@ from typing import Any, NewType, NoReturn
 
 from numpy.typing import NDArray
 
-from samestep.agent.packer import Packer
+from samestep.agent.packer import ChunkCompressor
 
 Engine = NewType("Engine", object)
 Sender = NewType("Sender", object)
 
-def new_engine(bell: int, threads: int, packer: Packer, /) -> Engine:
+def new_engine(bell: int, threads: int, packer: ChunkCompressor, /) -> Engine:
     """`bell` is an eventfd, which is readable while there is `news`. No thread is started."""
 
 def serve(engine: Engine, thread: int = ..., /) -> NoReturn:

@@ -14,7 +14,7 @@
 #include <time.h>
 #include <unistd.h>
 
-#include "../core/_levels.h"
+#include "../core/reduce/_levels.h"
 
 enum { MAX_THREADS = 64, COPY = -1, NOBODY = -1 };
 

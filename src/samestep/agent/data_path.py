@@ -17,13 +17,13 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from samestep.agent import _data_path
-from samestep.agent.cores import CORES, confine
-from samestep.agent.packer import Packer
+from samestep.agent.packer import ChunkCompressor
 from samestep.agent.stripes import THREADS, Stripes
 from samestep.agent.tables import Tables, make_tables
 from samestep.core.entries import Machine
-from samestep.core.tree import Spans
-from samestep.protocol.plans import Parts, Plan
+from samestep.core.reduce.tree import Spans
+from samestep.protocol.member.plans import Parts, Plan
+from samestep.system.cores import CORES, confine
 from samestep.transport.memory import Bytes, Pool
 
 # Sixteen use up the memory's bandwidth. On a large machine each is confined to its own cores.
@@ -38,7 +38,7 @@ class News(IntEnum):
     LOST = 3
 
 
-class Listener(Protocol):
+class DataListener(Protocol):
     def unreachable(self, machine: Machine, reason: str) -> None: ...
 
     def damaged(self, view: int, step: int) -> None: ...
@@ -65,7 +65,7 @@ class _Running:
 class ThreadedDataPath:
     def __init__(self, loop: AbstractEventLoop, secret: bytes, timeout_s: float) -> None:
         self.now = time.monotonic
-        self._loop, self._pool, self._packer = loop, Pool(), Packer()
+        self._loop, self._pool, self._packer = loop, Pool(), ChunkCompressor()
         bell = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
         self._engine = _data_path.new_engine(bell, THREADS, self._packer)
         self.stripes = Stripes(loop, self._engine, secret, timeout_s, self._unreachable)
@@ -74,7 +74,7 @@ class ThreadedDataPath:
         self._blocked_s = 0.0
         loop.add_reader(bell, self._read_news)
 
-    def connect(self, listener: Listener) -> None:
+    def connect(self, listener: DataListener) -> None:
         self._listener = listener
 
     def allocate(self, size: int) -> Bytes:

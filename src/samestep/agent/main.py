@@ -19,14 +19,14 @@ from samestep.agent.network import TcpNetwork
 from samestep.agent.workers import WorkerProcesses
 from samestep.core.entries import Machine, Policy
 from samestep.core.errors import Exit, without_traceback
-from samestep.core.messages import Beat, Farewell
-from samestep.protocol.member import Member
+from samestep.core.messages.agents import ExitOrder, Heartbeat
+from samestep.protocol.member.member import Member
 from samestep.protocol.ports import Value
-from samestep.storage.lock import lock_folder
+from samestep.system.event_loop import SteadyClock, run
+from samestep.system.lock import lock_folder
+from samestep.system.polling import BusyPoll
 from samestep.transport import memory
-from samestep.transport.loop import SteadyClock, run
 from samestep.transport.memory import Bytes
-from samestep.transport.vigil import Vigil
 
 log = logging.getLogger(__name__)
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
@@ -88,8 +88,8 @@ class Agent:
     ) -> None:
         self.network, self.workers, self.disk = network, workers, disk
         self.now = SteadyClock()
-        self.data, self._loop, self._vigil = data, loop, Vigil(loop)
-        self._farewell: asyncio.Future[Farewell] = loop.create_future()
+        self.data, self._loop, self._busy_poll = data, loop, BusyPoll(loop)
+        self._exit_order: asyncio.Future[ExitOrder] = loop.create_future()
 
     async def serve(self, me: Machine, policy: Policy, began_at: float, *, quiet_end: bool) -> Exit:
         self._member = member = Member(self, me, policy)
@@ -97,40 +97,42 @@ class Agent:
         self.data.connect(member)
         self.network.connect(member, me, partial(self._completed, began_at))
         self._loop.add_signal_handler(signal.SIGTERM, member.request_stop)
-        self._loop.add_signal_handler(signal.SIGINT, self.leave, Farewell(Exit.INTERRUPTED, ""))
-        farewell = Farewell(Exit.INTERRUPTED, "")
+        self._loop.add_signal_handler(signal.SIGINT, self.leave, ExitOrder(Exit.INTERRUPTED, ""))
+        exit_order = ExitOrder(Exit.INTERRUPTED, "")
         try:
-            while not self._farewell.done():
-                await asyncio.wait([self._farewell], timeout=min(member.policy.beat_s / 2, 0.1))
+            while not self._exit_order.done():
+                await asyncio.wait(
+                    [self._exit_order], timeout=min(member.policy.heartbeat_s / 2, 0.1)
+                )
                 self.now()
                 member.tick()
                 self.workers.tend()
-            farewell = self._farewell.result()
-            failed = farewell.code not in (Exit.FINISHED, Exit.STOPPED, Exit.INTERRUPTED)
+            exit_order = self._exit_order.result()
+            failed = exit_order.code not in (Exit.FINISHED, Exit.STOPPED, Exit.INTERRUPTED)
             # The parent prints what the ledger says, which is nothing of one that was turned away.
-            turned_away = farewell.code is Exit.USAGE and self.disk.job and not self.disk.admitted
+            turned_away = exit_order.code is Exit.USAGE and self.disk.job and not self.disk.admitted
             level = logging.ERROR if failed and (turned_away or not quiet_end) else logging.INFO
-            log.log(level, "%s", without_traceback(farewell.reason))
+            log.log(level, "%s", without_traceback(exit_order.reason))
         finally:
             self.network.close()
-            await self.workers.close(farewell)
+            await self.workers.close(exit_order)
             self.disk.close()
-        return farewell.code
+        return exit_order.code
 
     def step_began(self) -> None:
-        self._vigil.step_passed()
+        self._busy_poll.step_passed()
 
     def allocate(self, size: int) -> Bytes:
         return memory.allocate(size)
 
     def compute(self, work: Callable[[], Value], then: Callable[[Value], None]) -> None:
-        self._vigil.rest()
+        self._busy_poll.rest()
         self._loop.run_in_executor(None, work).add_done_callback(lambda done: then(done.result()))
 
-    def leave(self, farewell: Farewell) -> None:
-        if not self._farewell.done():
-            self._farewell.set_result(farewell)
+    def leave(self, exit_order: ExitOrder) -> None:
+        if not self._exit_order.done():
+            self._exit_order.set_result(exit_order)
 
-    def _completed(self, began_at: float, beat: Beat) -> Beat:
+    def _completed(self, began_at: float, heartbeat: Heartbeat) -> Heartbeat:
         age_s = time.monotonic() - began_at
-        return replace(beat, age_s=age_s, pid=os.getpid(), worker_pids=self.workers.pids)
+        return replace(heartbeat, age_s=age_s, pid=os.getpid(), worker_pids=self.workers.pids)

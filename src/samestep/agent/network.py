@@ -12,12 +12,12 @@ import numpy as np
 
 from samestep.agent.stripes import Stripes
 from samestep.core.entries import Machine, Policy, View
-from samestep.core.messages import Beat, Briefing, FromLeader, Standing, ToLeader
-from samestep.core.peer_messages import BetweenAgents, Greeting, OfAttempt, Piece
-from samestep.protocol.member import NOTHING, Member
+from samestep.core.messages.agents import Directive, FromLeader, Heartbeat, HeartbeatReply, ToLeader
+from samestep.core.messages.peers import BetweenAgents, Greeting, OfAttempt, StatePiece
+from samestep.protocol.member.member import NOTHING, Member
 from samestep.transport.link import Link
 from samestep.transport.memory import Bytes
-from samestep.transport.tcp import Endpoint, Line, own_host, split_address
+from samestep.transport.tcp import Endpoint, RedialingLink, own_host, split_address
 
 _MISSED_REPLIES = 3
 
@@ -35,7 +35,7 @@ class TcpNetwork:
         self._stripes = stripes
         self._loop, self._coordinators, self._secret = loop, coordinators, secret
         self._timeout_s = policy.machine_timeout_s
-        self._lines: list[Line] = []
+        self._lines: list[RedialingLink] = []
         self._leader = 0
         self._unanswered = 0
         self._links: dict[tuple[int, bool], Link] = {}  # By agent id, and whether for the state.
@@ -55,11 +55,13 @@ class TcpNetwork:
         host = own_host(coordinators) if host == "0.0.0.0" else host
         self.address = f"{host}:{self._server.getsockname()[1]}"
 
-    def connect(self, member: Member, me: Machine, complete: Callable[[Beat], Beat]) -> None:
+    def connect(
+        self, member: Member, me: Machine, complete: Callable[[Heartbeat], Heartbeat]
+    ) -> None:
         """`complete` adds to each beat what only the real process knows."""
         self._member, self._me, self._complete = member, me, complete
         self._lines = [
-            Line(
+            RedialingLink(
                 self._loop,
                 address,
                 self._secret,
@@ -79,7 +81,7 @@ class TcpNetwork:
             link.close()
 
     def to_leader(self, message: ToLeader) -> None:
-        if not isinstance(message, Beat):
+        if not isinstance(message, Heartbeat):
             self._lines[self._leader].send(message)
             return
         self._unanswered += 1
@@ -89,9 +91,9 @@ class TcpNetwork:
                 line.send(self._complete(message))
 
     def to_peer(
-        self, machine: Machine, message: OfAttempt | Standing, payload: Bytes | None = None
+        self, machine: Machine, message: OfAttempt | Directive, payload: Bytes | None = None
     ) -> None:
-        key = machine.id, isinstance(message, Piece)
+        key = machine.id, isinstance(message, StatePiece)
         link = self._links.get(key)
         if link is None:
             link = self._links[key] = self._endpoint.dial(machine.address)
@@ -108,8 +110,8 @@ class TcpNetwork:
                 del self._links[key], self._peers[link]
 
     def _from_leader(self, index: int, message: FromLeader) -> None:
-        standing = message.standing if isinstance(message, Briefing) else message
-        if isinstance(standing, Standing) and standing.term >= self._member.standing.term:
+        directive = message.directive if isinstance(message, HeartbeatReply) else message
+        if isinstance(directive, Directive) and directive.term >= self._member.directive.term:
             self._leader, self._unanswered = index, 0
         self._member.from_leader(message)
 
@@ -119,7 +121,7 @@ class TcpNetwork:
             self._greet(link, message)
         elif isinstance(message, Greeting) or link not in self._greeted:
             link.close()  # It meant an agent that had this port before, perhaps in another job.
-        elif isinstance(message, Standing):
+        elif isinstance(message, Directive):
             self._member.from_leader(message)
         else:
             self._member.from_peer(message, data)

@@ -44,7 +44,7 @@ def unpack(packed: memoryview, out: memoryview) -> None:
         words |= plane
 
 
-class Packer:
+class ChunkCompressor:
     """Packs on the data threads, and learns from each step whether that pays."""
 
     def __init__(self) -> None:

@@ -17,9 +17,9 @@ from contextlib import suppress
 from importlib.resources import files
 
 from samestep.storage import sources
-from samestep.transport.linux import adopt_orphans, pidfd_open, tie_group
+from samestep.system.linux import adopt_orphans, pidfd_open, tie_group
 
-_BOOT = str(files("samestep") / "worker" / "boot.py")
+_BOOT = str(files("samestep") / "worker" / "start" / "boot.py")
 _THREAD_VARIABLES = "OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS"
 _LONGEST_LINE = 1 << 16
 
@@ -143,7 +143,7 @@ class Template(Process):
         return self._child.wait()
 
 
-class Fork(Process):
+class WorkerProcess(Process):
     """A worker. It waits until `begin` gives it a rank."""
 
     def __init__(self, loop: AbstractEventLoop, template: Template) -> None:

@@ -14,10 +14,10 @@ from collections.abc import Callable
 from itertools import count
 
 from samestep.agent import _data_path
-from samestep.agent.cores import CORES
 from samestep.core.entries import Machine
-from samestep.core.peer_messages import Greeting
-from samestep.core.schedule import team_size
+from samestep.core.messages.peers import Greeting
+from samestep.core.reduce.schedule import team_size
+from samestep.system.cores import CORES
 from samestep.transport.link import Link
 from samestep.transport.tcp import Endpoint, limit_in_flight
 

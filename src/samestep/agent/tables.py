@@ -8,10 +8,10 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from samestep.core import arithmetic
 from samestep.core.entries import digest_of
-from samestep.core.tree import Spans
-from samestep.protocol.plans import Plan
+from samestep.core.reduce import arithmetic
+from samestep.core.reduce.tree import Spans
+from samestep.protocol.member.plans import Plan
 
 _COPY = _NOBODY = -1
 Table = NDArray[np.int64]

@@ -9,16 +9,16 @@ import time
 from contextlib import suppress
 from functools import partial
 
-from samestep.agent.cores import confine
-from samestep.agent.process import Fork, Process, Template
+from samestep.agent.process import Process, Template, WorkerProcess
 from samestep.core.errors import Exit
-from samestep.core.messages import Farewell
-from samestep.core.worker_messages import Crashing, FromWorker, ToWorker
-from samestep.protocol.member import NOTHING, Member
+from samestep.core.messages.agents import ExitOrder
+from samestep.core.messages.workers import Crashing, FromWorker, ToWorker
+from samestep.protocol.member.member import NOTHING, Member
 from samestep.storage.sources import inherited_log
+from samestep.system.cores import confine
+from samestep.transport.array_lender import ArrayLender, Envelope
 from samestep.transport.link import Link
 from samestep.transport.memory import Bytes
-from samestep.transport.post import Envelope, Post
 
 log = logging.getLogger(__name__)
 _FRAME = re.compile(r'File ".*", line \d+')
@@ -27,8 +27,8 @@ _GRACE_S = 5.0  # For workers to run their `finally` blocks when the job ends ea
 
 
 class _Worker:
-    def __init__(self, process: Fork, link: Link) -> None:
-        self.process, self.link, self.post = process, link, Post(private=False)
+    def __init__(self, process: WorkerProcess, link: Link) -> None:
+        self.process, self.link, self.post = process, link, ArrayLender(private=False)
 
 
 class WorkerProcesses:
@@ -97,12 +97,12 @@ class WorkerProcesses:
         if self._template.exited.done() and time.monotonic() - self._spawned_at > _RETRY_S:
             self._replace_template()
 
-    async def close(self, farewell: Farewell) -> None:
+    async def close(self, exit_order: ExitOrder) -> None:
         self._closing = True
         running = [worker.process for worker in self._workers.values()]
         for seat in self._workers:
-            self.send(seat, farewell)
-        if running and farewell.code is not Exit.INTERRUPTED:
+            self.send(seat, exit_order)
+        if running and exit_order.code is not Exit.INTERRUPTED:
             await asyncio.wait([process.exited for process in running], timeout=_GRACE_S)
         for child in self._children:
             child.kill()
@@ -111,10 +111,10 @@ class WorkerProcesses:
             for relay in child.relays:
                 relay.join(1.0)
 
-    def _fork(self) -> Fork:
+    def _fork(self) -> WorkerProcess:
         if self._template.exited.done():
             self._replace_template()
-        fork = Fork(self._loop, self._template)
+        fork = WorkerProcess(self._loop, self._template)
         self._children = [*(each for each in self._children if not each.done), fork]
         return fork
 
@@ -163,6 +163,6 @@ class WorkerProcesses:
 
     def _rank(self, seat: int, process: Process, first_rank: int) -> int:
         """A worker's rank changes when the job shrinks."""
-        worker, seats = self._workers.get(seat), self._member.crew.seats
+        worker, seats = self._workers.get(seat), self._member.local_workers.seats
         current = worker is not None and worker.process is process and seat < len(seats)
         return seats[seat].rank if current else first_rank

@@ -16,12 +16,12 @@ from pathlib import Path
 from typing import TypeVar
 
 from samestep.cli.options import read_secret, split_addresses
-from samestep.cli.run_folder import RunFolder
 from samestep.coordinator.status import recorded
 from samestep.core.errors import Unavailable, UsageError
-from samestep.core.messages import Accepted, ResizeRequest, StopRequest
-from samestep.core.status import Coordinator, Presence, Report, Status, StatusRequest
-from samestep.transport.tcp import Line
+from samestep.core.messages.agents import Accepted, ResizeRequest, StopRequest
+from samestep.core.messages.status import CoordinatorStatus, Presence, Report, Status, StatusRequest
+from samestep.launcher.run_folder import RunFolder
+from samestep.transport.tcp import RedialingLink
 
 T = TypeVar("T")
 TIMEOUT_S = 10.0
@@ -29,7 +29,7 @@ _REPEAT_S = 0.2
 
 
 class NoLeader(Unavailable):
-    def __init__(self, coordinators: list[Coordinator]) -> None:
+    def __init__(self, coordinators: list[CoordinatorStatus]) -> None:
         told = "; ".join(f"{it.address}: {it.waiting_for or 'up'}" for it in coordinators)
         super().__init__(f"no leader answered ({told or 'the run is still starting'})")
         self.coordinators = coordinators
@@ -40,10 +40,12 @@ class Client:
 
     def __init__(self, addresses: list[str], secret: bytes) -> None:
         loop, answers = asyncio.get_running_loop(), Presence | Report | Accepted
-        self._lines = [Line(loop, address, secret, answers, self._hear) for address in addresses]
+        self._lines = [
+            RedialingLink(loop, address, secret, answers, self._hear) for address in addresses
+        ]
         self._news = asyncio.Event()
         self._serial = 0
-        self._present: dict[str | None, Coordinator] = {}
+        self._present: dict[str | None, CoordinatorStatus] = {}
         self._report: Report | None = None
         self._accepted: Accepted | None = None
 
@@ -105,11 +107,13 @@ class Client:
     def _all_present(self) -> bool:
         return all(line.address in self._present or line.link.closed for line in self._lines)
 
-    def _coordinators(self) -> list[Coordinator]:
+    def _coordinators(self) -> list[CoordinatorStatus]:
         found = []
         for line in self._lines:
             problem = "no answer" if line.connected else line.problem
-            one = self._present.get(line.address) or Coordinator(line.address, waiting_for=problem)
+            one = self._present.get(line.address) or CoordinatorStatus(
+                line.address, waiting_for=problem
+            )
             one.leader = self._report is not None and self._report.leader == line.address
             found.append(one)
         return found
@@ -143,7 +147,9 @@ class Target:
         if status is None:
             assert self.folder is not None
             status = recorded(self.folder.history())
-            status.coordinators = [Coordinator(None, dir=str(d)) for d in self.folder.ledgers()]
+            status.coordinators = [
+                CoordinatorStatus(None, dir=str(d)) for d in self.folder.ledgers()
+            ]
         return status
 
     def ended(self, status: Status) -> bool:

@@ -9,7 +9,7 @@ from samestep.cli.client import TIMEOUT_S, Target
 from samestep.cli.options import MAX_MACHINES, ByCoordinators, ByFolder, Json, SecretFile, Timeout
 from samestep.cli.status import print_status
 from samestep.core.errors import Unavailable, UsageError
-from samestep.core.messages import ResizeRequest, StopRequest
+from samestep.core.messages.agents import ResizeRequest, StopRequest
 
 
 def stop(

@@ -7,9 +7,9 @@ import msgspec
 import typer
 
 from samestep.cli.options import Json
-from samestep.cli.past import Past
 from samestep.core.entries import Commit, Settings, Start
-from samestep.protocol.commits import differing_keys
+from samestep.postmortem.ledger_reader import LedgerReader
+from samestep.protocol.leader.commits import differing_keys
 
 _DIFFERENT = 1  # As diff(1) exits.
 
@@ -30,12 +30,12 @@ def diff(
     json: Json = False,
 ) -> None:
     """Find the first step and key at which two jobs differ. Exits 1 if there is one."""
-    parting = _compare(Past.read(first), Past.read(second))
+    parting = _compare(LedgerReader.read(first), LedgerReader.read(second))
     print(msgspec.json.encode(parting).decode() if json else _text(parting))
     raise typer.Exit(0 if parting.step is None else _DIFFERENT)
 
 
-def _compare(a: Past, b: Past) -> Parting:
+def _compare(a: LedgerReader, b: LedgerReader) -> Parting:
     cursors = a.history.cursor, b.history.cursor
     for step in range(min(cursors)):
         ours, theirs = a.commit(step), b.commit(step)
@@ -56,7 +56,7 @@ def _states_differ(ours: Commit, theirs: Commit) -> bool:
     return all(samples) and samples[0] != samples[1]
 
 
-def _facts(past: Past, step: int) -> dict[str, str]:
+def _facts(past: LedgerReader, step: int) -> dict[str, str]:
     """The step's scalar results, and all that the ledger knows which could explain them."""
     start = past.in_force(Start, step)
     facts = {f"result {key}": value for key, value in past.scalars(step).items()} | {

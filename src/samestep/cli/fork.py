@@ -13,12 +13,12 @@ import numpy as np
 from msgspec.structs import replace
 from typer import Argument, Option
 
-from samestep.cli.past import Past, spell_runs
-from samestep.cli.rerun import Script, Workers, refuse_parents_steps, rerun_to, write_history
 from samestep.core.entries import Checkpoint, Entry, Evaluation, Fork
 from samestep.core.errors import UsageError
+from samestep.postmortem.ledger_reader import LedgerReader, spell_runs
+from samestep.postmortem.rerun import Script, Workers, refuse_parents_steps, rerun_to, write_history
 from samestep.storage.checkpoints import Checkpoints
-from samestep.storage.claims import Claim
+from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
 
 
@@ -34,7 +34,7 @@ def fork(
 ) -> None:
     """Begin a new job from a step of another, to skip some steps or to change the program."""
     files = RunFiles(parent)
-    past = Past.decode(files.payloads())
+    past = LedgerReader.decode(files.payloads())
     skips = tuple(_steps(text, at) for text in skip or ())
     if at > past.history.cursor:
         raise UsageError(f"--at is at most {past.history.cursor}, the number of committed steps")
@@ -45,7 +45,7 @@ def fork(
     added: list[Entry] = [entry]
     # From its first step on, the fork's program may evaluate something else.
     kept = [e for e in past.before(at) if not (isinstance(e, Evaluation) and e.step >= at)]
-    job = Past([*kept, entry]).history.job
+    job = LedgerReader([*kept, entry]).history.job
     if not past.start.settings.stateless:
         checkpoint = _copy_checkpoint(files, at, folder, job)
         if checkpoint is None:
@@ -56,7 +56,7 @@ def fork(
         assert checkpoint is not None
         added.append(checkpoint)
     write_history(folder, kept, added, f"forked from {files.path} at step {at}")
-    Claim(folder).make(job)
+    FolderClaim(folder).make(job)
     skipping = f", to skip steps {spell_runs(skips)}" if skips else ""
     print(f"forked at step {at}{skipping}. Continue with: samestep run --dir {folder} SCRIPT")
 

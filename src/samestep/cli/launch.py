@@ -13,14 +13,14 @@ from typing import Annotated
 from typer import Option
 
 from samestep.cli.agent_options import AgentOptions, takes_agent_options
-from samestep.cli.hosts import await_own_name, expand, own_place
 from samestep.cli.options import SecretFile, check_coordinator_count, log_as
-from samestep.cli.plan import Plan
-from samestep.cli.progress import Progress
-from samestep.cli.renumber import renumber
-from samestep.cli.run_folder import RunFolder
-from samestep.cli.supervisor import End, Supervisor
 from samestep.core.errors import Exit, UsageError
+from samestep.launcher.commands import Commands
+from samestep.launcher.hosts import await_own_name, expand, own_place
+from samestep.launcher.progress import Progress
+from samestep.launcher.renumber import renumber
+from samestep.launcher.run_folder import RunFolder
+from samestep.launcher.supervisor import RunResult, Supervisor
 from samestep.storage.run_files import Note
 
 _POLL_S = 0.5
@@ -60,7 +60,7 @@ def launch(
     homes = [number % len(names) for number in range(coordinators)]
     home = RunFolder(folder)
     options = replace(options, checkpoint_dir=home.choose_shared(options.checkpoint_dir))
-    plan = Plan(
+    plan = Commands(
         options=options,
         folder=home.path,
         secret_file=secret_file and secret_file.absolute(),
@@ -84,7 +84,7 @@ def launch(
 
 
 class _OneMachine(Supervisor):
-    def __init__(self, plan: Plan, place: int) -> None:
+    def __init__(self, plan: Commands, place: int) -> None:
         super().__init__(plan, fresh=False)
         self._place = place
         self._staffed = False
@@ -95,7 +95,7 @@ class _OneMachine(Supervisor):
             self._staffed = True
             self.start_agent(self._place)
         elif not self.agents and not self.plan.coordinators:
-            self.finish(End(Exit.FINISHED, "the job was resized, and this machine left it"))
+            self.finish(RunResult(Exit.FINISHED, "the job was resized, and this machine left it"))
 
     async def pause(self) -> None:
         while True:
@@ -108,14 +108,16 @@ class _OneMachine(Supervisor):
     def leaderless(self) -> None:
         for agent in self.agents.values():
             if agent.unexplained in list(Exit):  # It had the leader's last word.
-                self.finish(End(Exit(agent.unexplained), f"{agent} has ended, and so has the job"))
+                self.finish(
+                    RunResult(Exit(agent.unexplained), f"{agent} has ended, and so has the job")
+                )
         if time.monotonic() - self._heard > _ALONE_S:
-            self.finish(End(Exit.UNAVAILABLE, f"no leader has answered for {_ALONE_S:.0f} s"))
+            self.finish(RunResult(Exit.UNAVAILABLE, f"no leader has answered for {_ALONE_S:.0f} s"))
 
     def open_progress(self) -> Progress:
         return Progress.open() if self._place == 0 else Progress(silent=True)
 
-    async def wind_down(self, end: End) -> None:
+    async def wind_down(self, end: RunResult) -> None:
         if self.plan.coordinators and end.status is not None:
             await asyncio.sleep(3 * _POLL_S)  # The other machines may yet ask how it ended.
         await super().wind_down(end)

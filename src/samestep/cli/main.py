@@ -14,7 +14,7 @@ from typing import Annotated
 import typer
 
 from samestep.core.errors import Exit, SamestepError, Unavailable, UsageError
-from samestep.storage.paths import refuse_url
+from samestep.system.paths import refuse_url
 
 # Each command is the function of that name in its module. Only the one that was asked for is
 # imported, because hundreds of agents may start on one machine.

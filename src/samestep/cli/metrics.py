@@ -13,7 +13,7 @@ from typer import Option
 from samestep.cli.client import NoLeader, Target
 from samestep.cli.options import ByCoordinators, ByFolder, SecretFile
 from samestep.core.errors import UsageError
-from samestep.core.status import State, Status
+from samestep.core.messages.status import State, Status
 from samestep.transport.tcp import split_address
 
 _TIMEOUT_S = 5.0  # Half of what Prometheus allows a scrape by default.

@@ -5,8 +5,8 @@ from typing import Annotated
 from typer import Option
 
 from samestep.cli.options import Folder
-from samestep.cli.past import Past
-from samestep.cli.rerun import Script, Workers, refuse_parents_steps, rerun_to
+from samestep.postmortem.ledger_reader import LedgerReader
+from samestep.postmortem.rerun import Script, Workers, refuse_parents_steps, rerun_to
 from samestep.storage.run_files import RunFiles
 
 
@@ -18,7 +18,7 @@ def replay(
 ) -> None:
     """Rerun a step on this machine, from the checkpoint before it, and check it."""
     files = RunFiles(folder)
-    past = Past.decode(files.payloads())
+    past = LedgerReader.decode(files.payloads())
     commit = past.commit(step)
     refuse_parents_steps(past, step)
     with rerun_to(step + 1, files, past, script, workers):

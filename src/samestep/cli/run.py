@@ -12,12 +12,12 @@ from typer import Option
 
 from samestep.cli.agent_options import AgentOptions, takes_agent_options
 from samestep.cli.options import check_coordinator_count, log_as
-from samestep.cli.plan import Plan
-from samestep.cli.progress import Progress
-from samestep.cli.run_folder import RunFolder
-from samestep.cli.supervisor import End, Supervisor
 from samestep.core.errors import UsageError
-from samestep.storage.mark import remove_mark
+from samestep.launcher.commands import Commands
+from samestep.launcher.progress import Progress
+from samestep.launcher.run_folder import RunFolder
+from samestep.launcher.supervisor import RunResult, Supervisor
+from samestep.storage.rollback_guard import remove_mark
 from samestep.storage.run_files import Note
 
 MAX_LOCAL_MACHINES = 1024
@@ -40,7 +40,7 @@ def run(
 
 def run_job(
     options: AgentOptions, folder: Path, machines: int, spares: int, coordinators: int | None
-) -> End:
+) -> RunResult:
     options.policy(machines)  # Refuses here what every agent would refuse.
     if coordinators is not None:
         check_coordinator_count(coordinators)
@@ -58,7 +58,7 @@ def run_job(
             stack.callback(remove_mark, address)  # The next run has other ports.
         home.make_secret()
         home.publish(Note(addresses, str(home.secret_file)))
-        plan = Plan(
+        plan = Commands(
             options=options,
             folder=home.path,
             secret_file=home.secret_file,
@@ -72,7 +72,7 @@ def run_job(
 
 
 class _WholeJob(Supervisor):
-    def __init__(self, plan: Plan, *, fresh: bool, spares: int) -> None:
+    def __init__(self, plan: Commands, *, fresh: bool, spares: int) -> None:
         super().__init__(plan, fresh=fresh)
         self._spares = spares
 

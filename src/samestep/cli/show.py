@@ -9,13 +9,13 @@ import numpy as np
 from typer import Option
 
 from samestep.cli.options import Folder, Json, ManifestFile
-from samestep.cli.past import Past
 from samestep.core.entries import View
 from samestep.core.errors import UsageError
-from samestep.core.order import Order
-from samestep.core.order_steps import cut_holding
+from samestep.core.order.order import Order
+from samestep.core.order.steps import cut_holding
 from samestep.data.manifest import Manifest
 from samestep.data.table import record_offset
+from samestep.postmortem.ledger_reader import LedgerReader
 
 MAX_EPOCHS = 1000
 Facts = dict[str, Any]
@@ -33,7 +33,7 @@ def show(
     """Show a step's records, digests and results, or the steps that consumed a record."""
     if (step is None) == (record is None) or (slot if step is None else epoch) is not None:
         raise UsageError("give either --step N [--slot K] or --record ID [--epoch E]")
-    past = Past.read(folder)
+    past = LedgerReader.read(folder)
     corpus = past.manifest(manifest)
     order = past.order(corpus)
     if step is not None:
@@ -50,7 +50,7 @@ def show(
     print(msgspec.json.encode(facts).decode() if json else "\n".join(_lines(facts)))
 
 
-def _step(past: Past, order: Order, step: int) -> Facts:
+def _step(past: LedgerReader, order: Order, step: int) -> Facts:
     facts: Facts = {"step": step, "epoch": order.epoch(step), "state": _fate(past, step)}
     if step == past.history.cursor < past.start.limit:  # It may be the one that keeps crashing.
         return facts | {"slots": past.slots(step)}
@@ -81,7 +81,7 @@ def _stored(corpus: Manifest, record_id: int) -> Facts:
     return {"id": record_id, **where}
 
 
-def _uses(past: Past, order: Order, record_id: int, epoch: int | None) -> Iterator[Facts]:
+def _uses(past: LedgerReader, order: Order, record_id: int, epoch: int | None) -> Iterator[Facts]:
     begun = order.epoch(max(0, min(past.history.cursor, past.start.limit - 1))) + 1
     if epoch is None and begun > MAX_EPOCHS:
         raise UsageError(f"this job has {begun:,} epochs, so choose one with --epoch")
@@ -94,7 +94,7 @@ def _uses(past: Past, order: Order, record_id: int, epoch: int | None) -> Iterat
             yield {"epoch": each, "step": step, "slot": slot, "rank": rank, "state": fate}
 
 
-def _fate(past: Past, step: int) -> str:
+def _fate(past: LedgerReader, step: int) -> str:
     if step >= past.history.cursor:
         return "not committed"
     return "skipped" if past.history.skips(step) else "committed"

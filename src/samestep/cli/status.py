@@ -12,8 +12,8 @@ from typer import Option
 
 from samestep.cli.client import TIMEOUT_S, NoLeader, Target
 from samestep.cli.options import ByCoordinators, ByFolder, Json, SecretFile, Timeout
-from samestep.cli.progress import headline
-from samestep.core.status import Coordinator, Fault, Status
+from samestep.core.messages.status import CoordinatorStatus, Fault, Status
+from samestep.launcher.progress import headline
 
 _WATCH_EVERY_S = 1.0
 
@@ -110,6 +110,6 @@ def _fault(fault: Fault) -> str:
     return f"{when} step {fault.step}: {fault.reason}"
 
 
-def _coordinator(one: Coordinator) -> str:
+def _coordinator(one: CoordinatorStatus) -> str:
     facts = one.address or one.dir, one.pid and f"pid {one.pid}", one.leader and "leader"
     return ", ".join(str(fact) for fact in (*facts, one.waiting_for) if fact)

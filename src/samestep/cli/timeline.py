@@ -13,9 +13,9 @@ import msgspec
 from typer import Option
 
 from samestep.cli.options import Folder
-from samestep.cli.past import Past
 from samestep.core.entries import Break, Checkpoint, Commit, Evaluation, Fork, Halt, Trial, View
 from samestep.core.errors import UsageError
+from samestep.postmortem.ledger_reader import LedgerReader
 
 Event = dict[str, Any]
 _STEPS, _VIEWS, _CHECKPOINTS, _EVALUATIONS = 1, 2, 3, 4
@@ -37,7 +37,7 @@ def timeline(
     last: Annotated[int | None, Option("--to", min=0, metavar="STEP", help="The last.")] = None,
 ) -> None:
     """Write the steps, faults and checkpoints as a file for ui.perfetto.dev."""
-    past = Past.read(folder)
+    past = LedgerReader.read(folder)
     steps = range(first, (past.history.cursor if last is None else last) + 1)
     if not steps:
         raise UsageError(f"there are no steps from {first} to {steps.stop - 1}")
@@ -53,7 +53,7 @@ def timeline(
     print(f"wrote {output}; open it at https://ui.perfetto.dev")
 
 
-def _events(past: Past, steps: range) -> Iterator[Event]:
+def _events(past: LedgerReader, steps: range) -> Iterator[Event]:
     for track, name in _TRACKS.items():
         yield _event("M", "thread_name", 0, track, name=name)
     cursor = now_us = began_us = 0
@@ -67,7 +67,7 @@ def _events(past: Past, steps: range) -> Iterator[Event]:
         cursor += isinstance(entry, Commit)
 
 
-def _drawn(past: Past, entry: object, began_us: int, now_us: int) -> Iterator[Event]:
+def _drawn(past: LedgerReader, entry: object, began_us: int, now_us: int) -> Iterator[Event]:
     match entry:
         case Commit():
             yield from _step(past, entry, began_us, now_us)
@@ -90,7 +90,7 @@ def _drawn(past: Past, entry: object, began_us: int, now_us: int) -> Iterator[Ev
             yield _event("I", "fork", now_us, _VIEWS, parent=entry.parent)
 
 
-def _step(past: Past, commit: Commit, began_us: int, end_us: int) -> Iterator[Event]:
+def _step(past: LedgerReader, commit: Commit, began_us: int, end_us: int) -> Iterator[Event]:
     timing = commit.timing
     facts = {"step": commit.step, "digest": f"{commit.digest:016x}"}
     step = _event("X", "step", began_us, **facts, **msgspec.structs.asdict(timing))

@@ -7,9 +7,7 @@ from typing import Literal
 import msgspec
 import typer
 
-from samestep.cli.audit import check_chain, check_checkpoints, check_coverage
 from samestep.cli.client import TIMEOUT_S, Target
-from samestep.cli.copies import Copies
 from samestep.cli.options import (
     ByCoordinators,
     ByFolder,
@@ -19,11 +17,13 @@ from samestep.cli.options import (
     SecretFile,
     Timeout,
 )
-from samestep.cli.past import Past, spell_runs
-from samestep.cli.run_folder import RunFolder
 from samestep.core.entries import Fork
 from samestep.core.errors import DataError, Exit, UsageError
-from samestep.core.spec import runs
+from samestep.core.reduce.spec import runs
+from samestep.launcher.run_folder import RunFolder
+from samestep.postmortem.audit import check_chain, check_checkpoints, check_coverage
+from samestep.postmortem.copies import Copies
+from samestep.postmortem.ledger_reader import LedgerReader, spell_runs
 from samestep.storage.checkpoints import Checkpoints
 
 
@@ -32,20 +32,20 @@ class Check(msgspec.Struct):
     detail: str
 
 
-class Origin(msgspec.Struct):
+class FirstCheckpoint(msgspec.Struct):
     parent: str
     step: int
     skips: tuple[tuple[int, int], ...]
 
 
-class Findings(msgspec.Struct):
+class Verification(msgspec.Struct):
     """What `--json` prints."""
 
     ok: bool
     committed_steps: int
     digest: str
     checks: dict[str, Check]
-    forks: list[Origin]
+    forks: list[FirstCheckpoint]
     skipped_steps: tuple[tuple[int, int], ...]  # Half-open runs of those committed so far.
 
 
@@ -70,7 +70,7 @@ def verify(
         copies.add_archive(shared)
     if not copies.sound and not copies.damaged:
         raise UsageError(f"{folder} holds no run: give the --dir or the --checkpoint-dir of a job")
-    past = Past.decode(copies.longest())
+    past = LedgerReader.decode(copies.longest())
     history = past.history
 
     def checkpoints() -> str:
@@ -92,12 +92,12 @@ def verify(
         if checks["chain"].result == "ok"
         else Check("unchecked", "it rests on the chain")
     )
-    findings = Findings(
+    findings = Verification(
         ok=all(check.result != "failed" for check in checks.values()),
         committed_steps=history.cursor,
         digest=f"{history.chain:016x}",
         checks=checks,
-        forks=[Origin(fork.parent, fork.step, fork.skips) for fork in history.forks],
+        forks=[FirstCheckpoint(fork.parent, fork.step, fork.skips) for fork in history.forks],
         skipped_steps=_skipped(history.forks, history.cursor),
     )
     print(msgspec.json.encode(findings).decode() if json else _text(findings))
@@ -124,7 +124,7 @@ def _skipped(forks: list[Fork], cursor: int) -> tuple[tuple[int, int], ...]:
     return runs(step for skip in skips for step in skip)
 
 
-def _text(findings: Findings) -> str:
+def _text(findings: Verification) -> str:
     lines = [f"{name:12} {each.result}: {each.detail}" for name, each in findings.checks.items()]
     for fork in findings.forks:
         skips = f", to skip steps {spell_runs(fork.skips)}" if fork.skips else ""

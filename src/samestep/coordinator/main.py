@@ -13,33 +13,33 @@ from samestep.coordinator.archivist import Archivist
 from samestep.coordinator.replica import Replica
 from samestep.core import entries
 from samestep.core.entries import Checkpoint, Entry, Evaluation, Halt, Resize, View
-from samestep.core.evaluation import Ask
-from samestep.core.messages import (
+from samestep.core.messages.agents import (
     Accepted,
-    Beat,
-    Briefing,
     FromLeader,
+    Heartbeat,
+    HeartbeatReply,
     ResizeRequest,
     StopRequest,
     ToLeader,
     Vote,
 )
-from samestep.core.status import Page, PageRequest, StatusRequest
+from samestep.core.messages.evaluation import Ask
+from samestep.core.messages.status import Page, PageRequest, StatusRequest
 from samestep.protocol.consensus import Message
 from samestep.protocol.consensus.log import fill_block
-from samestep.protocol.farm import Farm
 from samestep.protocol.history import History
-from samestep.protocol.leader import Leader
-from samestep.protocol.petitions import Petitions
+from samestep.protocol.leader.evaluations import EvaluationScheduler
+from samestep.protocol.leader.leader import Leader
+from samestep.protocol.leader.takeover import Takeover
+from samestep.system.event_loop import SteadyClock, run
 from samestep.transport.link import Link
-from samestep.transport.loop import SteadyClock, run
 from samestep.transport.memory import raise_descriptor_limit
 from samestep.transport.tcp import Endpoint
 
 log = logging.getLogger(__name__)
 _TICK_S = 0.05
 _LINGER_S = 30.0
-_FAREWELL_S = 5.0  # A live agent has left by then. A dead machine's link stays open for longer.
+_EXIT_ORDER_S = 5.0  # A live agent has left by then. A dead machine's link stays open for longer.
 _PAGE_ENTRIES = 512  # Few enough that commits and heartbeats pass between two pages.
 _READ_ENTRIES = 32
 _Inbound = Message | ToLeader | StatusRequest | PageRequest | StopRequest | ResizeRequest
@@ -95,8 +95,8 @@ class Coordinator:
         self._address, self._folder = address, folder
         self._history = History()
         self._leader: Leader | None = None
-        self._petitions = Petitions(self._history, sorted(coordinators).index(address))
-        self._farm = Farm(self, self._history)
+        self._takeover = Takeover(self._history, sorted(coordinators).index(address))
+        self._evaluations = EvaluationScheduler(self, self._history)
         self._callers: dict[Link, int | str] = {}  # An agent's id, or a coordinator's address.
         self._resizers: list[Link] = []
         self.replica = Replica(
@@ -113,9 +113,9 @@ class Coordinator:
     @property
     def needed(self) -> bool:
         """Whether an agent is connected that is still at work, or may have yet to hear the end."""
-        if self.agents.keys() - self._history.farewells.keys():
+        if self.agents.keys() - self._history.exit_orders.keys():
             return True
-        return bool(self.agents) and self.now() - self._halted_at < _FAREWELL_S
+        return bool(self.agents) and self.now() - self._halted_at < _EXIT_ORDER_S
 
     @property
     def rest_s(self) -> float:
@@ -141,7 +141,7 @@ class Coordinator:
         self._learned = index + 1
         if isinstance(entry, Halt):
             self._halted_at = self.now()
-        self._farm.learned(index, entry)
+        self._evaluations.learned(index, entry)
         if self._archivist:
             self._archivist.add(payload)
         if self._leader is None:
@@ -169,14 +169,14 @@ class Coordinator:
     def follow(self) -> None:
         self._leader = None
         self._resizers.clear()
-        self._farm.start_over()
+        self._evaluations.start_over()
         for chore in self._chores:
             chore.cancel()
 
     def _take_office(self, term: int) -> None:
         self._leader = Leader(self, self._history, term)
         for agent in self.agents:
-            self.send(agent, Briefing(self._leader.term.standing))
+            self.send(agent, HeartbeatReply(self._leader.term.directive))
 
     # The ledger's copy in the shared folder.
 
@@ -238,15 +238,15 @@ class Coordinator:
             case Vote():
                 if leader is not None:
                     leader.vote(message)
-            case Beat():
+            case Heartbeat():
                 self.agents[message.machine.id], self._callers[link] = link, message.machine.id
                 if leader is not None:
-                    leader.beat(message)
-                elif self._petitions.hear(message, self.now()):
+                    leader.heartbeat(message)
+                elif self._takeover.hear(message, self.now()):
                     self.replica.challenge()
             case Ask():
                 if leader is not None:
-                    self._farm.ask(message, self.now(), leader.term.roster.policy.deadline_s)
+                    self._evaluations.ask(message, self.now(), leader.term.roster.policy.deadline_s)
             case StatusRequest():
                 status.answer(
                     message,
@@ -264,7 +264,7 @@ class Coordinator:
                     leader.request_stop()
                     link.send(Accepted())
             case ResizeRequest():
-                if leader is not None and leader.term.roster.beats:
+                if leader is not None and leader.term.roster.heartbeats:
                     self._resizers.append(link)
                     leader.request_resize(message.machines)
             case _:
@@ -282,4 +282,4 @@ class Coordinator:
             self.replica.peer_closed(caller)
         elif caller is not None and self.agents.get(caller) is link:
             del self.agents[caller]
-            self._petitions.forget(caller)
+            self._takeover.forget(caller)

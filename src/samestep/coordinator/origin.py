@@ -10,13 +10,13 @@ from pathlib import Path
 
 from xxhash import xxh3_64_intdigest
 
-from samestep.storage.claims import Claim
+from samestep.storage.claims import FolderClaim
 
 
 class Origin:
     def __init__(self, me: str, folder: Path, *, empty: bool) -> None:
         """`empty` if the ledger in `folder` has no entries, and so is no job's."""
-        self._me, self._claim = me, Claim(folder, "origin")
+        self._me, self._claim = me, FolderClaim(folder, "origin")
         if empty:
             self._claim.path.unlink(missing_ok=True)
         self.own = self._claim.owner()

@@ -16,11 +16,11 @@ from msgspec.structs import replace
 
 from samestep.coordinator.origin import Origin
 from samestep.core.errors import DataError, UsageError
-from samestep.protocol.consensus import TICK_S, Listener, Message, Node, Status, Write
+from samestep.protocol.consensus import TICK_S, Listener, Message, Node, PeerStatus, Write
 from samestep.storage.ledger import CorruptLedger, Ledger
-from samestep.storage.mark import Mark
-from samestep.transport.tcp import Line
-from samestep.transport.vigil import Vigil
+from samestep.storage.rollback_guard import RollbackGuard
+from samestep.system.polling import BusyPoll
+from samestep.transport.tcp import RedialingLink
 
 log = logging.getLogger(__name__)
 _RETRY_S = 0.5
@@ -48,7 +48,7 @@ class Replica:
         self._coordinators, self._listener = coordinators, listener
         self._closed = False
         self._waited: tuple[str | None, int] = (None, 0)
-        self._vigil = Vigil(loop)
+        self._busy_poll = BusyPoll(loop)
         self._start(learned=0)
         self._origin = Origin(me, folder, empty=not self._disk.found.outline.length)
         self._lines = {address: self._dial(address) for address in coordinators if address != me}
@@ -88,7 +88,7 @@ class Replica:
         if line and line.link.closed and not self._closed:  # It is back, so do not wait to redial.
             line.close()
             self._lines[message.sender] = self._dial(message.sender)
-        if isinstance(message, Status):
+        if isinstance(message, PeerStatus):
             self._origin.hear(message.sender, message.origin)
         if not self._origin.is_stranger(message.sender):
             self._run(self._node.receive, message)
@@ -109,7 +109,7 @@ class Replica:
     # The node's host.
 
     def send(self, address: str, message: Message) -> None:
-        if isinstance(message, Status):
+        if isinstance(message, PeerStatus):
             message = replace(message, origin=self._origin.own)
         line = self._lines.get(address)
         if line:
@@ -127,7 +127,7 @@ class Replica:
             else:
                 self._post(node, lambda: node.disk_stuck(str(error)))
 
-        self._disk = _Disk(self._me, self._folder, len(self._coordinators), report, self._vigil)
+        self._disk = _Disk(self._me, self._folder, len(self._coordinators), report, self._busy_poll)
         self._node = node = Node(
             me=self._me,
             coordinators=self._coordinators,
@@ -142,7 +142,7 @@ class Replica:
     def _synced(self, count: int) -> None:
         self._node.synced(count)
         if not self._node.log.unsynced:
-            self._vigil.step_passed()
+            self._busy_poll.step_passed()
 
     def _restart(self, node: Node, error: CorruptLedger) -> None:
         """Take a new boot id, as a new process would. Opening the ledger sets the bad one aside."""
@@ -162,8 +162,8 @@ class Replica:
             except CorruptLedger as error:
                 self._restart(self._node, error)
 
-    def _dial(self, address: str) -> Line:
-        return Line(self._loop, address, self._secret, Message, self.receive)
+    def _dial(self, address: str) -> RedialingLink:
+        return RedialingLink(self._loop, address, self._secret, Message, self.receive)
 
     def _learn_origin(self) -> None:
         for _, payload in self._node.read_range(0, 1):
@@ -191,17 +191,19 @@ class _Disk:
         folder: Path,
         coordinators: int,
         report: Callable[[int, DataError | None], None],
-        vigil: Vigil,
+        busy_poll: BusyPoll,
     ) -> None:
         self._ledger = ledger = Ledger(folder, coordinators=coordinators)
         position = ledger.outline.position
         try:
-            self._mark = Mark(address, folder, ledger.database_id, ledger.promised, position)
+            self._mark = RollbackGuard(
+                address, folder, ledger.database_id, ledger.promised, position
+            )
         except OSError as error:
             ledger.close()
             raise DataError(f"{address} needs a few KB in a writable /dev/shm: {error}") from error
         self.found = Write(ledger.promised, ledger.outline, self._mark.vouches)
-        self._report, self._vigil = report, vigil
+        self._report, self._busy_poll = report, busy_poll
         self._queue: SimpleQueue[Write | None] = SimpleQueue()
         self._closing = threading.Event()
         self._thread = threading.Thread(target=self._serve, name="ledger", daemon=True)
@@ -209,7 +211,7 @@ class _Disk:
 
     def write(self, write: Write) -> None:
         self._queue.put(write)
-        self._vigil.rest()
+        self._busy_poll.rest()
 
     def read(self, term: int, start: int, stop: int) -> Iterator[bytes]:
         return self._ledger.read(term, start, stop)

@@ -7,23 +7,23 @@ from pathlib import Path
 from statistics import fmean
 
 from samestep.coordinator.replica import Replica
-from samestep.core.entries import Halt, Source
+from samestep.core.entries import Halt, StateSource
 from samestep.core.errors import Exit
-from samestep.core.messages import Task
-from samestep.core.status import (
-    Agent,
-    Coordinator,
-    Ending,
+from samestep.core.messages.agents import Action
+from samestep.core.messages.status import (
+    AgentStatus,
+    CoordinatorStatus,
     Fault,
+    HaltInfo,
     Presence,
     Report,
     State,
     Status,
     StatusRequest,
-    Worker,
+    WorkerStatus,
 )
 from samestep.protocol.history import History
-from samestep.protocol.leader import Leader
+from samestep.protocol.leader.leader import Leader
 
 _PHASES = "read", "compute", "wait", "reduce", "commit"
 _MOST_SLOW = 5
@@ -40,7 +40,9 @@ def answer(
     leader: Leader | None,
     reply: Callable[[Presence | Report], None],
 ) -> None:
-    own = Coordinator(address, os.getpid(), str(folder), waiting_for=replica.waiting_for or "")
+    own = CoordinatorStatus(
+        address, os.getpid(), str(folder), waiting_for=replica.waiting_for or ""
+    )
     reply(Presence(request.serial, own))
     if leader is not None:
         replica.confirm(
@@ -83,42 +85,50 @@ def recorded(history: History) -> Status:
 
 
 def _live(history: History, leader: Leader, request: StatusRequest) -> Status:
-    status, beats, standing = recorded(history), leader.term.roster.beats, leader.term.standing
+    status, heartbeats, directive = (
+        recorded(history),
+        leader.term.roster.heartbeats,
+        leader.term.directive,
+    )
     machines = history.view.machines if history.view and not history.halt else ()
     status.wanted_machines = leader.term.wanted_machines
-    if not history.halt or beats.keys() - history.farewells.keys():
+    if not history.halt or heartbeats.keys() - history.exit_orders.keys():
         status.waiting_for = leader.waiting_for
-        if history.halt or standing.task is Task.WAIT:
+        if history.halt or directive.task is Action.WAIT:
             status.state = "waiting"
         else:
-            status.state = "replaying" if standing.replayed else "running"
-            status.step = standing.step
+            status.state = "replaying" if directive.replayed else "running"
+            status.step = directive.step
     slow = sorted(leader.term.pace.slow.values(), key=lambda each: -each.cost_s)
     status.slow_machines = [(each.machine.address, each.cost_s) for each in slow[:_MOST_SLOW]]
     placed = {machine.id for machine in machines}
-    for id_, beat in beats.items():
-        it = beat.machine
+    for id_, heartbeat in heartbeats.items():
+        it = heartbeat.machine
         status.agents.append(
-            Agent(_hex(id_), beat.pid, it.address, it.home, it.workers, spare=id_ not in placed)
+            AgentStatus(
+                _hex(id_), heartbeat.pid, it.address, it.home, it.workers, spare=id_ not in placed
+            )
         )
     for machine in machines if request.with_workers else ():
-        pids = dict(enumerate(beats[machine.id].worker_pids if machine.id in beats else ()))
+        pids = dict(
+            enumerate(heartbeats[machine.id].worker_pids if machine.id in heartbeats else ())
+        )
         for local in range(machine.workers):
             rank = len(status.workers)
-            status.workers.append(Worker(rank, pids.get(local) or None, _hex(machine.id)))
+            status.workers.append(WorkerStatus(rank, pids.get(local) or None, _hex(machine.id)))
     return status
 
 
 def _steps_per_s(history: History) -> float | None:
     """Faults count against it, but not the time for which the job was not running."""
-    starts = (view.time for view in history.recent_views if view.source is not Source.LIVE)
+    starts = (view.time for view in history.recent_views if view.source is not StateSource.LIVE)
     since = max(starts, default=0.0)
     times = [commit.time for commit in history.recent_commits if commit.time > since]
     return (len(times) - 1) / (times[-1] - times[0]) if times and times[-1] > times[0] else None
 
 
-def _ending(halt: Halt) -> Ending:
-    return Ending(halt.code, halt.reason, halt.time, tuple(map(_hex, halt.agents)))
+def _ending(halt: Halt) -> HaltInfo:
+    return HaltInfo(halt.code, halt.reason, halt.time, tuple(map(_hex, halt.agents)))
 
 
 def _hex(value: int) -> str:

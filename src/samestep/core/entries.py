@@ -64,7 +64,7 @@ class Policy(Record, frozen=True):
     self_test: bool = True
 
     @property
-    def beat_s(self) -> float:
+    def heartbeat_s(self) -> float:
         return min(self.machine_timeout_s / 10, self.deadline_s / 4, 1.0)
 
     def keeps(self, step: int) -> bool:
@@ -79,7 +79,7 @@ class Machine(Record, frozen=True):
     home: str  # Host and folder. The folder is locked, so one live agent has it at most.
 
 
-class Source(IntEnum):
+class StateSource(IntEnum):
     """Where a view's first state comes from."""
 
     LIVE = 0
@@ -93,7 +93,7 @@ class View(Record, frozen=True, tag=2):
     number: int
     machines: tuple[Machine, ...]
     start: int
-    source: Source
+    source: StateSource
     state_digest: int | None  # What that state must hash to, if the ledger knows.
     donors: tuple[Machine, ...]
     needy: tuple[int, ...]  # Ids of the machines that must fetch the state from another.

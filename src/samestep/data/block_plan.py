@@ -5,8 +5,8 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from samestep.core.order_shuffle import Blocks
-from samestep.core.order_steps import whole_number
+from samestep.core.order.shuffle import Blocks
+from samestep.core.order.steps import whole_number
 from samestep.data.manifest import starts
 
 POOL_BYTES, POOL_SHARE = 4 << 30, 256

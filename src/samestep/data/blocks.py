@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from functools import lru_cache
 from typing import Any, cast
 
-from samestep.core.order_shuffle import Blocks, Ids
+from samestep.core.order.shuffle import Blocks, Ids
 from samestep.data import formats, table
 from samestep.data.formats.base import Unsound
 from samestep.data.formats.columnar import Columnar, Columns, Row

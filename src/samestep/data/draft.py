@@ -18,7 +18,7 @@ from samestep.data.formats.base import Scan
 from samestep.data.table import ENTRY, HEADER, seal_table
 
 
-class Piece(msgspec.Struct, array_like=True):
+class DraftPiece(msgspec.Struct, array_like=True):
     key: str
     """Stands for the file, its time stamps, the layout and the piece's number."""
     hash: int
@@ -45,7 +45,7 @@ class Draft:
             ) from None
         self._table = (folder / "draft.table").open("a+b")
         self._content, self._all = xxhash.xxh3_128(), xxhash.xxh3_64()
-        self.pieces: list[Piece] = []
+        self.pieces: list[DraftPiece] = []
 
     def resume(self, keys: Iterable[str]) -> None:
         """Keep the longest sound start of an earlier run that agrees with `keys`."""
@@ -55,7 +55,7 @@ class Draft:
         if self._table.read(len(HEADER)) == HEADER:
             for key, line in zip(keys, self._log, strict=False):
                 try:
-                    piece = msgspec.json.decode(line, type=Piece)
+                    piece = msgspec.json.decode(line, type=DraftPiece)
                 except (msgspec.DecodeError, UnicodeError):
                     break
                 if piece.key != key or not line.endswith(b"\n"):
@@ -74,7 +74,7 @@ class Draft:
     def add(self, key: str, scan: Scan) -> None:
         lengths = np.frombuffer(scan.entries, ENTRY)["length"]
         size = int(lengths.sum()) if scan.decoded_bytes is None else scan.decoded_bytes
-        piece = Piece(key, xxhash.xxh3_64_intdigest(scan.entries), len(lengths), size)
+        piece = DraftPiece(key, xxhash.xxh3_64_intdigest(scan.entries), len(lengths), size)
         self._table.write(scan.entries)
         self._log.write(msgspec.json.encode(piece) + b"\n")
         self._count(piece, scan.entries)
@@ -96,7 +96,7 @@ class Draft:
         self._table.close()
         self._log.close()
 
-    def _count(self, piece: Piece, entries: bytes) -> None:
+    def _count(self, piece: DraftPiece, entries: bytes) -> None:
         self.pieces.append(piece)
         self._all.update(entries)
         self._content.update(np.frombuffer(entries, "<u8")[1::2].tobytes())  # All but offsets.

@@ -15,9 +15,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.errors import DataError
-from samestep.core.order import Order
-from samestep.core.order_shuffle import Ids
-from samestep.core.order_steps import cut_starts
+from samestep.core.order.order import Order
+from samestep.core.order.shuffle import Ids
+from samestep.core.order.steps import cut_starts
 from samestep.data.manifest import Manifest
 from samestep.data.reader import Reader
 

@@ -17,7 +17,6 @@ import xxhash
 
 from samestep.core.errors import DataError, UsageError
 from samestep.data import compression, formats, pool
-from samestep.data.atomic import replacing
 from samestep.data.block_plan import choose_blocks
 from samestep.data.discovery import Found, discover
 from samestep.data.discovery.selection import INDEX_SUFFIX
@@ -27,6 +26,7 @@ from samestep.data.manifest import Files, Layout, Manifest, Source, StrPath, che
 from samestep.data.partitions import partitions_of
 from samestep.data.survey import Input, may_crash, naming, survey_all
 from samestep.data.table import read_entries
+from samestep.system.atomic import replacing
 
 if TYPE_CHECKING:
     from samestep.data.formats.columnar import Columnar

@@ -20,10 +20,10 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from samestep.core.errors import DataError, UsageError
-from samestep.core.order_shuffle import Blocks, Ids
-from samestep.core.order_steps import whole_number
-from samestep.data.atomic import replacing
+from samestep.core.order.shuffle import Blocks, Ids
+from samestep.core.order.steps import whole_number
 from samestep.data.retry import ReadFailed, retrying
+from samestep.system.atomic import replacing
 
 MANIFEST_VERSION = 2
 """Version 1 is read too. Its tables are not sealed, and its windows stay within their files."""

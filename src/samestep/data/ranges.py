@@ -10,11 +10,11 @@ from functools import cached_property
 
 import numpy as np
 
-from samestep.core.order_shuffle import Ids
+from samestep.core.order.shuffle import Ids
 from samestep.data import table
 from samestep.data._records import checksum, read_ranges
 from samestep.data.manifest import Files, holding, starts
-from samestep.data.windows import Joined
+from samestep.data.windows import JoinedFiles
 
 FILE = np.dtype([("descriptor", "i8"), ("size", "i8"), ("name", "i8")])
 KEEP, BORROW = -1, -2
@@ -74,8 +74,8 @@ class RangeStore:
         raise table.unreadable(self._files, file, fault)
 
     @cached_property
-    def _joined(self) -> Joined:
-        return Joined(self._files.sizes, self._files.headers)
+    def _joined(self) -> JoinedFiles:
+        return JoinedFiles(self._files.sizes, self._files.headers)
 
     def _read_across_files(self, which: Ids, entries: table.Entries) -> list[bytes]:
         windows = [

@@ -12,7 +12,7 @@ from typing import Any, Protocol, cast
 
 import numpy as np
 
-from samestep.core.order_shuffle import Ids
+from samestep.core.order.shuffle import Ids
 from samestep.data import formats
 from samestep.data.manifest import Files, Manifest, Source, holding
 from samestep.data.ranges import RangeStore

@@ -17,7 +17,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from samestep.core.errors import DataError
-from samestep.core.order_shuffle import Ids
+from samestep.core.order.shuffle import Ids
 from samestep.data.manifest import ROOT_VARIABLE, Files, Manifest, holding
 from samestep.data.retry import ReadFailed
 from samestep.data.seal import seal, unseal

@@ -14,7 +14,7 @@ class Span(NamedTuple):
     length: int
 
 
-class Joined:
+class JoinedFiles:
     def __init__(self, sizes: Sequence[int], headers: Sequence[int]) -> None:
         self._sizes, self._headers = sizes, headers
         bodies = (size - header for size, header in zip(sizes, headers, strict=True))

@@ -7,10 +7,10 @@ reproduce the job's last steps, as every resume must.
 import shlex
 from collections.abc import Collection, Iterator
 
-from samestep.core.entries import Machine, Settings, Source, Start
+from samestep.core.entries import Machine, Settings, Start, StateSource
 from samestep.core.errors import Exit
 from samestep.protocol.history import History, edited_files
-from samestep.protocol.tally import Verdict
+from samestep.protocol.tally import MustHalt
 
 _MAX_NAMED = 5
 
@@ -29,7 +29,7 @@ class Agreement:
         return bool(self._starts) and not self._unheard
 
     def hear(self, machine: Machine, start: Start) -> None:
-        """Raises `Verdict`."""
+        """Raises `MustHalt`."""
         if machine.id not in self._unheard:
             return
         first, elsewhere = self._first = self._first or (start, machine)
@@ -37,7 +37,7 @@ class Agreement:
         recorded = self._history.start
         if recorded and not self._history.may_become(start):
             name, was, now = next(_differences(recorded, start))
-            raise Verdict(
+            raise MustHalt(
                 Exit.USAGE,
                 f"{name} was {was!r} when this job last ran, and is now {now!r}. Change it back, "
                 "or start a new job in another folder.",
@@ -50,19 +50,19 @@ class Agreement:
         view, recorded = self._history.view, self._history.start
         assert view is not None
         start = self._starts[view.machines[0].id]
-        return start if start != recorded and view.source is not Source.LIVE else None
+        return start if start != recorded and view.source is not StateSource.LIVE else None
 
 
 def require_same(first: Start, one: str, second: Start, other: str) -> None:
-    """`one` and `other` say where each program runs. Raises `Verdict` if they differ."""
+    """`one` and `other` say where each program runs. Raises `MustHalt` if they differ."""
     balance = [("balance", first.balance, second.balance)] * (first.balance != second.balance)
     for name, ours, theirs in (*_differences(first, second), *balance):
-        raise Verdict(
+        raise MustHalt(
             Exit.USAGE,
             f"the ranks disagree on {name}: {one} has {ours!r}, and {other} has {theirs!r}",
         )
     if files := edited_files(first, second):
-        raise Verdict(
+        raise MustHalt(
             Exit.USAGE,
             f"{one} and {other} run different versions of the program's file {files[0]}. Give "
             "every machine the same files, and run the same command again.",

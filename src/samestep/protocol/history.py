@@ -16,15 +16,15 @@ from samestep.core.entries import (
     Halt,
     Machine,
     Resize,
-    Source,
     Start,
     StateCheck,
+    StateSource,
     Trial,
     View,
     digest_of,
 )
 from samestep.core.errors import Exit
-from samestep.core.messages import Farewell
+from samestep.core.messages.agents import ExitOrder
 
 _LOOK_BACK = 1024  # Steps. No more commits than this are read to find one step's keys.
 
@@ -83,7 +83,7 @@ class History:
         self.last_halt: Halt | None = None
         self.resize: Resize | None = None
         self.forks: list[Fork] = []
-        self.farewells: dict[int, Farewell] = {}  # By agent id.
+        self.exit_orders: dict[int, ExitOrder] = {}  # By agent id.
         self.recent_commits: deque[Commit] = deque(maxlen=100)
         self.recent_views: deque[View] = deque(maxlen=10)
         self._nan_names: set[str] | None = None  # All that were ever seen.
@@ -166,9 +166,9 @@ class History:
                 self.trial_begun = True
                 self.finished &= entry.start == self.cursor  # A replay is checked to its end.
                 self._served.update(machine.id for machine in entry.machines)
-                goodbye = Farewell(Exit.FINISHED, "the job was resized, and this machine left it")
-                self.farewells.update(dict.fromkeys(entry.dismissed, goodbye))
-                if entry.source is Source.FRESH and not self.cursor:
+                goodbye = ExitOrder(Exit.FINISHED, "the job was resized, and this machine left it")
+                self.exit_orders.update(dict.fromkeys(entry.dismissed, goodbye))
+                if entry.source is StateSource.FRESH and not self.cursor:
                     self.checkpoints.clear()  # Nothing yet depends on the old initial state.
                     self.last_check = None
             case Start():
@@ -198,10 +198,10 @@ class History:
                 self.halt, self.last_halt, self.resize = entry, entry, None
                 self.trial = self.self_test = None
                 self.refuted |= entry.code is Exit.NOT_REPRODUCIBLE
-                farewell = Farewell(entry.code, entry.reason)
+                exit_order = ExitOrder(entry.code, entry.reason)
                 # A machine that was replaced may wake later, and must not resume the job.
-                told = (self._served - self.farewells.keys()).union(entry.agents)
-                self.farewells.update(dict.fromkeys(told, farewell))
+                told = (self._served - self.exit_orders.keys()).union(entry.agents)
+                self.exit_orders.update(dict.fromkeys(told, exit_order))
                 self._served.clear()
             case Resize():
                 self.resize = entry

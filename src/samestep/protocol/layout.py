@@ -3,9 +3,9 @@
 from collections.abc import Sequence
 from itertools import accumulate
 
-from samestep.core import tree
 from samestep.core.entries import Machine, View
-from samestep.core.tree import Span, Spans
+from samestep.core.reduce import tree
+from samestep.core.reduce.tree import Span, Spans
 
 VOTE_FAN_IN = 32
 CHECKPOINT_COPIES = 3

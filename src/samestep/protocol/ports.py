@@ -6,12 +6,12 @@ No method may call back into a state machine before it returns.
 from collections.abc import Callable, Iterable, Sequence
 from typing import Protocol, TypeVar
 
-from samestep.core.combine import Bytes
 from samestep.core.entries import Entry, Machine, View
-from samestep.core.messages import Farewell, FromLeader, Standing, ToLeader
-from samestep.core.peer_messages import OfAttempt
-from samestep.core.worker_messages import ToWorker
-from samestep.protocol.plans import Parts, Plan
+from samestep.core.messages.agents import Directive, ExitOrder, FromLeader, ToLeader
+from samestep.core.messages.peers import OfAttempt
+from samestep.core.messages.workers import ToWorker
+from samestep.core.reduce.combine import Bytes
+from samestep.protocol.member.plans import Parts, Plan
 
 Value = TypeVar("Value")
 
@@ -40,7 +40,7 @@ class Network(Protocol):
         """The message may be lost."""
 
     def to_peer(
-        self, machine: Machine, message: OfAttempt | Standing, payload: Bytes | None = None
+        self, machine: Machine, message: OfAttempt | Directive, payload: Bytes | None = None
     ) -> None:
         """If the message is lost, `Member.unreachable` is called in the end."""
 
@@ -48,7 +48,7 @@ class Network(Protocol):
         """Whatever is still unsent belongs to an older view, and may be dropped."""
 
 
-class Running(Protocol):
+class RunningReduction(Protocol):
     """A reduction that has been started."""
 
     @property
@@ -63,7 +63,7 @@ class DataPath(Protocol):
     """Runs large reductions away from the member, over connections of its own."""
 
     def now(self) -> float:
-        """Seconds on the clock of `Running.heard_at`."""
+        """Seconds on the clock of `RunningReduction.heard_at`."""
 
     def allocate(self, size: int) -> Bytes:
         """Memory for a result. It is not given out again while any view of it exists."""
@@ -77,7 +77,7 @@ class DataPath(Protocol):
         plan: Plan,
         own: Parts,
         done: Callable[[Bytes, int], None],
-    ) -> Running:
+    ) -> RunningReduction:
         """`done` gets the result and its checksum.
 
         If a chunk is lost, `Member.unreachable` is called in the end, or `Member.damaged`.
@@ -144,5 +144,5 @@ class MemberPort(Protocol):
     def compute(self, work: Callable[[], Value], then: Callable[[Value], None]) -> None:
         """Runs `work` on another thread, and `then` where the member runs."""
 
-    def leave(self, farewell: Farewell) -> None:
+    def leave(self, exit_order: ExitOrder) -> None:
         """Ends this agent."""

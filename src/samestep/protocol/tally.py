@@ -4,23 +4,23 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Timing
 from samestep.core.errors import Exit
-from samestep.core.messages import Farewell, Findings, Outcome, Vote
-from samestep.core.spec import Spec, label
+from samestep.core.messages.agents import ExitOrder, Findings, ResultDigest, Vote
+from samestep.core.reduce.spec import Spec, label
 
 
-class Verdict(Exception):
+class MustHalt(Exception):
     """The job must stop."""
 
     def __init__(self, code: Exit, reason: str) -> None:
         super().__init__(reason)
-        self.farewell = Farewell(code, reason)
+        self.exit_order = ExitOrder(code, reason)
 
 
 class Tally:
     def __init__(self, view: int, step: int) -> None:
         self.view, self.step = view, step
         self.machines: set[int] = set()
-        self.outcomes: dict[Spec, Outcome] = {}
+        self.outcomes: dict[Spec, ResultDigest] = {}
         self.findings = Findings()
         self.checked = True  # Whether every rank so far has digested its state.
         self.dispute = ""
@@ -30,14 +30,14 @@ class Tally:
         self._ranks: dict[str, int] = {}
 
     def add(self, vote: Vote) -> None:
-        """Ignores a vote from another attempt. Raises `Verdict` if it contradicts the others."""
+        """Ignores a vote from another attempt. Raises `MustHalt` if it contradicts the others."""
         if (vote.view, vote.step) != (self.view, self.step):
             return
         if vote.findings != self.findings:
             self._merge(vote.findings, vote.ranks)
         for outcome in vote.outcomes:
             if self.outcomes.setdefault(outcome.spec, outcome).checksum != outcome.checksum:
-                raise Verdict(
+                raise MustHalt(
                     Exit.NOT_REPRODUCIBLE,
                     f"step {self.step}: two machines hold different results for "
                     f"{label(outcome.spec.name)!r}. Suspect their memory.",
@@ -77,20 +77,20 @@ class Tally:
 
         ours = self.findings
         if key := _differing(ours.state, theirs.state):
-            raise Verdict(
+            raise MustHalt(
                 Exit.NOT_REPRODUCIBLE,
                 f"step {self.step}: the state's key {key!r} differs {between('state')}. The state "
                 "must be the same on all ranks and change only in the loop, after a commit. Is "
                 "something that the update depends on, such as an optimizer, missing from `state`?",
             )
         if key := _differing(ours.modes, theirs.modes):
-            raise Verdict(
+            raise MustHalt(
                 Exit.NOT_REPRODUCIBLE,
                 f"step {self.step}: {key} differs {between('modes')}. If only some ranks call "
                 "eval(), call train() in the same pass of the loop.",
             )
         if None not in (ours.names, theirs.names) and ours.names != theirs.names:
-            raise Verdict(
+            raise MustHalt(
                 Exit.USAGE,
                 f"step {self.step - 1}: the calls of `job.checkpoint` differ {between('names')}. "
                 "Make the same calls on every rank, so that no fault can skip one.",

@@ -16,7 +16,7 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import DataError
-from samestep.data.atomic import write_durably
+from samestep.system.atomic import write_durably
 
 FOLDER = "history"
 FORMAT_VERSION = 1

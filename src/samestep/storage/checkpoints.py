@@ -12,9 +12,9 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from samestep.core.arithmetic import checksum
 from samestep.core.errors import DataError
-from samestep.data.atomic import replacing, sync_name
+from samestep.core.reduce.arithmetic import checksum
+from samestep.system.atomic import replacing, sync_name
 
 FOLDER = "checkpoints"
 """Inside an agent's own folder."""

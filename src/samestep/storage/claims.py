@@ -4,12 +4,12 @@ import os
 import time
 from pathlib import Path
 
-from samestep.data.atomic import sync_name, write_durably
+from samestep.system.atomic import sync_name, write_durably
 
 _PATIENCE_S = 2.0  # For another process that has made the file to write its name in it.
 
 
-class Claim:
+class FolderClaim:
     """Every method may block, and may raise OSError."""
 
     def __init__(self, folder: Path, kind: str = "job") -> None:

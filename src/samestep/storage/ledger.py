@@ -21,7 +21,7 @@ from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import DataError, UsageError
 from samestep.protocol.consensus import Block, Outline, Position, Write
-from samestep.storage.lock import lock_folder
+from samestep.system.lock import lock_folder
 
 logger = logging.getLogger(__name__)
 
@@ -150,8 +150,8 @@ class Ledger:
                 f"{coordinators}; a majority of another number might lack a commit, so resume "
                 f"with {head.coordinators}"
             )
-        if (verdict := database.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
-            raise CorruptLedger(f"{self._path} is corrupt ({verdict})")
+        if (halt := database.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
+            raise CorruptLedger(f"{self._path} is corrupt ({halt})")
         for _ in _read_all(database, self._path, outline):
             pass
         # What a killed process wrote may be readable and yet not synced.

@@ -19,7 +19,7 @@ from samestep.protocol.history import History
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.ledger import DATABASE, most_advanced_log
-from samestep.storage.paths import refuse_url
+from samestep.system.paths import refuse_url
 
 
 class Note(msgspec.Struct):

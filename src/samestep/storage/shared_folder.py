@@ -14,7 +14,7 @@ from pathlib import Path
 from samestep.core.errors import DataError, UsageError
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import Checkpoints
-from samestep.storage.claims import Claim
+from samestep.storage.claims import FolderClaim
 
 _LOCK = "samestep.lock"
 _PATIENCE_S = 3.0  # A killed job takes a moment to go.
@@ -23,7 +23,7 @@ _PATIENCE_S = 3.0  # A killed job takes a moment to go.
 def claim_shared(folder: Path, job: int) -> None:
     """Call before writing or deleting there. Raises `UsageError` if it is another job's."""
     try:
-        owner = Claim(folder).make(job)
+        owner = FolderClaim(folder).make(job)
     except OSError as error:
         raise DataError(f"cannot write to {folder}: {error.strerror}") from error
     if owner != job:
@@ -78,4 +78,4 @@ def _free_if_unused(folder: Path) -> None:
     with suppress(DataError):
         steps = (step for step, _ in Checkpoints([folder]).paths())
         if not Archive(folder).segments() and not any(steps):
-            Claim(folder).path.unlink(missing_ok=True)
+            FolderClaim(folder).path.unlink(missing_ok=True)

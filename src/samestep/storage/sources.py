@@ -11,7 +11,7 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
-from samestep.transport.linux import memfd_create
+from samestep.system.linux import memfd_create
 
 VARIABLE = "SAMESTEP_SOURCES_FD"
 

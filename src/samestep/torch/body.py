@@ -1,7 +1,7 @@
 """One run of a step: each slot's forward and backward pass, and the sums that they go into.
 
-A run may be abandoned or repeated, so it changes nothing in the state. It returns an `Outcome`,
-which is applied once the step has committed.
+A run may be abandoned or repeated, so it changes nothing in the state. It returns a
+`PendingUpdate`, which is applied once the step has committed.
 """
 
 from collections.abc import Callable
@@ -21,7 +21,7 @@ from samestep.torch.extras import SlotExtras, StepExtras, exchange_extras
 from samestep.torch.inventory import Inventory
 from samestep.torch.leftovers import Leftovers
 from samestep.torch.means import Means
-from samestep.torch.outcome import Outcome
+from samestep.torch.outcome import PendingUpdate
 from samestep.torch.unshared import UnsharedLeaves
 
 LossFunction = Callable[[Part], Tensor | tuple[Tensor, float | Tensor]]
@@ -45,7 +45,7 @@ class Body:
         self.leftovers = Leftovers()
         self.unshared = UnsharedLeaves()
 
-    def __call__(self, step: Step) -> Outcome:
+    def __call__(self, step: Step) -> PendingUpdate:
         first = _Pass(self, step, "torch.", None)
         first.contribute()
         initialized = first.initialized_buffers()
@@ -94,7 +94,7 @@ class _Pass:
             part.broadcast(key, self._extras[part.slot].buffer_file, root=0)
         return self._buffers.from_file(self._step.result(key))
 
-    def collect(self) -> Outcome:
+    def collect(self) -> PendingUpdate:
         step, buffers = self._step, self._buffers
         total_weight, total_loss = self._result(_TALLY).tolist()
         mean_loss = total_loss / total_weight if total_weight else float("nan")
@@ -113,7 +113,7 @@ class _Pass:
             new_buffers = buffers.from_vector(self._result(_BUFFERS))
         else:
             new_buffers = buffers.copy()
-        return Outcome(
+        return PendingUpdate(
             loss=torch.tensor(mean_loss, dtype=torch.float64),
             inventory=self._inventory,
             means=means,

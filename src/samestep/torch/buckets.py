@@ -14,9 +14,9 @@ from torch import Tensor
 
 from samestep import Part
 from samestep.core.errors import UsageError
+from samestep.state.tensors import as_dtype, tensor_view
 from samestep.torch.inventory import Names
-from samestep.worker.subtrees import Draft
-from samestep.worker.tensors import as_dtype, tensor_view
+from samestep.worker.body.subtrees import PartialSum
 
 _BUCKET_BYTES = 8 << 20
 # A gradient times its slot's weight could overflow float16.
@@ -36,7 +36,7 @@ class Bucket:
         self.offsets[parameter] = self.size
         self.size += parameter.numel()
 
-    def new_draft(self, part: Part) -> Draft | None:
+    def new_draft(self, part: Part) -> PartialSum | None:
         is_float32 = self.dtype is torch.float32
         return part._run.draft(part.slot, self.key, self.size) if is_float32 else None
 
@@ -81,7 +81,7 @@ class Sender:
         self.weight = weight
         self._missing = {bucket: set(bucket.offsets) for bucket in buckets}
         # Made together, since between two layers' kernels each would find the caches cold.
-        self._targets: dict[Bucket, Draft | NDArray[Any]] = {
+        self._targets: dict[Bucket, PartialSum | NDArray[Any]] = {
             bucket: draft for bucket in buckets if (draft := bucket.new_draft(part))
         }
         self.used: set[Tensor] = set()
@@ -127,7 +127,7 @@ class Sender:
             is_plain = gradient.layout is torch.strided and gradient.dtype is bucket.dtype
             if gradient.requires_grad or not is_plain:
                 gradient = gradient.detach().to_dense().to(bucket.dtype)
-        if isinstance(target, Draft):
+        if isinstance(target, PartialSum):
             target.write(bucket.offsets[parameter], _elements(gradient, parameter), self.weight)
         elif gradient is None:
             bucket.view(tensor_view(target), parameter).zero_()
@@ -136,7 +136,7 @@ class Sender:
         self._missing[bucket].remove(parameter)
         if not self._missing[bucket]:
             del self._targets[bucket]
-            if isinstance(target, Draft):
+            if isinstance(target, PartialSum):
                 self._part._run.finish_draft(target)
             else:
                 self._part.contribute(bucket.key, target)

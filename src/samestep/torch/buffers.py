@@ -11,9 +11,9 @@ import numpy as np
 from numpy.typing import NDArray
 from torch import Tensor, nn
 
-from samestep.core import snapshot
+from samestep.state import safetensors_file
+from samestep.state.tensors import as_array, tensor_copy
 from samestep.torch.inventory import Inventory
-from samestep.worker.tensors import as_array, tensor_copy
 
 Values = list[NDArray[Any] | None]
 """A copy of each buffer, or None for a buffer that is None."""
@@ -89,10 +89,10 @@ class Buffers:
     def to_file(self, values: Values) -> NDArray[np.uint8]:
         """All the buffers with their shapes and dtypes, for when they do not fit the vector."""
         arrays = {str(index): value for index, value in enumerate(values) if value is not None}
-        return snapshot.write(arrays, {}, lambda nbytes: np.empty(nbytes, np.uint8))
+        return safetensors_file.write(arrays, {}, lambda nbytes: np.empty(nbytes, np.uint8))
 
     def from_file(self, file: NDArray[np.uint8]) -> Values:
-        arrays, _ = snapshot.read(file.copy())
+        arrays, _ = safetensors_file.read(file.copy())
         return [arrays.get(str(index)) for index in range(len(self._places))]
 
 

@@ -11,9 +11,9 @@ from xxhash import xxh3_64_intdigest
 
 from samestep import Step
 from samestep.core.errors import UsageError
-from samestep.core.tree import cut
+from samestep.core.reduce.tree import cut
+from samestep.state.tensors import as_array
 from samestep.torch.inventory import Names, parameters_of
-from samestep.worker.tensors import as_array
 
 _CHECKED_STEPS = 2
 

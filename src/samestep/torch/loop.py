@@ -13,7 +13,7 @@ from samestep.core.errors import UsageError
 from samestep.torch.body import Body, LossFunction
 from samestep.torch.checks import LostGradientCheck, NanCheck
 from samestep.torch.inventory import Inventory
-from samestep.torch.outcome import Outcome
+from samestep.torch.outcome import PendingUpdate
 from samestep.torch.sharing import Sharing
 from samestep.torch.update import Update
 from samestep.worker.one_loop import one_loop
@@ -44,7 +44,7 @@ def train(
         raise UsageError("a GradScaler must make the update itself, so use `backward`, not `train`")
     sharing = Sharing(session())
 
-    def update(step: Step, outcome: Outcome) -> AbstractContextManager[None]:
+    def update(step: Step, outcome: PendingUpdate) -> AbstractContextManager[None]:
         Update(sharing, outcome, optimizer, limit).run(step.number)
         return nullcontext()
 
@@ -63,7 +63,7 @@ def backward(job: Job, model: nn.Module, loss: LossFunction) -> _Steps:
     """
     lost_gradients = LostGradientCheck()
 
-    def hand_over(step: Step, outcome: Outcome) -> AbstractContextManager[None]:
+    def hand_over(step: Step, outcome: PendingUpdate) -> AbstractContextManager[None]:
         outcome.set_gradients()
         return lost_gradients.around_update(step.number, outcome.loss, outcome.trained)
 
@@ -89,10 +89,10 @@ def _limit(clip: Any) -> float | None:
 
 
 def _steps(
-    job: Job, body: Body, around_pass: Callable[[Step, Outcome], AbstractContextManager[None]]
+    job: Job, body: Body, around_pass: Callable[[Step, PendingUpdate], AbstractContextManager[None]]
 ) -> _Steps:
     nans = NanCheck()
-    steps = cast(Generator[tuple[Step, Outcome], None, None], iter(job.steps(body)))
+    steps = cast(Generator[tuple[Step, PendingUpdate], None, None], iter(job.steps(body)))
     for step, outcome in steps:
         outcome.set_buffers()
         nans.before_update(step.number, outcome.trained)

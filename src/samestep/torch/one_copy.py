@@ -12,15 +12,15 @@ from contextlib import suppress
 import torch
 from torch import Tensor
 
+from samestep.state.digest import array_digest
+from samestep.state.state import State
+from samestep.state.tensors import forget_idle_blocks, memory_at
 from samestep.torch.aliases import Aliases
 from samestep.torch.entries import ALIGNMENT, WEIGHT, Entry, Form
 from samestep.worker.machine_memory import MachineMemory
-from samestep.worker.state import State
-from samestep.worker.state_digest import array_digest
-from samestep.worker.tensors import forget_idle_blocks, memory_at
 
 
-class Place:
+class SharedPlace:
     """Where one entry lies. It has whole pages, so that a write to it concerns no other."""
 
     def __init__(self, form: Form, start: int) -> None:
@@ -43,15 +43,15 @@ class Place:
         return view.data  # A view would keep the flat tensor alive, which would count as an alias.
 
 
-def lay_out(forms: list[Form]) -> list[Place]:
-    places: list[Place] = []
+def lay_out(forms: list[Form]) -> list[SharedPlace]:
+    places: list[SharedPlace] = []
     for form in forms:
-        places.append(Place(form, places[-1].span.stop if places else 0))
+        places.append(SharedPlace(form, places[-1].span.stop if places else 0))
     return places
 
 
 class OneCopy:
-    def __init__(self, places: list[Place], memory: MachineMemory) -> None:
+    def __init__(self, places: list[SharedPlace], memory: MachineMemory) -> None:
         self.memory = memory
         self.shared = [{key: x.flat(memory.shared, key) for key in x.offsets} for x in places]
         """By entry and key, flat tensors whose writes reach every attached worker."""

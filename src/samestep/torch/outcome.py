@@ -14,7 +14,7 @@ from samestep.torch.unshared import UnsharedLeaves
 
 
 @dataclass(frozen=True, kw_only=True)
-class Outcome:
+class PendingUpdate:
     loss: Tensor
     inventory: Inventory
     means: Means

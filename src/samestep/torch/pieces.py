@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import TypeVar
 
-from samestep.core.tree import cut
+from samestep.core.reduce.tree import cut
 from samestep.torch.rules import CUT
 
 Key = TypeVar("Key")

@@ -17,12 +17,12 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import Exit
-from samestep.core.meeting import Meet, Met
+from samestep.core.messages.meeting import Meet, Met
+from samestep.system.written_pages import can_tell_writes
 from samestep.torch.entries import Entry, Form
-from samestep.torch.one_copy import OneCopy, Place, lay_out
+from samestep.torch.one_copy import OneCopy, SharedPlace, lay_out
 from samestep.torch.pieces import whole_share
 from samestep.transport.memory import Region, region_of
-from samestep.transport.writes import can_tell_writes
 from samestep.worker.machine_memory import MachineMemory
 from samestep.worker.session import Session
 
@@ -44,7 +44,7 @@ class _Note(msgspec.Struct, array_like=True):
 _decode = msgspec.msgpack.Decoder(_Note).decode
 
 
-class Agreement(NamedTuple):
+class SharingPlan(NamedTuple):
     shared: set[int]  # The entries that the workers update together.
     norms: dict[int, float]  # All that were brought.
 
@@ -56,7 +56,7 @@ class Sharing:
         """This worker's place among those at the last meeting."""
         self._link = link
         self._forms: list[Form] = []
-        self._places: list[Place] = []
+        self._places: list[SharedPlace] = []
         self._layout = 0
         self._tries: dict[int, tuple[int, int]] = {}  # By entry, the last try's step, and a wait.
         os.register_at_fork(before=self._before_fork)
@@ -64,7 +64,7 @@ class Sharing:
     @contextmanager
     def together(
         self, step: int, entries: list[Entry], plan: object, norms: dict[int, float]
-    ) -> Iterator[Agreement]:
+    ) -> Iterator[SharingPlan]:
         """Inside, this worker writes its share to `copy`. Afterwards, all of them have."""
         note = self._note(step, entries, plan, norms)
         met, notes = self._meet(note)
@@ -79,7 +79,7 @@ class Sharing:
             if met.writing:
                 shared = set.intersection(*(each.attached for each in notes))
         try:
-            yield Agreement(shared, norms)
+            yield SharingPlan(shared, norms)
         except BaseException:
             if met.writing:  # No program may catch this, and go on with a half-made update.
                 traceback.print_exc()

@@ -16,7 +16,7 @@ from samestep.torch.entries import WEIGHT, Entry, list_entries
 from samestep.torch.inventory import parameters_of
 from samestep.torch.means import Means
 from samestep.torch.one_copy import OneCopy
-from samestep.torch.outcome import Outcome
+from samestep.torch.outcome import PendingUpdate
 from samestep.torch.pieces import cut_share, whole_share
 from samestep.torch.rules import STEP, Rule, State, is_elementwise
 from samestep.torch.sharing import Sharing
@@ -28,7 +28,7 @@ class Update:
     """That of one step."""
 
     def __init__(
-        self, sharing: Sharing, outcome: Outcome, optimizer: Optimizer, clip: float | None
+        self, sharing: Sharing, outcome: PendingUpdate, optimizer: Optimizer, clip: float | None
     ) -> None:
         self._sharing, self._outcome, self._optimizer = sharing, outcome, optimizer
         self._means: Means = outcome.means

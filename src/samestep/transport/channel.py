@@ -6,9 +6,9 @@ import time
 from collections import deque
 from typing import Any
 
+from samestep.system.polling import PollingLimit
 from samestep.transport.frames import Parser, encode
 from samestep.transport.link import File, receive_with_files
-from samestep.transport.vigil import Courtesy
 
 
 class Channel:
@@ -20,7 +20,7 @@ class Channel:
         self._socket.setblocking(True)
         self._poll = select.poll()
         self._poll.register(descriptor, select.POLLIN)
-        self._courtesy = Courtesy()
+        self._courtesy = PollingLimit()
         self._parser = Parser(message_type)
         self._inbox: deque[tuple[Any, Any]] = deque()
         self._outbox: list[bytes] = []

@@ -18,8 +18,8 @@ from itertools import count
 import numpy as np
 from numpy.typing import NDArray
 
-from samestep.transport.linux import memfd_create
-from samestep.transport.writes import Writes, can_tell_writes
+from samestep.system.linux import memfd_create
+from samestep.system.written_pages import Writes, can_tell_writes
 
 Bytes = NDArray[np.uint8]
 

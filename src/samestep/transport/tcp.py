@@ -144,7 +144,7 @@ def _demand_proof(link: Link) -> None:
         link.fail("no answer")
 
 
-class Line:
+class RedialingLink:
     """A link to one address that is dialled again whenever it fails. Sends may be lost.
 
     `hello()` gives the first message of each connection. `problem` says why the last one ended.

@@ -7,10 +7,10 @@ from contextlib import suppress
 from typing import NoReturn
 
 from samestep.core.errors import Exit, UsageError
-from samestep.core.worker_messages import Crashing
-from samestep.worker.audit import StateChanged
-from samestep.worker.environment import started_as
+from samestep.core.messages.workers import Crashing
+from samestep.worker.self_check import StateChanged
 from samestep.worker.session import is_success, session
+from samestep.worker.start.environment import started_as
 
 _LONGEST_TEXT = 20_000
 

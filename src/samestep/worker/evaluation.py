@@ -20,20 +20,20 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from samestep.core import arithmetic
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
-from samestep.core.evaluation import Answer, Call, Evaluated, Sums, TreeSum, Value, Wanted
+from samestep.core.messages.evaluation import Answer, Call, Evaluated, Sums, TreeSum, Value, Wanted
+from samestep.core.reduce import arithmetic
 from samestep.data.manifest import Manifest
 from samestep.data.reader import Reader
-from samestep.worker import state_digest
-from samestep.worker.own_code import is_own
-from samestep.worker.run import dtype_name
+from samestep.state import digest as state_digest
+from samestep.state.state import State
+from samestep.state.tensors import as_array, is_tensor, tensor_copy
+from samestep.system.own_code import is_own
+from samestep.worker.body.run import dtype_name
 from samestep.worker.seeding import generators_kept, part_seed, seed_generators
 from samestep.worker.session import Session
-from samestep.worker.state import State
 from samestep.worker.step import name_of
-from samestep.worker.tensors import as_array, is_tensor, tensor_copy
 
 MAX_BYTES = 256 << 10
 """Of one part's results, since they pass through the leader."""

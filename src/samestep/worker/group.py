@@ -5,7 +5,7 @@ from bisect import bisect_left
 from collections.abc import Iterable
 
 from samestep.core.errors import UsageError
-from samestep.core.spec import runs
+from samestep.core.reduce.spec import runs
 
 
 class Group:

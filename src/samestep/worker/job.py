@@ -8,20 +8,20 @@ from typing import Any, Self, TypeVar
 
 from samestep.core.entries import Settings, Start, digest_of
 from samestep.core.errors import UsageError
-from samestep.core.order import ORDER_VERSION, Order
-from samestep.core.order_steps import GlobalBatch, whole_number
-from samestep.core.worker_messages import Admit, Joined, Unhurried
+from samestep.core.messages.workers import Admit, Joined, Unhurried
+from samestep.core.order.order import ORDER_VERSION, Order
+from samestep.core.order.steps import GlobalBatch, whole_number
 from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
-from samestep.worker.environment import describe, own_code, started_as
+from samestep.state.digest import plain_values
+from samestep.state.state import State
+from samestep.worker.body.run import BodyRun
 from samestep.worker.evaluation import Evaluator, Function
 from samestep.worker.loop import Loop
-from samestep.worker.mapping import map_slots
+from samestep.worker.map_reduce import map_slots
 from samestep.worker.one_loop import one_loop
-from samestep.worker.run import Run
 from samestep.worker.session import Session, is_success, session
-from samestep.worker.state import State
-from samestep.worker.state_digest import plain_values
+from samestep.worker.start.environment import describe, own_code, started_as
 from samestep.worker.step import BEFORE_PARTS, Part, Step
 
 Value = TypeVar("Value")
@@ -113,7 +113,7 @@ class Job:
     def steps(self, body: Callable[[Step], Value]) -> Iterator[tuple[Step, Value]]:
         """Yields each committed step with what `body` returned. It must not change `state`."""
 
-        def seeded(step: Step, _run: Run) -> Value:
+        def seeded(step: Step, _run: BodyRun) -> Value:
             step.parts.seed_for(BEFORE_PARTS)
             return body(step)
 

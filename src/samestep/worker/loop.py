@@ -14,24 +14,24 @@ from typing import Any, TypeVar
 import numpy as np
 
 from samestep.core.errors import JobFailed
-from samestep.core.messages import Findings, Task
-from samestep.core.order import Order
-from samestep.core.tree import cut
-from samestep.core.worker_messages import Admit, Go, Leaving, Left
+from samestep.core.messages.agents import Action, Findings
+from samestep.core.messages.workers import Admit, Go, Leaving, Left
+from samestep.core.order.order import Order
+from samestep.core.reduce.tree import cut
 from samestep.data.feed import Feed
+from samestep.state.state import State
 from samestep.transport import memory
-from samestep.worker.audit import Audit
+from samestep.worker.body.run import BodyRun
+from samestep.worker.body.stand_in import OutOfReach, StandIn
 from samestep.worker.evaluation import Evaluator
 from samestep.worker.one_loop import second_loop
-from samestep.worker.run import Run
 from samestep.worker.seeding import loop_seed, seed_generators
+from samestep.worker.self_check import SelfCheck
 from samestep.worker.session import Abandoned, Session
-from samestep.worker.stand_in import OutOfReach, StandIn
-from samestep.worker.state import State
 from samestep.worker.step import Step
 
 Value = TypeVar("Value")
-Body = Callable[[Step, Run], Any]
+Body = Callable[[Step, BodyRun], Any]
 _FAILED = "(a failure)"  # In a proof. It is 0 unless the body raised, or gave two answers.
 
 
@@ -46,7 +46,7 @@ class Loop:
         evaluator: Evaluator,
     ) -> None:
         self.rank, self.world_size = admit.rank, admit.world_size
-        self.audit = Audit(state)
+        self.audit = SelfCheck(state)
         self.in_pass = False
         self._session, self._order, self._feed, self._state = link, order, feed, state
         self._evaluator, self._step = evaluator, admit.step
@@ -57,7 +57,7 @@ class Loop:
         evaluator.reached(admit.step, in_pass=False)
 
     def steps(
-        self, body: Body, collect: Callable[[Any, Run], Value]
+        self, body: Body, collect: Callable[[Any, BodyRun], Value]
     ) -> Iterator[tuple[Step, Value]]:
         if self._begun:
             raise second_loop()
@@ -96,7 +96,7 @@ class Loop:
             self._session.queue(Left())
         while True:
             go = self._next_order()
-            if go.assignment.task is Task.FINISH:
+            if go.assignment.task is Action.FINISH:
                 return
             if go.assignment.last:
                 self._vote_to_end(go)
@@ -126,7 +126,7 @@ class Loop:
     def _vote_to_end(self, go: Go) -> None:
         findings = self._parting or self.audit.findings(self.audit.look())
         with suppress(Abandoned):  # No step is committed here, so the next order always ends it.
-            Run(self._session, go).finish(findings, 0.0)
+            BodyRun(self._session, go).finish(findings, 0.0)
 
     def _next_order(self) -> Go:
         while not isinstance(go := self._session.receive()[0], Go):
@@ -137,20 +137,22 @@ class Loop:
             os.environ.update(RANK=str(self.rank), WORLD_SIZE=str(self.world_size))
         return go
 
-    def _next(self, body: Body, collect: Callable[[Any, Run], Value]) -> list[tuple[Step, Value]]:
+    def _next(
+        self, body: Body, collect: Callable[[Any, BodyRun], Value]
+    ) -> list[tuple[Step, Value]]:
         """Carries out one order from the agent. Returns the step, if it ran and was committed."""
         go = self._next_order()
         task, number = go.assignment.task, go.assignment.step
         committed = []
-        if task is Task.FINISH:
+        if task is Action.FINISH:
             self._over = True
         else:
-            run = Run(self._session, go)
+            run = BodyRun(self._session, go)
             step = Step(run, self._order, self._feed)
             self._session.in_body = True
             try:
                 value = self._attempt(body, step, run, go)
-                if task is Task.RUN:
+                if task is Action.RUN:
                     committed.append((step, collect(value, run)))
                     step.replayed = go.assignment.pass_done
                     self.audit.begin_pass()
@@ -167,7 +169,7 @@ class Loop:
         seed_generators(loop_seed(self._order.seed, number))
         return committed
 
-    def _attempt(self, body: Body, step: Step, run: Run, go: Go) -> Any:
+    def _attempt(self, body: Body, step: Step, run: BodyRun, go: Go) -> Any:
         """Returns what the body returned, once the step is committed."""
         link, audit, value = self._session, self.audit, None
         link.snapshots.expect(audit.snapshot_size if go.saves_soon else 0)
@@ -177,7 +179,7 @@ class Loop:
             self._state.check_once()
         if thorough:
             audit.look_once()
-        if go.assignment.task is Task.RUN:
+        if go.assignment.task is Action.RUN:
             rank = self._rank_to_prove(run)
             own = rank == step.rank and go.first is None
             run.work = {_FAILED: 0} if own else None
@@ -197,13 +199,13 @@ class Loop:
             now = audit.require_unchanged("the body", why) if thorough else audit.look()
         busy_s = time.perf_counter() - self._resumed_at - link.waited_s
         has_records = any(start < self._order.size(step.number) for start, _ in run.held.spans[:1])
-        computed = go.assignment.task is Task.RUN and has_records
+        computed = go.assignment.task is Action.RUN and has_records
         run.finish(audit.findings(now, run.work, computed=computed), busy_s)
         link.step_took(time.perf_counter() - self._resumed_at)
         self._resumed_at, link.waited_s = time.perf_counter(), 0.0
         return value
 
-    def _run_body(self, body: Body, step: Step, run: Run) -> Any:
+    def _run_body(self, body: Body, step: Step, run: BodyRun) -> Any:
         self._feed.expect(step.number, run.held.likely, step.slots)
         try:
             return body(step, run)
@@ -215,7 +217,7 @@ class Loop:
                 error.add_note(f"at step {step.number}, slot {each} has the record ids {listed}")
             raise
 
-    def _rank_to_prove(self, run: Run) -> int | None:
+    def _rank_to_prove(self, run: BodyRun) -> int | None:
         """The one that the leader named, unless it has no records in this step."""
         task = run.assignment
         if task.proof is None:
@@ -225,7 +227,7 @@ class Loop:
         slots = cut(task.slots, task.world_size, task.proof)
         return task.proof if slots and slots.start < self._order.size(task.step) else 0
 
-    def _stand_in(self, body: Body, real: Run, rank: int) -> dict[str, int]:
+    def _stand_in(self, body: Body, real: BodyRun, rank: int) -> dict[str, int]:
         """The digests of what `rank` contributes to this step, as this worker computes it."""
         run, own_rank = StandIn(self._session, real, rank), self.rank
         self.rank, run.work[_FAILED] = rank, 0

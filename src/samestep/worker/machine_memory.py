@@ -10,9 +10,9 @@ from typing import Self
 
 import numpy as np
 
-from samestep.core.tree import cut
+from samestep.core.reduce.tree import cut
+from samestep.system.written_pages import Writes
 from samestep.transport.memory import HUGE_PAGE_BYTES, Region, huge_pages_work
-from samestep.transport.writes import Writes
 
 
 class MachineMemory:

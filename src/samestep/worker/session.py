@@ -14,18 +14,18 @@ from pathlib import Path
 from typing import NoReturn
 
 from samestep.core.errors import Exit, JobFailed, UsageError
-from samestep.core.evaluation import Answer, Grant
-from samestep.core.meeting import Meet, Met
-from samestep.core.messages import Farewell
-from samestep.core.worker_messages import Began, Donate, Donation, FromWorker, Go, ToWorker
+from samestep.core.messages.agents import ExitOrder
+from samestep.core.messages.evaluation import Answer, Grant
+from samestep.core.messages.meeting import Meet, Met
+from samestep.core.messages.workers import Began, Donate, Donation, FromWorker, Go, ToWorker
+from samestep.state.state import State
+from samestep.system.polling import SHORT_STEP_S
 from samestep.transport import memory
+from samestep.transport.array_lender import ArrayLender, Envelope
 from samestep.transport.channel import Channel
 from samestep.transport.memory import Bytes
-from samestep.transport.post import Envelope, Post
-from samestep.transport.vigil import SHORT_STEP_S
-from samestep.worker import ahead
 from samestep.worker.snapshot_memory import SnapshotMemory
-from samestep.worker.state import State
+from samestep.worker.start import ahead
 
 
 class Abandoned(BaseException):
@@ -45,7 +45,7 @@ class Session:
         self._loop_left = False
         self._kept_state: Bytes | None = None
         self._channel = Channel(descriptor, Envelope[ToWorker])
-        self._post = Post(private=True)
+        self._post = ArrayLender(private=True)
         self._put_back: deque[tuple[ToWorker, Bytes | None]] = deque()
 
     def queue(self, message: FromWorker, data: Bytes | None = None) -> None:
@@ -138,7 +138,7 @@ class Session:
 
     def _read(self) -> tuple[ToWorker, Bytes | None]:
         envelope = self._channel.receive()
-        if isinstance(envelope.message, Farewell):
+        if isinstance(envelope.message, ExitOrder):
             self._dismissed = True
             _leave(envelope.message)
         return envelope.message, self._post.unwrap(envelope, self._channel.descriptors)
@@ -161,7 +161,7 @@ def is_success(error: BaseException | None) -> bool:
     return error is None or (isinstance(error, SystemExit) and error.code in (0, None))
 
 
-def _leave(farewell: Farewell) -> NoReturn:
-    if farewell.code in (Exit.FINISHED, Exit.STOPPED, Exit.INTERRUPTED):
-        raise SystemExit(int(farewell.code))  # What follows the loop is for a finished model.
-    raise JobFailed(farewell.reason)
+def _leave(exit_order: ExitOrder) -> NoReturn:
+    if exit_order.code in (Exit.FINISHED, Exit.STOPPED, Exit.INTERRUPTED):
+        raise SystemExit(int(exit_order.code))  # What follows the loop is for a finished model.
+    raise JobFailed(exit_order.reason)

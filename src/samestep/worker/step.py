@@ -10,15 +10,15 @@ from typing import Any, overload
 import numpy as np
 from numpy.typing import NDArray
 
-from samestep.core.arithmetic import OPS
 from samestep.core.errors import UsageError
-from samestep.core.order import Order
-from samestep.core.spec import Name, Op
+from samestep.core.order.order import Order
+from samestep.core.reduce.arithmetic import OPS
+from samestep.core.reduce.spec import Name, Op
 from samestep.data.feed import Feed
+from samestep.state.tensors import as_dtype, empty_like, is_torch_dtype
+from samestep.worker.body.run import MAX_KEY_LENGTH, BodyRun
 from samestep.worker.group import Group
-from samestep.worker.run import MAX_KEY_LENGTH, Run
 from samestep.worker.seeding import part_seed, seed_generators
-from samestep.worker.tensors import as_dtype, empty_like, is_torch_dtype
 
 _NO_VALUES = np.empty(0, np.uint8)
 BEFORE_PARTS, AFTER_PARTS = -1, -2
@@ -26,7 +26,7 @@ BEFORE_PARTS, AFTER_PARTS = -1, -2
 
 
 class Step:
-    def __init__(self, run: Run, order: Order, feed: Feed) -> None:
+    def __init__(self, run: BodyRun, order: Order, feed: Feed) -> None:
         self.number = run.assignment.step
         self.rank = run.assignment.rank
         self.world_size = run.assignment.world_size
@@ -58,7 +58,7 @@ class Step:
 class Parts(Sequence["Part"]):
     """Taking a part seeds the random generators for it."""
 
-    def __init__(self, run: Run, seed: int, feed: Feed) -> None:
+    def __init__(self, run: BodyRun, seed: int, feed: Feed) -> None:
         self.seeded_slot = BEFORE_PARTS
         self._run, self._seed, self._feed = run, seed, feed
 
@@ -93,7 +93,7 @@ class Parts(Sequence["Part"]):
 class Part:
     """One slot's share of a step."""
 
-    def __init__(self, parts: Parts, run: Run, feed: Feed, slot: int) -> None:
+    def __init__(self, parts: Parts, run: BodyRun, feed: Feed, slot: int) -> None:
         self.slot = slot
         self._parts, self._run, self._feed = parts, run, feed
         self._place = run.assignment.step, slot, run.assignment.slots

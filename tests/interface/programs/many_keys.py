@@ -12,7 +12,7 @@ from pathlib import Path
 from reference import assert_same, reduce, values
 
 import samestep
-from samestep.core.worker_messages import Result
+from samestep.core.messages.workers import Result
 from samestep.worker.session import Session
 
 SLOTS, WAY, FLAGS = 6, sys.argv[1], sys.argv[2:]

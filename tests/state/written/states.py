@@ -56,7 +56,7 @@ class Momenta:
 STATES = {"arrays": arrays, "model": model, "tied": lambda: model(tied=True)}
 
 if __name__ == "__main__":
-    from samestep.worker.state import State
+    from samestep.state.state import State
 
     for name, make in STATES.items():
         values, update = make()

@@ -29,7 +29,7 @@ Measured = tuple[pa.RecordBatch, Numbers]
 """Rows, and the size of each."""
 
 
-class Copy(BlockFile):
+class BlockCopy(BlockFile):
     def __init__(self, path: str) -> None:
         self._path, self.schema = path, pa.schema([])  # Each block has its own schema.
 

@@ -41,7 +41,7 @@ class Columnar(Format):
     def open_original(self, path: str) -> BlockFile: ...
 
     def open(self, path: str) -> BlockFile:
-        return block_copy.Copy(path) if block_copy.is_copy(path) else self.open_original(path)
+        return block_copy.BlockCopy(path) if block_copy.is_copy(path) else self.open_original(path)
 
     def held_by(self, file: BlockFile) -> list[str]:
         """The chosen columns, but for those that only the file's folders give."""
@@ -139,7 +139,7 @@ def _converter(field: pa.Field) -> values.Converter:
 def _measure_block(file: BlockFile, offset: int, columns: Sequence[str]) -> tuple[int, int]:
     """A block's rows and memory. Raises `NeedsCopy` as soon as it is seen to be unfit."""
     rows = size = buffers = 0
-    original = not isinstance(file, block_copy.Copy)
+    original = not isinstance(file, block_copy.BlockCopy)
     for batch in file.batches(offset, columns):
         buffers += file.buffer_bytes(batch)
         for part, sizes in _measured(batch):

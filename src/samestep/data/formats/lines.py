@@ -12,7 +12,7 @@ from typing import BinaryIO
 
 import numpy as np
 
-from samestep.core.tree import cut
+from samestep.core.reduce.tree import cut
 from samestep.data._records import scan_lines
 from samestep.data.formats import base
 from samestep.data.formats.base import Format, Scan, Survey, Unsound

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from samestep.core.errors import DataError, UsageError
-from samestep.core.tree import cut
+from samestep.core.reduce.tree import cut
 from samestep.data.formats import base
 from samestep.data.formats.base import Scan, Survey, Surveyed, Unsound
 from samestep.data.formats.token_headers import Header

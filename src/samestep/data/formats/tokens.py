@@ -10,7 +10,7 @@ from typing import Any, ClassVar, cast
 import numpy as np
 
 from samestep.core.errors import DataError, UsageError
-from samestep.core.tree import cut
+from samestep.core.reduce.tree import cut
 from samestep.data._records import checksum
 from samestep.data.formats import base
 from samestep.data.formats.bare_tokens import doubt_about
@@ -18,7 +18,7 @@ from samestep.data.formats.base import Format, Scan, Survey, Surveyed, Unsound
 from samestep.data.formats.token_headers import Header, known_header, refuse_other_files
 from samestep.data.manifest import Layout
 from samestep.data.table import ENTRY
-from samestep.data.windows import Joined
+from samestep.data.windows import JoinedFiles
 
 BARE_FILES_SAMPLED = 100
 READ_BYTES = 1 << 18
@@ -67,7 +67,7 @@ class Tokens(Format):
     def _join(self, files: Sequence[Surveyed]) -> None:
         self._paths = [file.path for file in files]
         self._numbers = {path: number for number, path in enumerate(self._paths)}
-        self._joined = Joined(
+        self._joined = JoinedFiles(
             [file.size for file in files], [file.survey.header_bytes or 0 for file in files]
         )
 

@@ -10,20 +10,20 @@
     node          one coordinator: picks its role, and tells the listener what is reported
 """
 
-from samestep.protocol.consensus.log import Disk, Write
-from samestep.protocol.consensus.messages import Block, Message, Outline, Position, Status
+from samestep.protocol.consensus.log import LogDisk, Write
+from samestep.protocol.consensus.messages import Block, Message, Outline, PeerStatus, Position
 from samestep.protocol.consensus.node import TICK_S, Host, Listener, Node
 
 __all__ = [
     "TICK_S",
     "Block",
-    "Disk",
     "Host",
     "Listener",
+    "LogDisk",
     "Message",
     "Node",
     "Outline",
+    "PeerStatus",
     "Position",
-    "Status",
     "Write",
 ]

@@ -4,7 +4,7 @@ The candidate promises to itself, gathers promises, has the whole set confirm th
 the set's most advanced log. Each stage repeats its requests on every tick.
 """
 
-from samestep.protocol.consensus.log import Copy, Log
+from samestep.protocol.consensus.log import Log, LogCopy
 from samestep.protocol.consensus.messages import (
     Ballot,
     Confirm,
@@ -27,7 +27,7 @@ class Candidate:
         self._log, self._peers, self._send = log, peers, send
         self._promises: dict[str, Promise] = {}
         self._unconfirmed: set[str] | None = None  # None until the set is complete.
-        self._copy: Copy | None = None
+        self._copy: LogCopy | None = None
         log.promise(term)
 
     @property
@@ -91,5 +91,5 @@ class Candidate:
     def _copy_if_confirmed(self) -> None:
         if not self._unconfirmed:
             best = max(self._promises.values(), key=lambda promise: promise.outline.position)
-            self._copy = Copy(self._log, best.outline, self._peers.me, best.sender, self._send)
+            self._copy = LogCopy(self._log, best.outline, self._peers.me, best.sender, self._send)
             self._copy.pull()

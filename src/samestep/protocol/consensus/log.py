@@ -29,7 +29,7 @@ class Write(Struct, frozen=True):
     block: Block | None = None
 
 
-class Disk(Protocol):
+class LogDisk(Protocol):
     def write(self, write: Write) -> None:
         """Start a write. Writes become durable in order, and `Node.synced` hears of it later."""
 
@@ -49,7 +49,7 @@ def fill_block(payloads: Iterable[bytes]) -> list[bytes]:
 
 
 class Log:
-    def __init__(self, disk: Disk, found: Write) -> None:
+    def __init__(self, disk: LogDisk, found: Write) -> None:
         self.promised = found.promised
         self.outline = found.outline
         self.voter = found.voter
@@ -111,7 +111,7 @@ class Log:
         self._disk.write(write)
 
 
-class Copy:
+class LogCopy:
     """Pulls what this coordinator lacks of another's log, one block at a time."""
 
     def __init__(self, log: Log, target: Outline, me: str, source: str, send: Send) -> None:

@@ -77,7 +77,7 @@ class _Message(Struct, array_like=True, tag=lambda name: f"ledger.{name.lower()}
     sender: str
 
 
-class Status(_Message):
+class PeerStatus(_Message):
     """The heartbeat, and a standing answer to rule 2's poll. It never waits for the disk.
 
     It only decides who campaigns and when, so a stale one costs time and nothing else.
@@ -147,6 +147,15 @@ class Fetched(_Message):
 
 
 Message = (
-    Status | Prepare | Promise | Confirm | Confirmed | Refuse | Append | Stored | Fetch | Fetched
+    PeerStatus
+    | Prepare
+    | Promise
+    | Confirm
+    | Confirmed
+    | Refuse
+    | Append
+    | Stored
+    | Fetch
+    | Fetched
 )
 Send = Callable[[str, Message], None]

@@ -10,7 +10,7 @@ from random import Random
 from typing import Protocol
 
 from samestep.protocol.consensus.election import Candidate
-from samestep.protocol.consensus.log import Disk, Log, Write
+from samestep.protocol.consensus.log import Log, LogDisk, Write
 from samestep.protocol.consensus.messages import (
     Append,
     Ballot,
@@ -19,14 +19,14 @@ from samestep.protocol.consensus.messages import (
     Fetch,
     Fetched,
     Message,
+    PeerStatus,
     Prepare,
     Promise,
     Refuse,
-    Status,
     Stored,
 )
 from samestep.protocol.consensus.peers import SILENCE_TICKS, Peers
-from samestep.protocol.consensus.replication import Follower, Leader
+from samestep.protocol.consensus.replication import LogFollower, LogLeader
 
 TICK_S = 0.05
 _HUNG_DISK_TICKS = 200
@@ -59,7 +59,7 @@ class Node:
         me: str,
         coordinators: Collection[str],
         found: Write,
-        disk: Disk,
+        disk: LogDisk,
         host: Host,
         listener: Listener,
         random: Random,
@@ -68,7 +68,7 @@ class Node:
         self.log = Log(disk, found)
         self.peers = Peers(me, coordinators)
         self.boot = random.getrandbits(63)
-        self.role: Candidate | Leader | Follower | None = None
+        self.role: Candidate | LogLeader | LogFollower | None = None
         self.learned = learned
         self.leading = False  # As far as the listener knows.
         self._me, self._host, self._listener, self._random = me, host, listener, random
@@ -88,7 +88,7 @@ class Node:
     def append(self, payloads: list[bytes]) -> None:
         if not self.leading:
             raise RuntimeError(f"{self._me} was asked to append, but does not lead")
-        if isinstance(self.role, Leader):
+        if isinstance(self.role, LogLeader):
             self.role.append(payloads)
         else:
             self._held_back += payloads
@@ -96,14 +96,18 @@ class Node:
     def confirm(self, callback: Callable[[], None]) -> None:
         """Call back once a majority has confirmed the lead anew; never, if it is lost first."""
         if self.leading:
-            probe = self.role.probe() if isinstance(self.role, Leader) else 0
+            probe = self.role.probe() if isinstance(self.role, LogLeader) else 0
             self._confirming.append((probe, callback))
             self._host.soon(self._deliver)
 
     def challenge(self) -> None:
         """Stand against a leader that is alive but of no use. Any election is safe."""
         votes = [self.log.voter, *(status.voter for status in self.peers.reachable.values())]
-        if isinstance(self.role, Follower) and self.peers.leader() and self.peers.can_elect(votes):
+        if (
+            isinstance(self.role, LogFollower)
+            and self.peers.leader()
+            and self.peers.can_elect(votes)
+        ):
             self._campaign()
             self._announce()
 
@@ -123,7 +127,7 @@ class Node:
         if self._disk_trouble:
             return self._disk_trouble
         leader = self.peers.leader()
-        if self.leading or isinstance(self.role, Leader) or (leader and self.log.voter):
+        if self.leading or isinstance(self.role, LogLeader) or (leader and self.log.voter):
             return None
         if leader:
             return f"cannot vote until it has copied the ledger from {leader}"
@@ -138,9 +142,9 @@ class Node:
         match message:
             case Append():
                 self._on_append(message)
-            case Stored() if isinstance(role, Leader):
+            case Stored() if isinstance(role, LogLeader):
                 role.acknowledge(message)
-            case Status():
+            case PeerStatus():
                 self.peers.hear(message)
                 self._review()
             case Prepare():
@@ -152,7 +156,7 @@ class Node:
                 self._start_over()
             case Fetch():
                 self._on_fetch(message)
-            case Fetched() if isinstance(role, Follower):
+            case Fetched() if isinstance(role, LogFollower):
                 role.take(message.block)
             case Promise() | Confirmed() | Fetched() if isinstance(role, Candidate):
                 role.receive(message)
@@ -181,7 +185,7 @@ class Node:
         self._review()
 
     def close(self) -> None:
-        if isinstance(self.role, Leader):
+        if isinstance(self.role, LogLeader):
             self.role.tick()  # The followers have yet to hear that the last entry is reported.
 
     def tick(self) -> None:
@@ -228,12 +232,12 @@ class Node:
         ballot, role = append.ballot, self.role
         if not self._admit(ballot):
             return
-        if not isinstance(role, Follower) or role.ballot.term < ballot.term:
+        if not isinstance(role, LogFollower) or role.ballot.term < ballot.term:
             outline = append.outline or self.log.outline  # Left out once this log is the leader's.
             if outline.term != ballot.term:
                 return
             self._resign()
-            role = self.role = Follower(self.log, self._me, ballot, outline, self._host.send)
+            role = self.role = LogFollower(self.log, self._me, ballot, outline, self._host.send)
         if role.ballot == ballot:
             role.append(append)
 
@@ -249,7 +253,7 @@ class Node:
         if self._disk_trouble:
             return
         role = self.role
-        if isinstance(role, Leader):
+        if isinstance(role, LogLeader):
             rival = self.peers.leader()
             if rival and self.peers.reachable[rival].promised > role.ballot.term:
                 self._resign()  # Or this one would win the race against every challenge.
@@ -291,7 +295,7 @@ class Node:
             return
         if adopted != self.log.outline:
             self._resign()  # Another has led in between, and the listener must learn of it.
-        self.role = Leader(self.log, self.peers, candidate.ballot, adopted, self._host.send)
+        self.role = LogLeader(self.log, self.peers, candidate.ballot, adopted, self._host.send)
         # Any acknowledgement in this term is newer than the questions asked before it.
         self._confirming = deque((0, callback) for _, callback in self._confirming)
         held_back, self._held_back = self._held_back, []
@@ -309,12 +313,12 @@ class Node:
     def _announce(self) -> None:
         """Send a status if its news could start or stop an election, and once a tick."""
         log, peers = self.log, self.peers
-        leader = self._me if isinstance(self.role, Leader | Candidate) else peers.leader()
+        leader = self._me if isinstance(self.role, LogLeader | Candidate) else peers.leader()
         news = (leader, tuple(peers.heard))
         if news != self._announced:
             self._announced = news
             state = (self.boot, log.promised, log.voter, log.outline.position)
-            status = Status(self._me, peers.coordinators, *state, *news)
+            status = PeerStatus(self._me, peers.coordinators, *state, *news)
             for address in peers.others:
                 self._host.send(address, status)
 
@@ -323,7 +327,7 @@ class Node:
     def _deliver(self) -> None:
         """Pass on one block of what is reported. The rest of a backlog waits its turn."""
         role = self.role
-        if isinstance(role, Leader | Follower):
+        if isinstance(role, LogLeader | LogFollower):
             self._reported = max(self._reported, role.reported or 0)
         if self._delivering:
             return
@@ -334,7 +338,7 @@ class Node:
         if self.learned < self._reported:
             self._delivering = True
             self._host.soon(self._deliver_more)
-        elif isinstance(role, Leader) and role.reported is not None:
+        elif isinstance(role, LogLeader) and role.reported is not None:
             if not self.leading:
                 self.leading = True
                 self._listener.lead(role.ballot.term)

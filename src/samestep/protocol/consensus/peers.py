@@ -6,7 +6,7 @@ paused or starved does not wake up blaming everybody else.
 
 from collections.abc import Collection
 
-from samestep.protocol.consensus.messages import Refuse, Status
+from samestep.protocol.consensus.messages import PeerStatus, Refuse
 
 SILENCE_TICKS = 10
 
@@ -17,12 +17,12 @@ class Peers:
         self.coordinators = tuple(sorted(coordinators))
         self.others = [address for address in self.coordinators if address != me]
         self.majority = len(self.coordinators) // 2 + 1
-        self.heard: dict[str, Status] = {}
-        self.reachable: dict[str, Status] = {}  # Those of `heard` who hear this one too.
-        self.stranger: Status | None = None  # One that was given another list of coordinators.
+        self.heard: dict[str, PeerStatus] = {}
+        self.reachable: dict[str, PeerStatus] = {}  # Those of `heard` who hear this one too.
+        self.stranger: PeerStatus | None = None  # One that was given another list of coordinators.
         self._silence: dict[str, int] = {}
 
-    def hear(self, status: Status) -> None:
+    def hear(self, status: PeerStatus) -> None:
         if status.coordinators != self.coordinators:
             self.stranger = status
             return
@@ -55,7 +55,7 @@ class Peers:
         claims = [(s.promised, s.sender) for s in self.reachable.values() if s.leader == s.sender]
         return max(claims)[1] if claims else None
 
-    def free(self) -> list[Status]:
+    def free(self) -> list[PeerStatus]:
         """The reachable peers that hear no other leader."""
         return [s for s in self.reachable.values() if s.leader in (None, self.me)]
 

@@ -4,12 +4,12 @@ The leader sends each entry once, while its own disk is still syncing it. It kee
 resends nothing: a follower that sees a gap pulls what it lacks, at its own pace.
 """
 
-from samestep.protocol.consensus.log import BLOCK_ENTRIES, Copy, Log, fill_block
+from samestep.protocol.consensus.log import BLOCK_ENTRIES, Log, LogCopy, fill_block
 from samestep.protocol.consensus.messages import Append, Ballot, Block, Outline, Send, Stored
 from samestep.protocol.consensus.peers import Peers
 
 
-class Leader:
+class LogLeader:
     def __init__(
         self, log: Log, peers: Peers, ballot: Ballot, adopted: Outline, send: Send
     ) -> None:
@@ -74,13 +74,13 @@ class Leader:
             self._send(address, Append(me, self.ballot, block, reported, self._probe, outline))
 
 
-class Follower:
+class LogFollower:
     """Exists only while its ballot lists this boot and no higher term is promised."""
 
     def __init__(self, log: Log, me: str, ballot: Ballot, outline: Outline, send: Send) -> None:
         self.ballot = ballot
         self._log, self._me, self._send = log, me, send
-        self._copy = Copy(log, outline, me, ballot.leader, send)
+        self._copy = LogCopy(log, outline, me, ballot.leader, send)
         self._opening = outline.openings[-1][1]
         self._leader_reported = 0
         self._probe = 0

@@ -1,0 +1,199 @@
+"""What agents say to the leader and to each other.
+
+Whatever belongs to an attempt names its (view, step). Anything sent to or by the leader may be
+lost or repeated: each heartbeat and its reply repeat all that matters.
+"""
+
+from enum import IntEnum
+
+from msgspec import field
+
+from samestep.core.entries import Machine, Policy, Record, Start, Timing, View
+from samestep.core.errors import Exit
+from samestep.core.messages.evaluation import Answer, Ask, Grant
+from samestep.core.reduce.spec import Name, Spec
+from samestep.core.reduce.tree import Spans
+
+
+class Action(IntEnum):
+    """What the ranks do at the current step."""
+
+    WAIT = 0  # Nothing: the leader is calling the roll, in order to make a new view.
+    RUN = 1
+    SKIP = 2  # Commit the step empty, as a fork asked.
+    CLOSE = 3  # Only check and save the state, since the job is about to stop or finish.
+    FINISH = 4  # Leave the loop.
+
+
+class Directive(Record, frozen=True, tag=True):
+    """The leader's whole word. Within a view, a higher step means that the last one is saved."""
+
+    term: int
+    serial: int
+    view: int
+    step: int
+    task: Action
+    slots: int = 0
+    replayed: bool = False
+    admit: bool = False  # The members' programs agree with each other and with the ledger.
+    save: bool = False  # Checkpoint the state of this step.
+    inquire: bool = False  # Nothing moves, so explain what you wait for.
+    shares: bytes = b""  # Each place's weight as an owner of slices. It is fixed for an attempt.
+    check: bool = False  # Digest the whole state, even if it is not due.
+    pass_done: bool = False  # The loop's pass after this step is known to have run to its end.
+    last: bool = False  # The loop ends here.
+    vouched: bool = False  # Restored workers need no witness at this step. See `proofs`.
+    proof: int | None = None  # Otherwise, they and a witness hash this rank's contributions.
+    restart: int | None = None  # Replace this rank's worker, for the self-test.
+    counts: tuple[int, ...] | None = None  # With `balance`, each place's slots. Empty means even.
+
+
+class HeartbeatReply(Record, frozen=True, tag=True):
+    """The leader's direct word to one agent, with the view if the agent may lack it."""
+
+    directive: Directive
+    view: View | None = None
+    discard: tuple[tuple[int, int], ...] = ()  # Those of the agent's `files` that may go.
+
+
+class Evict(Record, frozen=True, tag=True):
+    """These ranks stay late: replace their processes."""
+
+    view: int
+    ranks: tuple[int, ...]
+
+
+class ExitOrder(Record, frozen=True, tag=True):
+    code: Exit
+    reason: str
+
+
+class ResultDigest(Record, frozen=True):
+    spec: Spec
+    checksum: int
+    scalar: int | float | None
+
+
+class Findings(Record, frozen=True):
+    """What a rank knows at the end of a step, besides the results. Ranks must not differ in it."""
+
+    state: dict[str, int] = field(default_factory=dict)  # Digests by name, if the check was due.
+    nans: tuple[str, ...] = ()
+    names: tuple[str, ...] | None = None  # For a checkpoint. None if it missed the loop's pass.
+    work: dict[str, int] = field(default_factory=dict)  # Digests of the proof's contributions.
+    modes: dict[str, int] = field(default_factory=dict)  # Compared like `state`, but not recorded.
+    unsaved: tuple[str, ...] = ()  # See `StateCheck`. Here ranks may differ.
+
+
+class Vote(Record, frozen=True, tag=True):
+    """These machines' workers have finished the step, and hold these results."""
+
+    view: int
+    step: int
+    machines: tuple[int, ...]  # Places in the view.
+    outcomes: tuple[ResultDigest, ...]
+    findings: Findings  # Of all those workers together.
+    ranks: dict[str, int]  # For each field of `findings` that is filled, a rank that filled it.
+    timing: Timing
+    checked: bool = False  # Every one of them digested its state.
+    dispute: str = ""  # How their proofs differ.
+    arrivals: dict[int, list[float]] = field(default_factory=dict)  # See `balance`.
+    busy_s: dict[int, float] = field(default_factory=dict)  # By place, its slowest worker's time.
+
+
+class Stall(Record, frozen=True):
+    """All that an idle machine's ranks have contributed in this step, and all they wait for."""
+
+    contributed: tuple[tuple[Spec, dict[int, bool]], ...]  # By rank: whether all its slots did.
+    awaited: tuple[tuple[Name, tuple[int, ...]], ...]  # With the ranks that do.
+    returned: tuple[int, ...]  # Ranks whose body has returned.
+    exited: tuple[int, ...]  # Ranks that have left the loop.
+    awaiting_state: bool
+    held: dict[int, Spans]  # Each rank's slots.
+
+
+class Saved(Record, frozen=True):
+    view: int
+    step: int
+    digest: int
+    error: str = ""
+
+
+class Heartbeat(Record, frozen=True, tag=True):
+    """An agent's whole state, as far as the leader needs it."""
+
+    machine: Machine
+    policy: Policy
+    number: int  # Rises, so that a late beat can be ignored.
+    heard: tuple[int, int]  # The term and serial of the standing that this beat reflects.
+    view: int
+    holds: int | None = None  # The step whose state a live worker could donate.
+    files: tuple[tuple[int, int], ...] = ()  # The step and digest of each checkpoint on disk.
+    start: Start | None = None
+    trouble: str = ""  # Why this view cannot go on.
+    unreachable: tuple[int, ...] = ()
+    failure: ExitOrder | None = None  # Why the job cannot go on.
+    busy: tuple[int, ...] = ()  # Ranks that are not blocked in the library.
+    starting: bool = False  # Some of those have yet to call `join`.
+    waited_s: float = 0.0  # How long a rank has been blocked, with nothing moving.
+    idle: bool = False  # Every rank is blocked or gone, and nothing moves.
+    stall: Stall | None = None
+    vote: Vote | None = None
+    saved: Saved | None = None
+    exited: bool = False  # Every worker has exited 0.
+    stop: bool = False
+    age_s: float = 0.0  # How long ago its process began.
+    pid: int = 0
+    worker_pids: tuple[int, ...] = ()
+    unhurried: bool = False  # Some rank is at work that no deadline applies to.
+    slow_disk: bool = False  # Reading a checkpoint has taken it longer than a deadline.
+    job: int = 0  # Whose its folder is, if anyone's.
+    enlisted: bool = False  # It has seen the job move, so it is no request for other options.
+    preparing: bool = False  # The ranks that are starting are the first that this agent has had.
+    holders: int = 0  # How many of its workers have a state that is proven.
+    witness: int = 0  # The seat of the first of those.
+    unproven: bool = False  # A worker was restored or must be, and has yet to compute a step.
+    cut_short: tuple[int, ...] = ()  # Ranks that were replaced during the loop's pass.
+    rewind: bool = False  # The program failed in that pass, which must therefore run again.
+    left: bool = False  # A rank has left the loop.
+    all_left_at: int | None = None  # The step at which every rank has.
+    looping: bool = False  # A rank that began the loop's last pass has not left the loop.
+
+
+class Packed(Record, frozen=True, tag=True):
+    """The sender's pack `number` of a series has this spec. See `protocol.packs`."""
+
+    view: int
+    step: int
+    number: int
+    spec: Spec
+    differs: bool = False  # Ranks differ from that pack on.
+    listing: bytes = b""  # For a machine that contributes nothing to it.
+
+
+class StateRequest(Record, frozen=True, tag=True):
+    """Asks for share `share` of `shares` of the state as of `step`."""
+
+    view: int
+    step: int
+    sender: Machine
+    share: int
+    shares: int
+
+
+class StopRequest(Record, frozen=True, tag=True):
+    """From the command line. The leader answers with `Accepted`."""
+
+
+class ResizeRequest(Record, frozen=True, tag=True):
+    """From the command line. The leader answers with `Accepted` once the ledger has it."""
+
+    machines: int
+
+
+class Accepted(Record, frozen=True, tag=True):
+    """The leader's answer to the command line."""
+
+
+ToLeader = Heartbeat | Vote | Ask
+FromLeader = Directive | HeartbeatReply | Evict | ExitOrder | Grant | Answer

@@ -1,0 +1,50 @@
+"""What only agents say to each other: the messages that open a link or carry a payload."""
+
+from samestep.core.entries import Record
+from samestep.core.messages.agents import Directive, Packed, StateRequest, Vote
+from samestep.core.reduce.spec import Spec
+
+
+class Greeting(Record, frozen=True, tag=True):
+    """Opens a link between agents, so that no frame reaches another job on a reused port.
+
+    With a `stripe`, the link is for the data threads. The recipient then answers with the same
+    greeting, and from there on the link carries only chunks.
+    """
+
+    recipient: int
+    stripe: tuple[int, int] | None = None  # Which one, and out of how many.
+
+
+class Chunk(Record, frozen=True, tag=True):
+    """Part of a small reduction. The payload is its sender's subtrees, or the result."""
+
+    view: int
+    step: int
+    spec: Spec
+    index: int
+    sender: int  # Its place among the reduction's machines.
+    is_result: bool
+    checksum: int
+
+
+class Started(Record, frozen=True, tag=True):
+    """Tells of a large reduction, to a machine that gets its result but contributes nothing."""
+
+    view: int
+    step: int
+    spec: Spec
+
+
+class StatePiece(Record, frozen=True, tag=True):
+    """Some bytes of a state that was requested. `size` and `digest` describe the whole state."""
+
+    view: int
+    step: int
+    size: int
+    digest: int
+    offset: int
+
+
+OfAttempt = Chunk | Started | Packed | Vote | StateRequest | StatePiece
+BetweenAgents = Greeting | Directive | OfAttempt

@@ -1,0 +1,117 @@
+"""What the coordinators tell the command line. A `Status` is also what `status --json` prints.
+
+Scripts read these fields by name, so add to them but never rename one.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from samestep.core.entries import Record
+from samestep.core.errors import Exit
+
+State = Literal["waiting", "running", "replaying", "finished", "stopped", "failed", "interrupted"]
+
+
+class CoordinatorStatus(Struct):
+    address: str | None  # None in a run that is over.
+    pid: int | None = None  # None if it did not answer.
+    dir: str | None = None
+    leader: bool = False
+    waiting_for: str = ""
+
+
+class AgentStatus(Struct):
+    id: str
+    pid: int
+    address: str
+    home: str
+    workers: int
+    spare: bool
+
+
+class WorkerStatus(Struct):
+    rank: int
+    pid: int | None
+    agent: str
+
+
+class HaltInfo(Struct, frozen=True):
+    """A halt in the ledger. No two are equal, since each names its own agents and time."""
+
+    code: Exit
+    reason: str
+    time: float
+    agents: tuple[str, ...]
+
+
+class Fault(Struct):
+    """Why a view was replaced, and from which step the next one went on."""
+
+    view: int
+    step: int
+    reason: str
+    time: float
+
+
+class Status(Struct, kw_only=True):
+    state: State
+    waiting_for: str = ""
+    committed_steps: int
+    total_steps: int | None
+    digest: str
+    step: int  # Below `committed_steps` during a replay.
+    view: int
+    world_size: int
+    machines: int
+    wanted_machines: int
+    steps_per_s: float | None
+    step_time_s: dict[str, float]  # The mean of each phase over recent steps.
+    slowest_ranks: list[tuple[int, int]]  # With the number of recent steps in which each was.
+    slow_machines: list[tuple[str, float]] = []  # Each one's address, and its extra seconds a step.
+    scalars: dict[str, int | float]  # The last step's.
+    checkpoints: list[int]
+    named: dict[str, int] = {}  # The step of each checkpoint that the program has named.
+    nans: dict[str, int] = {}  # Keys of the state that turned NaN, and when that was first seen.
+    job: str = ""
+    faults: list[Fault]
+    last_halt: HaltInfo | None  # It may be an earlier run's: see `state`.
+    coordinators: list[CoordinatorStatus] = []
+    agents: list[AgentStatus] = []
+    workers: list[WorkerStatus] = []
+
+    @property
+    def over(self) -> bool:
+        return self.state in ("finished", "stopped", "failed", "interrupted")
+
+
+class StatusRequest(Record, frozen=True, tag=True):
+    """Every coordinator answers with a `Presence`, and the leader with a `Report` too."""
+
+    serial: int
+    with_workers: bool = True
+
+
+class Presence(Record, frozen=True, tag=True):
+    serial: int
+    coordinator: CoordinatorStatus
+
+
+class Report(Record, frozen=True, tag=True):
+    """Sent only once a majority has confirmed the leader's term, so it is never stale."""
+
+    serial: int
+    leader: str
+    status: Status
+
+
+class PageRequest(Record, frozen=True, tag=True):
+    """Every coordinator answers with a `Page` of its own ledger."""
+
+    start: int
+
+
+class Page(Record, frozen=True, tag=True):
+    start: int
+    payloads: list[bytes]
+    length: int  # How many entries this coordinator knows a majority to have.

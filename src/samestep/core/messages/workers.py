@@ -1,0 +1,146 @@
+"""What an agent and its workers say to each other, over a link that loses nothing.
+
+Arrays travel beside these messages. `run` numbers a worker's `Go` orders, so that whatever an
+abandoned run of the body sent can be ignored.
+"""
+
+from samestep.core.entries import Record, Start
+from samestep.core.errors import Exit
+from samestep.core.messages.agents import Action, ExitOrder, Findings
+from samestep.core.messages.evaluation import Answer, Evaluated, Grant, Wanted
+from samestep.core.messages.meeting import Meet, Met
+from samestep.core.reduce.spec import Name, Spec
+from samestep.core.reduce.tree import Span, Spans
+
+
+class Assignment(Record, frozen=True):
+    """While this stays the same, a new view needs nothing from the worker."""
+
+    step: int
+    task: Action
+    slots: int
+    rank: int
+    world_size: int
+    replayed: bool
+    pass_done: bool = False  # See `Directive`.
+    last: bool = False
+    proof: int | None = None  # Hash this rank's contributions, computing them if need be.
+    shared: Spans | None = None  # With `balance`, the machine's slots, which its workers claim.
+    all_work: bool = False  # With `balance`, whether every rank of the job gets a slot.
+
+
+class Slots(Record, frozen=True, tag=True):
+    """With `balance`: these slots are the worker's too."""
+
+    run: int
+    spans: Spans
+    last: bool  # It need not ask again.
+
+
+class Go(Record, frozen=True, tag=True):
+    """Abandon any run of the body, and do this."""
+
+    run: int
+    assignment: Assignment
+    check: bool = False  # Digest the state, even if it is not due.
+    thorough: bool = False  # Also look for changes that the body makes, and for unsaved objects.
+    first: Slots | None = None  # With `balance`, the first slots,
+    likely: Span = (0, 0)  # and those that are worth reading ahead.
+    save: bool = False  # A checkpoint is made of this step's state.
+    saves_soon: bool = False  # This worker is likely to be asked for its state before long.
+
+
+class Result(Record, frozen=True, tag=True):
+    """Comes with the result's bytes."""
+
+    spec: Spec
+    more: bool = False  # Another follows at once, so there is no need to ask for it.
+    listing: bytes = b""  # If it is a pack of keys.
+
+
+class Committed(Record, frozen=True, tag=True):
+    pass
+
+
+class Donate(Record, frozen=True, tag=True):
+    """Send your state, which is that of `step`."""
+
+    step: int
+
+
+class Admit(Record, frozen=True, tag=True):
+    """Ends `join`. Comes with the state of `step`, unless the worker's own is to be kept."""
+
+    step: int
+    rank: int
+    world_size: int
+
+
+class Joined(Record, frozen=True, tag=True):
+    start: Start
+
+
+class Began(Record, frozen=True, tag=True):
+    """The loop's pass has ended. After a very short step, this waits for the next message."""
+
+
+class Leaving(Record, frozen=True, tag=True):
+    """The program has let go of its loop, either to leave it or because it is about to fail."""
+
+    can_donate: bool  # Whether it has kept a copy of the state as it was then.
+
+
+class Left(Record, frozen=True, tag=True):
+    """It did not fail, and waits for the job's end."""
+
+
+class Contribution(Record, frozen=True, tag=True):
+    """Comes with the bytes of one leaf, or of the sum of a subtree."""
+
+    run: int
+    spec: Spec
+    span: tuple[int, int]
+    listing: bytes = b""  # If it is a pack of keys: see `packing`.
+
+
+class SlotClaim(Record, frozen=True, tag=True):
+    """With `balance`: the worker is ready for more slots."""
+
+    run: int
+    settle: bool  # It must know all of its slots now, so it takes the rest of its own share.
+
+
+class Waiting(Record, frozen=True, tag=True):
+    run: int
+    name: Name
+
+
+class Done(Record, frozen=True, tag=True):
+    run: int
+    findings: Findings
+    read_us: int
+    compute_us: int
+
+
+class Donation(Record, frozen=True, tag=True):
+    """Comes with the state."""
+
+    step: int
+
+
+class Unhurried(Record, frozen=True, tag=True):
+    on: bool
+
+
+class Crashing(Record, frozen=True, tag=True):
+    """The worker's last words. With a `code`, a retry cannot help."""
+
+    detail: str
+    code: Exit | None = None
+    traceback: str = ""
+
+
+ToWorker = Go | Slots | Result | Committed | Donate | Admit | ExitOrder | Grant | Answer | Met
+OfRun = Contribution | SlotClaim | Waiting | Done
+OfLoop = Began | Meet | Leaving | Left
+FromWorker = Joined | OfRun | OfLoop | Donation | Unhurried | Crashing | Wanted | Evaluated

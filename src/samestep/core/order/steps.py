@@ -1,0 +1,112 @@
+"""Which places of which epoch each step covers, for a batch that may change with the step.
+
+A step never crosses the end of an epoch, so an epoch's last step may be short. All answers are
+closed forms over the batch's phases: none walks through steps or epochs.
+"""
+
+from bisect import bisect_right
+from collections.abc import Sequence
+from numbers import Integral
+from typing import NamedTuple
+
+import numpy as np
+
+from samestep.core.errors import UsageError
+from samestep.core.order.shuffle import Ids
+
+GlobalBatch = int | Sequence[Sequence[int]]
+"""Records in a step, or `[(first_step, size), ...]` for a batch that changes."""
+
+
+def whole_number(name: str, value: object, least: int | None = None) -> int:
+    if isinstance(value, bool) or not isinstance(value, Integral):
+        raise UsageError(f"{name} must be a whole number, not {value!r}")
+    if least is not None and int(value) < least:
+        raise UsageError(f"{name} must be at least {least}, not {value}")
+    return int(value)
+
+
+def normalise(global_batch: GlobalBatch) -> tuple[tuple[int, int], ...]:
+    """The one spelling of a batch, so that equal batches compare equal on a resume."""
+    if not isinstance(global_batch, list | tuple):
+        return ((0, whole_number("global_batch", global_batch, 1)),)
+    phases: list[tuple[int, int]] = []
+    previous = -1
+    for pair in global_batch:
+        if not isinstance(pair, list | tuple) or len(pair) != 2:
+            raise UsageError(f"global_batch must list (first_step, size) pairs, not {pair!r}")
+        first = whole_number("a first step in global_batch", pair[0], 0)
+        size = whole_number("a size in global_batch", pair[1], 1)
+        if first <= previous:
+            raise UsageError(f"global_batch's first steps must rise: {first} follows {previous}")
+        previous = first
+        if not phases or phases[-1][1] != size:
+            phases.append((first, size))
+    if not phases or phases[0][0] != 0:
+        raise UsageError("global_batch must begin at step 0, as in [(0, 256), (1000, 512)]")
+    return tuple(phases)
+
+
+class BatchRun(NamedTuple):
+    """Consecutive steps of one epoch that all have the same size."""
+
+    step: int
+    steps: int
+    size: int
+    epoch: int
+    place: int
+    """Where in the epoch the first of them starts."""
+
+
+class Steps:
+    def __init__(self, records: int, batches: Sequence[tuple[int, int]]) -> None:
+        self._records = records
+        self._firsts = [first for first, _ in batches]
+        self._sizes = [size for _, size in batches]
+        self._cursors = [(0, 0)]  # (epoch, place) at each phase's first step
+        for phase, first in enumerate(self._firsts[1:]):
+            self._cursors.append(self._cursor(phase, first))
+
+    def run_from(self, step: int) -> BatchRun:
+        """The longest run that starts at `step`."""
+        phase = bisect_right(self._firsts, step) - 1
+        epoch, place = self._cursor(phase, step)
+        size = min(self._sizes[phase], self._records - place)
+        steps = (self._records - place) // size
+        if phase + 1 < len(self._firsts):
+            steps = min(steps, self._firsts[phase + 1] - step)
+        return BatchRun(step, steps, size, epoch, place)
+
+    def first_of(self, epoch: int) -> int:
+        phase = bisect_right(self._cursors, (epoch, 0)) - 1
+        (start, place), size = self._cursors[phase], self._sizes[phase]
+        left, each = -((place - self._records) // size), -(-self._records // size)
+        return self._firsts[phase] + left + (epoch - start - 1) * each
+
+    def runs_of(self, epoch: int) -> list[BatchRun]:
+        runs, step = [], self.first_of(epoch)
+        while (run := self.run_from(step)).epoch == epoch:
+            runs.append(run)
+            step += run.steps
+        return runs
+
+    def _cursor(self, phase: int, step: int) -> tuple[int, int]:
+        (epoch, place), size = self._cursors[phase], self._sizes[phase]
+        step -= self._firsts[phase]
+        left = -((place - self._records) // size)
+        if step < left:
+            return epoch, place + step * size
+        epochs, step = divmod(step - left, -(-self._records // size))
+        return epoch + 1 + epochs, step * size
+
+
+def cut_starts(total: int | Ids, parts: int, indices: Ids) -> Ids:
+    """`cut(total, parts, index).start`, for arrays."""
+    starts: Ids = indices * (total // parts) + np.minimum(indices, total % parts)
+    return starts
+
+
+def cut_holding(total: int, parts: int, items: Ids) -> Ids:
+    """The index of the run of `cut(total, parts, ...)` that holds each item."""
+    size, larger = divmod(total, parts)
+    return np.maximum(items // (size + 1), (items - larger) // size if size else 0)

@@ -1,0 +1,33 @@
+"""The command lines of the coordinators and agents that `run` or `launch` starts."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from samestep.cli.agent_options import AgentOptions
+
+
+@dataclass(frozen=True, kw_only=True)
+class Commands:
+    options: AgentOptions
+    folder: Path
+    secret_file: Path | None
+    addresses: list[str]  # Of all the job's coordinators.
+    coordinators: Sequence[int]  # The places in that list of the ones on this machine.
+    machines: int
+    agent_listen: str | None = None
+    locks: Sequence[int] = ()  # Descriptors for every child to hold open.
+
+    def coordinator(self, place: int) -> list[str]:
+        own = [f"--listen={self.addresses[place]}", *self._common(f"coordinator-{place}")]
+        return ["coordinator", *own, *self.options.flags("checkpoint_dir", "verbose")]
+
+    def agent(self, number: int) -> list[str]:
+        own = [f"--machines={self.machines}", *self._common(f"agent-{number}")]
+        own += [f"--listen={self.agent_listen}"] if self.agent_listen else []
+        own += ["--quiet-end"] if 0 in self.coordinators else []  # This machine reports the end.
+        return ["agent", *own, *self.options.flags(), "--", *self.options.command]
+
+    def _common(self, name: str) -> list[str]:
+        flags = [f"--dir={self.folder / name}", f"--coordinators={','.join(self.addresses)}"]
+        return flags + ([f"--secret-file={self.secret_file}"] if self.secret_file else [])

@@ -1,0 +1,73 @@
+"""Child processes that cannot outlive their parent, however it ends.
+
+The kernel kills each child when the parent dies. The parent also adopts its children's orphans,
+so that when it ends in good order it can wait until the last of them is gone.
+"""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+from samestep.storage import sources
+from samestep.system.linux import adopt_orphans, die_with
+
+
+class Processes:
+    """Takes over SIGCHLD on the running event loop, so a program has one of these."""
+
+    def __init__(self, stdout: int | None, stderr: int | None, inherit: Sequence[int]) -> None:
+        self._stdout, self._stderr, self._inherit = stdout, stderr, inherit
+        self._children: dict[int, tuple[subprocess.Popen[bytes], Callable[[int], None]]] = {}
+        self._source_log = sources.new_log()  # So that a restarted agent runs the same program.
+        adopt_orphans()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._reap)
+
+    def start(self, arguments: list[str], on_exit: Callable[[int], None]) -> int:
+        """Runs `samestep ARGUMENTS`. `on_exit` gets its exit code, or minus its signal."""
+        child = subprocess.Popen(
+            [sys.executable, "-P", "-m", "samestep", *arguments],
+            stdin=subprocess.DEVNULL,
+            stdout=self._stdout,
+            stderr=self._stderr,
+            env=os.environ | {sources.VARIABLE: str(self._source_log)},
+            pass_fds=[*self._inherit, self._source_log],
+            start_new_session=True,  # Ctrl-C reaches the parent alone.
+            preexec_fn=partial(die_with, os.getpid()),
+        )
+        self._children[child.pid] = child, on_exit
+        return child.pid
+
+    def close(self) -> None:
+        """Kills every descendant, and returns when none is left. No `on_exit` is called."""
+        for child, _ in self._children.values():
+            child.returncode = -signal.SIGKILL
+        self._children.clear()
+        os.close(self._source_log)
+        while pids := _own_children():
+            for pid in pids:
+                os.kill(pid, signal.SIGKILL)
+            for pid in pids:
+                os.waitpid(pid, 0)
+
+    def _reap(self) -> None:
+        with suppress(ChildProcessError):
+            while (found := os.waitpid(-1, os.WNOHANG))[0]:
+                if found[0] in self._children:
+                    child, on_exit = self._children.pop(found[0])
+                    child.returncode = os.waitstatus_to_exitcode(found[1])
+                    on_exit(child.returncode)
+
+
+def _own_children() -> list[int]:
+    own, found = os.getpid(), []
+    for pid in filter(str.isdecimal, os.listdir("/proc")):
+        with suppress(OSError, IndexError):
+            if int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[1]) == own:
+                found.append(int(pid))
+    return found

@@ -1,0 +1,63 @@
+"""The folder of `run` or `launch`. A run's is locked for as long as any of its processes lives.
+
+It holds what `storage.run_files` lists, and `secret`, which only its owner can read.
+"""
+
+import secrets
+from pathlib import Path
+
+import msgspec
+
+from samestep.core.errors import UsageError
+from samestep.storage.run_files import Note, RunFiles
+from samestep.system.atomic import replacing
+from samestep.system.lock import is_locked, lock_folder
+
+_LOCK_PATIENCE_S = 3.0  # A killed run takes a moment to go.
+
+
+class RunFolder(RunFiles):
+    def __init__(self, path: Path) -> None:
+        super().__init__(path)
+        self.secret_file = self.path / "secret"
+
+    def lock(self) -> int:
+        """Returns a descriptor that holds the lock. The run's processes inherit it."""
+        refusal = f"a job is already running in {self.path}: stop it first"
+        return lock_folder(self.path, refusal, patience_s=_LOCK_PATIENCE_S)
+
+    @property
+    def live(self) -> bool:
+        return is_locked(self.path) or self.note().launched
+
+    def make_secret(self) -> None:
+        if not self.secret_file.exists():
+            _write_private(self.secret_file, f"{secrets.token_hex(32)}\n".encode())
+
+    def choose_shared(self, given: Path | None) -> Path | None:
+        """The --checkpoint-dir in force: the one that was given, or else the one from before."""
+        before = self.shared()
+        if given is not None and before == self.path and given.resolve() != self.path.resolve():
+            raise UsageError(
+                f"{self.path} holds the job's history and checkpoints, so it is the job's "
+                "--checkpoint-dir. Leave that option out, or move the folder and name it there"
+            )
+        return before if given is None else given.absolute()
+
+    def remember_shared(self, shared: Path) -> None:
+        """Call once a leader has accepted the folder, so that a mistaken one is not kept."""
+        note, inside = self.note(), shared.is_relative_to(self.path)
+        note.checkpoint_dir = str(shared.relative_to(self.path) if inside else shared)
+        self.publish(note)
+
+    def publish(self, note: Note) -> None:
+        note.checkpoint_dir = note.checkpoint_dir or self.note().checkpoint_dir
+        if note != self.note():
+            _write_private(self._note, msgspec.json.encode(note))
+
+
+def _write_private(path: Path, content: bytes) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with replacing(path) as draft:
+        draft.touch(0o600)
+        draft.write_bytes(content)

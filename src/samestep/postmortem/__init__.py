@@ -1,0 +1,1 @@
+"""Reads, checks and reruns what a job has left in its folders."""

@@ -1,0 +1,151 @@
+"""The checks of `samestep verify`. Each returns what it has shown, or raises `DataError`."""
+
+from collections.abc import Iterator
+from itertools import groupby
+
+import numpy as np
+
+from samestep.core.entries import (
+    Break,
+    Checkpoint,
+    Commit,
+    Finish,
+    Fork,
+    Start,
+    Trial,
+    View,
+    chained,
+    digest_of,
+)
+from samestep.core.errors import DataError
+from samestep.core.order.order import Order
+from samestep.core.reduce.spec import spell
+from samestep.postmortem.ledger_reader import LedgerReader
+from samestep.protocol.history import History
+from samestep.storage.checkpoints import Checkpoints, file_digest
+
+ENUMERATED_RECORDS = 1 << 24
+"""Every id of an epoch is worked out, for as many of the latest epochs as fit in this."""
+_ENUMERATED_EPOCHS = 100
+_SAMPLED_STEPS = 64
+
+
+def check_chain(past: LedgerReader) -> str:
+    """Folds the entries once more, and asks of each whether a leader could have appended it."""
+    history = History()
+    for index, entry in enumerate(past.entries):
+        if flaw := _flaw(history, entry):
+            raise DataError(f"entry {index}, at step {history.cursor}: {flaw}")
+        history.apply(index, entry)
+    return f"{history.cursor:,} steps, each committed once, chain to digest {history.chain:016x}"
+
+
+def _flaw(history: History, entry: object) -> str:
+    limit, cursor = history.limit, history.cursor
+    match entry:
+        case Commit() if limit is None or history.view is None or cursor >= limit:
+            return "a commit lies outside the job's steps"
+        case Commit() if entry.step != cursor:
+            return f"step {entry.step} is committed out of turn"
+        case Commit() if entry.chain != chained(history.chain, cursor, entry.digest):
+            return "the chain of digests is broken"
+        case Commit() if entry.slots != history.slots:
+            return f"it has {entry.slots} slots, where the entry before fixed {history.slots}"
+        case Commit() if history.skips(cursor) and entry.digest != digest_of([]):
+            return "a skipped step has results"
+        case Commit() if any(at >= len(entry.keys or history.keys) for at in entry.scalars):
+            return "a result has no key"
+        case View() if not entry.world_size:
+            return f"view {entry.number} has no workers"
+        case Start() if not history.may_become(entry):
+            return "the job's settings change"
+        case View() if history.view and entry.number != history.view.number + 1:
+            return f"view {entry.number} follows view {history.view.number}"
+        case View(start=step) | Checkpoint(step=step) if step > cursor:
+            return f"it names step {step}, which lies ahead"
+        case Fork(step=step) | Finish(step=step) | Break(step=step) | Trial(Commit(step=step)) if (
+            step != cursor
+        ):
+            return f"it claims step {step}"
+    return ""
+
+
+def check_checkpoints(
+    history: History, store: Checkpoints, *, complete: bool, private: bool = False
+) -> str:
+    """`complete` if the store is all that the job has, so that an absent file is a lost one.
+
+    `private` if no other ledger can have added to it, so that none of it may lie ahead.
+    """
+    sound: list[int] = []
+    for (step, digest), paths in sorted(store.paths().items()):
+        if private and step > history.cursor:
+            raise DataError(f"{paths[0]} lies ahead of the ledger, which has lost its last steps")
+        named = history.checkpoints.get(step)
+        for path in paths if named and named.digest == digest else ():
+            try:
+                if file_digest(path) != digest:
+                    raise DataError(f"{path} does not have the digest that the ledger names")
+            except FileNotFoundError:
+                continue  # The job has just pruned it.
+            except OSError as error:
+                raise DataError(f"cannot read {path}: {error.strerror}") from error
+            sound.append(step)
+    found = f"every file of steps [{spell(sound)}] has the digest that the ledger names"
+    found = found if sound else "no file was found"
+    absent = [f"{what}, of step {at}," for at, what in _promised(history) if at not in sound]
+    if absent and complete:
+        raise DataError(f"{' and '.join(absent)} is missing; {found}")
+    return "; ".join([found, *(f"{each} is not here" for each in absent)])
+
+
+def _promised(history: History) -> Iterator[tuple[int, str]]:
+    """The steps of the checkpoints that a user may count on, and what each one is."""
+    if history.checkpoints:
+        yield max(history.checkpoints), "the newest"
+    yield from ((step, f"the one named {name!r}") for name, step in history.named.items())
+
+
+def check_coverage(past: LedgerReader, order: Order) -> str:
+    """The ledger stores no ids. A step's ids follow from its number, so they are worked out."""
+    cursor, records = past.history.cursor, order.records
+    epochs: list[range] = []
+    taken = 0
+    for epoch, group in groupby(range(cursor), order.epoch):
+        steps = list(group)
+        epochs.append(range(steps[0], steps[-1] + 1))
+        taken = sum(map(order.size, steps))
+        if taken > records or (taken < records and cursor != epochs[-1].stop):
+            raise DataError(f"the steps of epoch {epoch} take {taken:,} of {records:,} records")
+    whole = len(epochs) - (0 < taken < records)
+    told = f"an epoch has {records:,} records; whole epochs: {whole:,}"
+    told += f"; records of the next: {taken:,}" if whole < len(epochs) else ""
+    # A mixture draws records as often as its weights say, so only its inverse can be checked.
+    fit = 0 if len(past.start.sources) > 1 else ENUMERATED_RECORDS // records
+    listed = epochs[::-1][: min(fit, _ENUMERATED_EPOCHS)]
+    for steps_of_epoch in listed:
+        _check_distinct(order, steps_of_epoch)
+    told += f"; epochs listed id by id, with no repeat: {len(listed)}" if listed else ""
+    sampled = range(cursor - 1, -1, -max(1, -(-cursor // _SAMPLED_STEPS)))
+    for step in sampled:
+        _check_inverse(past, order, step)
+    return f"{told}; steps sampled, whose ids lead back to them: {len(sampled)}"
+
+
+def _check_distinct(order: Order, steps: range) -> None:
+    seen, listed, step = np.zeros(order.records, bool), 0, steps.start
+    while step < steps.stop:
+        most = max(1, (1 << 20) // order.size(step))
+        ids = order.ahead(step, min(most, steps.stop - step), range(1), 1)
+        seen[ids] = True
+        listed, step = listed + ids.size, step + len(ids)
+    if np.count_nonzero(seen) != listed:
+        raise DataError(f"epoch {order.epoch(steps.start)} holds a record twice")
+
+
+def _check_inverse(past: LedgerReader, order: Order, step: int) -> None:
+    slots = past.slots(step)
+    slot = step % min(slots, order.size(step))
+    for record in order.slot_ids(step, slot, slots)[[0, -1]].tolist():
+        if (step, slot) not in order.occurrences(record, order.epoch(step), past.slots):
+            raise DataError(f"record {record} does not lead back to step {step}, slot {slot}")

@@ -1,0 +1,104 @@
+"""A job's ledger in memory, and the questions that the post-mortem commands ask of it."""
+
+import logging
+from collections.abc import Iterable
+from pathlib import Path
+from typing import TypeVar
+
+from samestep.core import entries
+from samestep.core.entries import Commit, Entry, Start, View
+from samestep.core.errors import DataError, UsageError
+from samestep.core.order.order import ORDER_VERSION, Order
+from samestep.data.manifest import Manifest, Source
+from samestep.protocol.history import History
+from samestep.storage.run_files import RunFiles
+
+log = logging.getLogger(__name__)
+Kind = TypeVar("Kind", Start, View)
+
+
+class LedgerReader:
+    def __init__(self, ledger: Iterable[Entry]) -> None:
+        self.entries = list(ledger)
+        self.history = History()
+        for index, entry in enumerate(self.entries):
+            self.history.apply(index, entry)
+
+    @classmethod
+    def decode(cls, payloads: Iterable[bytes]) -> "LedgerReader":
+        return cls(map(entries.decode, payloads))
+
+    @classmethod
+    def read(cls, folder: Path) -> "LedgerReader":
+        return cls.decode(RunFiles(folder).payloads())
+
+    @property
+    def start(self) -> Start:
+        if self.history.start is None:
+            raise UsageError("this job never got as far as `samestep.join`, so it has no steps")
+        return self.history.start
+
+    def commit(self, step: int) -> Commit:
+        if not 0 <= step < self.history.cursor:
+            raise UsageError(
+                f"step {step} is not committed: the job has {self.history.cursor} steps, from 0"
+            )
+        commit = self.entries[self.history.commit_index(step)]
+        assert isinstance(commit, Commit)
+        return commit
+
+    def before(self, step: int) -> list[Entry]:
+        """The entries that precede this step's commit, or all if it has none."""
+        history = self.history
+        return self.entries[: history.commit_index(step) if step < history.cursor else None]
+
+    def in_force(self, kind: type[Kind], step: int) -> Kind:
+        return next(each for each in reversed(self.before(step)) if isinstance(each, kind))
+
+    def slots(self, step: int) -> int:
+        return self.commit(step).slots if step < self.history.cursor else self.history.slots
+
+    def keys(self, step: int) -> tuple[str, ...]:
+        return self.history.keys_at(step, self.entries.__getitem__)
+
+    def scalars(self, step: int) -> dict[str, int | float]:
+        keys = self.keys(step)
+        return {keys[place]: value for place, value in self.commit(step).scalars.items()}
+
+    def manifest(self, given: Path | None) -> Manifest:
+        """The job's manifest, or else a stand-in that has the same order and knows no files."""
+        start, problem = self.start, "the program built its manifest in memory"
+        if path := given or start.manifest_path:
+            try:
+                manifest = Manifest.load(path)
+                if manifest.fingerprint != start.settings.manifest:
+                    raise DataError(f"{path} does not describe the data that this job read")
+                return manifest
+            except DataError as error:
+                if given:
+                    raise
+                problem = str(error)
+        if not start.sources or any(in_blocks for _, _, in_blocks in start.sources):
+            raise UsageError(f"this needs the job's manifest, so give --manifest: {problem}")
+        if path:
+            log.warning("going on with record ids alone; --manifest adds their files: %s", problem)
+        return Manifest(
+            Source(name=str(number), counts=[records], weight=weight)
+            for number, (records, weight, _) in enumerate(start.sources)
+        )
+
+    def order(self, manifest: Manifest) -> Order:
+        settings = self.start.settings
+        if settings.order_version != ORDER_VERSION:
+            raise DataError(
+                f"this job has order version {settings.order_version} and this samestep has "
+                f"{ORDER_VERSION}; use the release that ran it"
+            )
+        return Order(
+            manifest, seed=settings.seed, global_batch=settings.global_batch, slots=settings.slots
+        )
+
+
+def spell_runs(runs: Iterable[tuple[int, int]]) -> str:
+    """As `fork --skip` takes them."""
+    return ", ".join(f"{start}:{stop}" for start, stop in runs)

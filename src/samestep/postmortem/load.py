@@ -1,0 +1,50 @@
+"""`load_state`: a job's checkpoint as plain values, for any program, with no cluster."""
+
+import os
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from samestep.core.errors import DataError, Exit
+from samestep.core.order.steps import whole_number
+from samestep.core.reduce.spec import spell
+from samestep.protocol.history import History
+from samestep.state.state import decode
+from samestep.storage.run_files import RunFiles
+
+
+def load_state(run: str | os.PathLike[str], step: int | str | None = None) -> dict[Any, Any]:
+    """The state as of entering `step`, or else the newest that the ledger names.
+
+    `run` is a job's `--dir` or `--checkpoint-dir`. A string for `step` is a name that the program
+    gave to `job.checkpoint`. Each object's `state_dict()` stands in its place. Tensors come back
+    as tensors if torch has been imported, and as arrays otherwise.
+    """
+    files = RunFiles(Path(run))
+    history, store = files.history(), files.checkpoints()
+    known = history.checkpoints
+    if not known:
+        raise DataError(f"{files.path} has no checkpoint yet")
+    step = _step_meant(history, step, files.path)
+    kept = {at for at, digest in store.paths() if at in known and known[at].digest == digest}
+    if step not in kept:  # An older model is never passed off as the newest.
+        raise DataError(
+            f"{files.path} holds no checkpoint of step {step}. Its checkpoints are of steps "
+            f"[{spell(kept)}]; `samestep fork RUN --at {step} --dir NEW` rebuilds a committed step"
+        )
+    return decode(store.load(step, known[step].digest, lambda size: np.empty(size, np.uint8)))
+
+
+def _step_meant(history: History, step: int | str | None, run: Path) -> int:
+    if step is None:
+        finished = history.halt is not None and history.halt.code is Exit.FINISHED
+        return history.cursor if finished else max(history.checkpoints)
+    if not isinstance(step, str):
+        return whole_number("step", step, 0)
+    if step not in history.named:
+        problem = f"{run} has no checkpoint named {step!r}. Its names are {sorted(history.named)}"
+        if history.forks:
+            problem += f". Those from before it was forked stay in {history.forks[-1].parent}"
+        raise DataError(problem)
+    return history.named[step]

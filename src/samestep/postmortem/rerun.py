@@ -1,0 +1,130 @@
+"""Runs some committed steps again, as a job of its own in a scratch folder.
+
+The scratch job takes up a cut of the ledger the way that new machines take up a shared folder, so
+the ordinary replay checks every step. It reaches the real job's checkpoints only through links.
+"""
+
+import os
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import chdir, contextmanager
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Annotated
+
+from typer import Argument, Option
+
+from samestep.cli.agent_options import AgentOptions
+from samestep.cli.options import MAX_WORKERS
+from samestep.cli.run import run_job
+from samestep.core import entries
+from samestep.core.entries import (
+    Break,
+    Checkpoint,
+    Entry,
+    Evaluation,
+    Finish,
+    Halt,
+    Start,
+    Trial,
+    View,
+)
+from samestep.core.errors import Exit, UsageError
+from samestep.launcher.supervisor import RunResult
+from samestep.postmortem.ledger_reader import LedgerReader
+from samestep.storage.archive import Archive
+from samestep.storage.run_files import RunFiles
+
+_DEFAULT_WORKERS = 8  # At most, since each holds a whole model.
+_PATIENCE_S = 1e6  # Nobody else waits, and the program may be sitting in a debugger.
+_NEVER_S = 1e12  # Longer than any checkpoint is old.
+
+Script = Annotated[
+    list[str] | None,
+    Argument(metavar="[SCRIPT]", help="A program and its arguments, in place of the recorded one."),
+]
+Workers = Annotated[
+    int | None,
+    Option(min=1, max=MAX_WORKERS, help="Workers that rerun steps.", show_default="up to 8"),
+]
+
+
+def write_history(folder: Path, kept: Iterable[Entry], added: Iterable[Entry], why: str) -> None:
+    """Makes `folder` that of a stopped job, whose loop has not ended and which is on no trial.
+
+    It has no checkpoints but those that `added` names.
+    """
+    steps = (entry for entry in kept if not isinstance(entry, Checkpoint | Finish | Break | Trial))
+    halt = Halt(Exit.STOPPED, why, (), time.time())
+    Archive(folder).create([entries.encode(entry) for entry in (*steps, *added, halt)])
+
+
+def refuse_parents_steps(past: LedgerReader, step: int) -> None:
+    if step < past.history.origin:
+        fork = past.history.forks[-1]
+        raise UsageError(
+            f"this job was forked at step {fork.step}, so step {step} is its parent's: "
+            f"give {fork.parent} instead"
+        )
+
+
+@contextmanager
+def rerun_to(
+    stop: int, files: RunFiles, past: LedgerReader, script: list[str] | None, workers: int | None
+) -> Iterator[RunFiles]:
+    """Reruns step `stop - 1`, and all that leads to it. Yields a job with a checkpoint of `stop`.
+
+    If that fails, it says why and exits as `samestep run` would.
+    """
+    step = max(stop - 1, 0)
+    start, view = past.in_force(Start, step), past.in_force(View, step)
+    if not script and not Path(start.directory, start.command[0]).is_file():
+        raise UsageError(
+            f"the job ran {start.command[0]} in {start.directory}, where it no longer is: "
+            "name the script and its arguments at the end of this command"
+        )
+    # The next commit and a checkpoint of `stop` both tell whether the last update came out right.
+    added: list[Entry] = [past.commit(stop)] if 0 < stop < _last(past, start) else []
+    added += (each for at, each in past.history.checkpoints.items() if at <= stop)
+    kept = [*past.before(step), past.commit(step)] if past.history.cursor else past.entries
+    later = past.entries[len(kept) :]
+    added += (each for each in later if isinstance(each, Evaluation) and each.step <= stop)
+    threads = start.environment.get("threads", "")
+    with TemporaryDirectory(prefix="samestep-") as name:
+        scratch = Path(name)
+        write_history(scratch, kept, added, "cut for a rerun")
+        _link_checkpoints(files, scratch, below=stop)
+        with chdir("." if script else start.directory):
+            options = AgentOptions(
+                script or list(start.command),
+                workers=workers or min(view.world_size, _cores(), _DEFAULT_WORKERS),
+                threads=int(threads) if threads.isdecimal() else 1,
+                deadline=_PATIENCE_S,
+                checkpoint_every=_NEVER_S,
+                no_self_test=True,
+                until=stop,
+                replay_from=step,
+            )
+            end = run_job(options, scratch, machines=1, spares=0, coordinators=1)
+        if end.code is Exit.FINISHED:
+            RunResult(Exit.FAILED, f"the rerun never reached step {stop}: {end.reason}").exit()
+        done = RunFiles(scratch)
+        if end.code is not Exit.STOPPED or all(at != stop for at, _ in done.checkpoints().paths()):
+            RunResult(end.code, end.reason).exit()
+        yield done
+
+
+def _last(past: LedgerReader, start: Start) -> int:
+    return min(past.history.cursor, start.limit)
+
+
+def _cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def _link_checkpoints(files: RunFiles, scratch: Path, *, below: int) -> None:
+    """Copies of one checkpoint have one name, so a sound one is chosen here."""
+    store = files.checkpoints()
+    for step, digest in sorted(store.paths(), reverse=True):
+        if step < below and (path := store.sound_copy(step, digest)):
+            (scratch / path.name).symlink_to(path)

@@ -1,0 +1,1 @@
+"""The leader's side of a job: views, commits, recoveries and checkpoints."""

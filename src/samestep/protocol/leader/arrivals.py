@@ -1,0 +1,52 @@
+"""The leader turns an agent away if it belongs to another job, or to a run that is over."""
+
+from samestep.core.entries import Halt
+from samestep.core.errors import Exit
+from samestep.core.messages.agents import ExitOrder, Heartbeat
+from samestep.protocol.history import History
+from samestep.protocol.ports import LeaderPort
+
+
+class Arrivals:
+    def __init__(self, port: LeaderPort, history: History) -> None:
+        self._port, self._history = port, history
+        self._halted: tuple[Halt, float] | None = None
+
+    def halted(self, halt: Halt) -> None:
+        self._halted = halt, self._port.now()
+
+    def refusal(self, heartbeat: Heartbeat) -> ExitOrder | None:
+        """The order to exit for this agent alone, if it may not take part."""
+        history = self._history
+        if history.job and heartbeat.job not in (0, history.job):
+            return _foreign_folder(heartbeat, f"is that of job {history.job:x}")
+        return history.exit_orders.get(heartbeat.machine.id) or self._missed_halt(heartbeat)
+
+    def reason_to_halt(self, heartbeat: Heartbeat) -> ExitOrder | None:
+        """An agent with a used folder has come to an empty ledger.
+
+        That takes a halt, since a deposed leader's ledger may be empty too, and it cannot halt.
+        """
+        return (
+            _foreign_folder(heartbeat, "is empty")
+            if heartbeat.job and not self._history.view
+            else None
+        )
+
+    def _missed_halt(self, heartbeat: Heartbeat) -> ExitOrder | None:
+        """An agent that started before the halt is no request to resume, even if it is new here."""
+        if self._halted is None or self._halted[0] is not self._history.halt:
+            return None
+        halt, halted_at = self._halted
+        # The steady clock leaves out a pause, and the date may jump. Believe the longer time.
+        since_s = max(self._port.now() - halted_at, self._port.date() - halt.time)
+        return ExitOrder(halt.code, halt.reason) if heartbeat.age_s > since_s else None
+
+
+def _foreign_folder(heartbeat: Heartbeat, ledger: str) -> ExitOrder:
+    return ExitOrder(
+        Exit.USAGE,
+        f"the folder {heartbeat.machine.home} belongs to job {heartbeat.job:x}, but the "
+        f"coordinators' ledger {ledger}. Resume that job with its own coordinators or "
+        "--checkpoint-dir, or give this one new folders",
+    )

@@ -1,0 +1,143 @@
+"""When to checkpoint, when a checkpoint counts, and which ones may go.
+
+One counts once a machine has synced it and the ranks' votes have shown that they all had that
+state. The initial one is rank 0's by definition, so it needs no votes.
+"""
+
+from bisect import bisect_right
+from collections.abc import Mapping
+
+from samestep.core.entries import Checkpoint, Commit, Entry, Policy, StateCheck, View
+from samestep.core.errors import Exit
+from samestep.core.messages.agents import Heartbeat
+from samestep.protocol.history import History
+from samestep.protocol.layout import checkpoint_writers
+from samestep.protocol.tally import MustHalt
+
+
+class CheckpointSchedule:
+    def __init__(self, history: History) -> None:
+        self.step: int | None = None  # The checkpoint that is being written.
+        self.essential = False  # The job cannot go on, or end, without it.
+        self._history = history
+        self._agreed = self._lasting = False
+        self._state: StateCheck | None = None
+        self._names: tuple[str, ...] = ()
+        self._tried_at = 0.0
+        self._synced_at: float | None = None  # When the first copy was.
+        self._kept: set[int] | None = None
+        self._provable_then = 0
+
+    def due(self, policy: Policy, date: float) -> bool:
+        newest = self._history.checkpoints.get(max(self._history.checkpoints, default=0))
+        last = self._tried_at or (newest.time if newest else 0.0)
+        return self.step is None and abs(date - last) >= policy.checkpoint_every_s
+
+    def begin(self, step: int, date: float, *, essential: bool) -> None:
+        self.step, self.essential, self._tried_at = step, essential, date
+        self._agreed, self._synced_at = step == 0, None
+        self._state, self._names, self._lasting = None, (), False
+
+    def insist(
+        self,
+        step: int,
+        heartbeats: Mapping[int, Heartbeat],
+        date: float,
+        names: tuple[str, ...] = (),
+    ) -> None:
+        """Makes a checkpoint essential, unless the ledger has it, so named, and a machine too."""
+        known = self._history.checkpoints.get(step)
+        if self.step == step:
+            self.essential = True
+        elif (
+            known is None
+            or not set(names) <= set(known.names)
+            or not any((step, known.digest) in each.files for each in heartbeats.values())
+        ):
+            self.begin(step, date, essential=True)
+
+    def cancel(self) -> None:
+        """The view has ended. An unfinished checkpoint is due again at once."""
+        if self.step is not None:
+            self.step, self._tried_at = None, 0.0
+
+    def agreed(
+        self, step: int, state: StateCheck | None, names: tuple[str, ...], *, lasting: bool
+    ) -> None:
+        """Every rank has voted on this step."""
+        if step == self.step:
+            self._agreed, self._state, self._names, self._lasting = True, state, names, lasting
+
+    def reconsider(self, entry: Entry) -> None:
+        """Call with each new entry, since it may change which checkpoints are kept."""
+        usable_already = max(self._kept or (), default=0) <= self._provable_then
+        if not (isinstance(entry, Commit) and usable_already):
+            self._kept = None
+
+    def unwanted(
+        self, heartbeat: Heartbeat, step: int, policy: Policy
+    ) -> tuple[tuple[int, int], ...]:
+        """Those of an agent's files that may go, now that the job has come to `step`."""
+        known = self._history.checkpoints
+        if self._kept is None:
+            self._kept = kept_steps(self._history, policy)
+            self._provable_then = self._history.provable
+        return tuple(
+            (at, digest)
+            for at, digest in heartbeat.files
+            if 0 < at < step
+            and at != self.step
+            and (at not in self._kept or known[at].digest != digest)
+        )
+
+    def review(
+        self, view: View, heartbeats: Mapping[int, Heartbeat], policy: Policy, date: float
+    ) -> Checkpoint | None:
+        """The entry to append, once each writer has answered or is late. Raises `MustHalt`."""
+        if self.step is None or not self._agreed:
+            return None
+        writers = checkpoint_writers(view)
+        reports = [heartbeats[each.id].saved for each in writers if each.id in heartbeats]
+        answers = [r for r in reports if r and (r.view, r.step) == (view.number, self.step)]
+        digests = {answer.digest for answer in answers if not answer.error}
+        if len(answers) < len(writers):
+            if not digests:
+                return None
+            self._synced_at = date if self._synced_at is None else self._synced_at
+            if abs(date - self._synced_at) < policy.deadline_s:
+                return None  # After that, a disk that hangs must not hold up the job.
+        step, self.step = self.step, None
+        if len(digests) > 1:
+            raise MustHalt(
+                Exit.NOT_REPRODUCIBLE,
+                f"step {step}: the ranks that saved a checkpoint had different states. If only "
+                "some ranks call eval(), call train() in the same pass of the loop",
+            )
+        if not digests and self.essential:
+            raise MustHalt(
+                Exit.FAILED,
+                f"no machine could save the checkpoint of step {step}: {answers[0].error}. "
+                "Every commit is safe. Make room, and run the same command again.",
+            )
+        if not digests:
+            return None
+        old = self._history.checkpoints.get(step) or Checkpoint(step, 0, date)
+        names, lasting = self._names or old.names, self._lasting or old.lasting
+        return Checkpoint(step, digests.pop(), date, self._state or old.state, names, lasting)
+
+
+def kept_steps(history: History, policy: Policy) -> set[int]:
+    """The checkpoints that are not pruned."""
+    steps = sorted(history.checkpoints)
+
+    def newest_up_to(bound: int) -> list[int]:
+        return [step for step in steps if step <= bound][-1:]
+
+    # Those from which no resume could prove itself yet do not count towards the number.
+    usable = history.cursor if history.cursor == history.limit else history.provable
+    first_unusable = bisect_right(steps, usable)
+    kept = {history.origin, *history.named.values()}
+    kept.update(steps[max(first_unusable - policy.keep_checkpoints, 0) :])
+    kept.update(step for step in steps if history.checkpoints[step].lasting)
+    kept.update(step for nan in history.nans for step in newest_up_to(nan.sound))
+    return kept.union(newest_up_to(history.provable)).intersection(steps)

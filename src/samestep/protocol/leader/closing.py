@@ -1,0 +1,115 @@
+"""What the leader does with a step on which every machine has voted."""
+
+from enum import Enum
+from typing import Final, Literal
+
+from msgspec.structs import replace
+
+from samestep.core.entries import Entry, Finish, View
+from samestep.core.errors import Exit
+from samestep.core.messages.agents import Action
+from samestep.protocol.leader import proofs
+from samestep.protocol.leader.commits import (
+    make_commit,
+    result_mismatch,
+    state_check,
+    state_mismatch,
+)
+from samestep.protocol.leader.roll_call import EndOfView
+from samestep.protocol.leader.term import Term
+from samestep.protocol.tally import MustHalt, Tally
+
+
+class Closed(Enum):
+    REPLAYED = "The step was committed before, and has come out the same."
+
+
+REPLAYED: Final = Closed.REPLAYED
+
+
+def close_step(
+    term: Term, view: View, tally: Tally, *, resizing: bool
+) -> Entry | EndOfView | Literal[Closed.REPLAYED] | None:
+    """Returns None while the step must stay open. Raises `MustHalt`."""
+    history, directive, policy = term.history, term.directive, term.roster.policy
+    step = directive.step
+    if directive.task is Action.FINISH:
+        return None  # The tally still holds the votes that closed the job.
+    if mismatch := state_mismatch(term.recorded_state(step), tally):
+        raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
+    if _must_save_first(term, view, tally):
+        return None
+    if directive.task is Action.CLOSE:
+        if step == history.limit != policy.until:
+            return Finish(step)
+        raise MustHalt(Exit.STOPPED, f"stopped at step {step}, with a checkpoint")
+    if len({spec.name for spec in tally.outcomes}) < len(tally.outcomes):
+        return None  # Two reductions have one name. The job will stall, and the diagnosis says why.
+    commit = make_commit(
+        tally,
+        history,
+        slots=directive.slots,
+        next_slots=_next_slots(term, view, resizing=resizing),
+        commit_us=term.commit_us,
+        time=term.port.date(),
+    )
+    recorded = term.recorded(step)
+    if recorded and (mismatch := result_mismatch(history, recorded, commit, term.port.read)):
+        raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
+    if step < history.cursor:
+        return REPLAYED
+    if directive.task is Action.SKIP:
+        return commit
+    if not tally.dispute and not history.trial and (swap := _swap_slow_machines(term, view)):
+        return swap
+    return proofs.trial_of(commit, tally.dispute, history, policy) or commit
+
+
+def _must_save_first(term: Term, view: View, tally: Tally) -> bool:
+    """Whether a checkpoint of this step has yet to be written, and no fault may skip it."""
+    step, saving = term.directive.step, term.saving
+    names, lasting = tally.findings.names or (), term.roster.policy.keeps(step)
+    if step < term.history.cursor:
+        names, lasting = (), False
+    elif names or lasting or _all_workers_end_next(term, view):
+        saving.insist(step, term.roster.heartbeats, term.port.date(), names)
+    if saving.step != step:
+        return False
+    saving.agreed(step, state_check(tally), names, lasting=lasting)
+    if not term.directive.save:
+        term.tell_all(replace(term.directive, save=True))
+    return saving.essential
+
+
+def _all_workers_end_next(term: Term, view: View) -> bool:
+    """If so, their successors will prove themselves by a replay of this step."""
+    history, policy, following = term.history, term.roster.policy, term.directive.step + 1
+    if term.directive.task is not Action.RUN or (
+        history.start and history.start.settings.stateless
+    ):
+        return False
+    tests_next = view.world_size == 1 and proofs.steps_to_self_test(history, policy) == 1
+    stops_next = term.stop_requested or policy.until == following
+    return (tests_next or stops_next) and following != history.limit
+
+
+def _next_slots(term: Term, view: View, *, resizing: bool) -> int:
+    """A planned resize is noted in the commit before it, so that every step's slots are fixed."""
+    start = term.history.start
+    if start and start.settings.slots:
+        return start.settings.slots
+    if resizing:
+        machines = term.roster.staff(view.machines, term.wanted_machines, resize=True)
+        if not isinstance(machines, str):
+            return sum(machine.workers for machine in machines)
+    return view.world_size
+
+
+def _swap_slow_machines(term: Term, view: View) -> EndOfView | None:
+    """Every rank has voted, so none is in the loop's pass, and the others lose no work."""
+    slow = term.pace.to_swap(term.port.now() - term.roster.policy.machine_timeout_s)
+    if not slow or not (leaving := term.roster.relieve(slow, view.machines)):
+        return None
+    term.pace.swapped(leaving)
+    addresses = ", ".join(machine.address for machine in leaving)
+    return EndOfView(f"a spare took over from {addresses}, which stayed slow")

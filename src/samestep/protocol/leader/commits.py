@@ -1,0 +1,111 @@
+"""Turning a full tally into a ledger entry, and comparing two runs of one step."""
+
+from collections.abc import Callable, Sequence
+
+from msgspec.structs import replace
+
+from samestep.core.entries import (
+    MAX_MARKS,
+    MAX_SCALARS,
+    Commit,
+    Entry,
+    StateCheck,
+    Timing,
+    chained,
+    digest_of,
+)
+from samestep.core.reduce.spec import label
+from samestep.protocol.history import History
+from samestep.protocol.tally import Tally
+
+_MAX_NAMED = 5
+
+
+def make_commit(
+    tally: Tally, history: History, *, slots: int, next_slots: int, commit_us: int, time: float
+) -> Commit:
+    """A step's digest covers its results' names, types and bits, and nothing about placement."""
+    outcomes = sorted(tally.outcomes.values(), key=lambda each: each.spec.name)
+    digests = [
+        digest_of((each.spec.name, each.spec.dtype, each.spec.result_shape, each.checksum))
+        for each in outcomes
+    ]
+    scalars = [(i, each.scalar) for i, each in enumerate(outcomes) if each.scalar is not None]
+    keys = tuple(label(each.spec.name) for each in outcomes)
+    digest = digest_of(digests)
+    return Commit(
+        tally.step,
+        slots,
+        next_slots,
+        digest,
+        chained(history.chain, tally.step, digest),
+        0,
+        keys if keys != history.keys else None,
+        _marks(digests),
+        dict(scalars[:MAX_SCALARS]),
+        replace(tally.timing or Timing(), commit_us=commit_us),
+        time,
+        state_check(tally),
+    )
+
+
+def state_check(tally: Tally) -> StateCheck | None:
+    if not tally.checked:
+        return None
+    digests = sorted(tally.findings.state.items())
+    marks = _marks([digest for _, digest in digests])
+    return StateCheck(digest_of(digests), marks, tally.findings.nans, tally.findings.unsaved)
+
+
+def differing_keys(
+    first: Commit, first_keys: Sequence[str], second: Commit, second_keys: Sequence[str]
+) -> list[str]:
+    """The keys on which two commits part. Rarely none, although their digests differ."""
+    if first_keys != second_keys:
+        return sorted(set(first_keys) ^ set(second_keys))
+    return _marked(first_keys, first.marks, second.marks)
+
+
+def state_mismatch(recorded: StateCheck | None, tally: Tally) -> str:
+    """How the ranks' state differs from the recorded one, or an empty string."""
+    found = recorded and state_check(tally)
+    if recorded is None or found is None or found.digest == recorded.digest:
+        return ""
+    same_parts = len(recorded.marks) == len(found.marks)
+    names = _marked(sorted(tally.findings.state), recorded.marks, found.marks) if same_parts else []
+    what = f"the state's key {_listed(names)}" if names else "the state"
+    return f"{what} is not what it was when the job first came to this step"
+
+
+def result_mismatch(
+    history: History, recorded: Commit, repeated: Commit, read: Callable[[int], Entry]
+) -> str:
+    """How a step's results differ from what the ledger holds, or an empty string."""
+    if recorded.digest == repeated.digest:
+        return ""
+    found = differing_keys(
+        recorded,
+        history.keys_at(recorded.step, read) if recorded.keys is None else recorded.keys,
+        repeated,
+        history.keys if repeated.keys is None else repeated.keys,
+    )
+    named = f" for key {_listed(found)}" if found else ""
+    return f"the replay gave other bits{named} than the ledger holds"
+
+
+def _marks(digests: Sequence[int]) -> bytes:
+    marks = [0] * min(len(digests), MAX_MARKS)
+    for index, each in enumerate(digests):
+        marks[index % MAX_MARKS] ^= each & 0xFFFF
+    return b"".join(mark.to_bytes(2, "little") for mark in marks)
+
+
+def _marked(names: Sequence[str], first: bytes, second: bytes) -> list[str]:
+    """The names whose marks differ."""
+    places = (2 * (index % MAX_MARKS) for index in range(len(names)))
+    pairs = zip(names, places, strict=True)
+    return [name for name, at in pairs if first[at : at + 2] != second[at : at + 2]]
+
+
+def _listed(names: Sequence[str]) -> str:
+    return ", ".join(map(repr, names[:_MAX_NAMED]))

@@ -1,0 +1,222 @@
+"""Evaluations: the leader hands tasks to whichever workers ask, and agents ask on their behalf.
+
+It cannot be a collective, because a replaced worker starts at the next step and never makes the
+call. So no worker is counted on. A task that is overdue is handed out again, and only its first
+result counts. Only totals are stored, and no worker gets one before the ledger has it. Until then
+agents repeat themselves, and a new leader starts over.
+
+Only calls with a name are shared out. Any other is one task, which the rank that made it does.
+"""
+
+from dataclasses import dataclass
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from samestep.core.entries import Commit, Entry, Evaluation, Halt, View
+from samestep.core.errors import UsageError
+from samestep.core.messages.evaluation import Answer, Ask, Grant, TreeSum, Wanted
+from samestep.protocol.history import History
+from samestep.protocol.leader.stored_sums import LedgerPort, StoredSums
+from samestep.protocol.member.local_workers import LocalWorkers, Worker
+from samestep.protocol.ports import MemberPort
+
+_PATIENCE_S = 2.0  # For a task, or three times the longest so far if that is more.
+_ABANDONED_S = 60.0
+
+Asker = tuple[int, int]  # An agent's id and a seat.
+
+
+class SchedulerPort(LedgerPort, Protocol):
+    def send(self, agent: int, message: Grant | Answer) -> None:
+        """May lose the message."""
+
+
+@dataclass
+class _Lease:
+    worker: Asker
+    since: float
+
+
+class _SharedPass:
+    def __init__(self, tasks: int, reply_key: int) -> None:
+        self.reply_key = reply_key
+        self.sum = TreeSum(tasks)
+        self.agents: set[int] = set()
+        self.asked_at = 0.0
+        self._fresh = iter(range(tasks))
+        self._done: set[int] = set()
+        self._leases: dict[int, _Lease] = {}  # Oldest first.
+        self._held: dict[Asker, int] = {}
+        self._longest_s = 0.0
+
+    def take(self, worker: Asker, wanted: Wanted, now: float) -> None:
+        task = wanted.done
+        if task is not None and wanted.sums is not None and task not in self._done:
+            self._done.add(task)
+            if (lease := self._leases.pop(task, None)) and lease.worker == worker:
+                self._longest_s = max(self._longest_s, now - lease.since)
+            self.sum.add(task, wanted.sums)
+
+    def give(self, worker: Asker, now: float) -> int | None:
+        task = self._held.get(worker)
+        if task in self._leases:
+            return task  # The last grant was lost.
+        task = next((each for each in self._fresh if each not in self._done), None)
+        if task is None:
+            task, lease = next(iter(self._leases.items()))
+            if now - lease.since < max(_PATIENCE_S, 3 * self._longest_s):
+                return None
+            del self._leases[task]
+        self._leases[task], self._held[worker] = _Lease(worker, now), task
+        return task
+
+
+class EvaluationScheduler:
+    """The coordinator's side. Each coordinator gives it every entry, and only the leader asks."""
+
+    def __init__(self, port: SchedulerPort, history: History) -> None:
+        self._port = port
+        self._stored = StoredSums(port, history)
+        self._agents: set[int] = set()  # Those of the current view.
+        self._open: dict[tuple[int, int], _SharedPass] = {}
+        self._waiting: dict[tuple[int, int], dict[Asker, Ask]] = {}  # For the ledger.
+
+    def ask(self, ask: Ask, now: float, deadline_s: float) -> None:
+        if ask.agent not in self._agents:
+            return
+        if (rank := ask.wanted.call.rank) is None:
+            self._share(ask, now)
+        elif not self._answer_alone(ask, rank):
+            self._grant_alone(ask, deadline_s)
+
+    def learned(self, index: int, entry: Entry) -> None:
+        """A majority has the entry, and the history has applied it."""
+        match entry:
+            case Evaluation():
+                self._written((entry.step, entry.key))
+            case Commit():
+                self._stored.write_all()  # For calls that only some of the ranks made.
+            case View():
+                agents = {machine.id for machine in entry.machines}
+                if agents.isdisjoint(self._agents):
+                    self._stored.launched_at = index
+                    self.start_over()
+                self._agents = agents
+            case Halt():
+                self._agents = set()
+                self.start_over()
+
+    def start_over(self) -> None:
+        """Forgets all that is not in the ledger. Call it when the lead is lost."""
+        self._open.clear()
+        self._waiting.clear()
+        self._stored.forget_drafts()
+
+    def _written(self, place: tuple[int, int]) -> None:
+        self._stored.written(place)
+        shared = self._open.get(place)
+        if shared is not None and shared.sum.total is not None:
+            self._close(place, Answer(shared.reply_key, shared.sum.total))
+        for ask in self._waiting.pop(place, {}).values():
+            assert ask.wanted.call.rank is not None
+            self._answer_alone(ask, ask.wanted.call.rank)
+
+    # Calls with a name.
+
+    def _share(self, ask: Ask, now: float) -> None:
+        wanted, call, worker = ask.wanted, ask.wanted.call, (ask.agent, ask.seat)
+        if stored := self._stored.durable(call):
+            return self._port.send(ask.agent, Answer(call.reply_key, stored[0].sums))
+        if call.place not in self._open:
+            self._open = {
+                place: each
+                for place, each in self._open.items()
+                if now - each.asked_at < _ABANDONED_S or each.sum.total is not None
+            }
+            self._open[call.place] = _SharedPass(wanted.tasks, call.reply_key)
+        shared = self._open[call.place]
+        shared.agents.add(ask.agent)
+        shared.asked_at = now
+        if shared.sum.total is not None:
+            return  # The total is on its way to the ledger.
+        try:
+            shared.take(worker, wanted, now)
+        except UsageError as error:
+            return self._close(call.place, Answer(call.reply_key, {}, str(error)))
+        if shared.sum.total is not None:
+            self._stored.add_shared(call, shared.sum.total)
+        elif ask.free:
+            grant = Grant(call.reply_key, ask.seat, wanted.done, shared.give(worker, now))
+            self._port.send(ask.agent, grant)
+
+    def _close(self, place: tuple[int, int], answer: Answer) -> None:
+        for agent in self._open.pop(place).agents:
+            self._port.send(agent, answer)
+
+    # Calls without a name.
+
+    def _answer_alone(self, ask: Ask, rank: int) -> bool:
+        """Answers now, or once the ledger has the sums. Returns False if there are none yet."""
+        call, stored = ask.wanted.call, self._stored
+        sums, kept = stored.of_rank(call, rank), True
+        if sums is None:
+            if (sums := ask.wanted.sums) is None:
+                return False
+            kept = stored.add_own(call, rank, sums)
+        new = kept and all(each.sums != sums for each in stored.durable(call))
+        if new or stored.has_every_rank(call):
+            stored.write(call.place)
+        if new:
+            self._waiting.setdefault(call.place, {})[ask.agent, ask.seat] = ask
+        else:
+            self._port.send(ask.agent, Answer(call.reply_key, sums))
+        return True
+
+    def _grant_alone(self, ask: Ask, deadline_s: float) -> None:
+        """Once another rank has finished the call, one that ends no part in time may have hung."""
+        call = ask.wanted.call
+        if ask.free:
+            self._port.send(ask.agent, Grant(call.reply_key, ask.seat, None, 0))
+        elif ask.quiet_s > deadline_s and self._stored.durable(call):
+            self._port.send(ask.agent, Grant(call.reply_key, ask.seat, None, None, overdue=True))
+
+
+class EvaluationRelay:
+    """The agent's side. A seat is unhurried while it has an `ask`.
+
+    The answer ends that even if the worker has not read it, so one that hangs is blamed as usual.
+    """
+
+    def __init__(self, port: MemberPort, local_workers: LocalWorkers, agent: int) -> None:
+        self._port, self._local_workers, self._agent = port, local_workers, agent
+        self._heard_at: dict[int, float] = {}  # By seat.
+
+    def want(self, seat: Worker, wanted: Wanted) -> None:
+        seat.ask = Ask(self._agent, seat.index, wanted, free=not wanted.working)
+        self._heard_at[seat.index] = self._port.now()
+        if seat.ask.free:
+            self._port.network.to_leader(seat.ask)
+
+    def repeat(self) -> None:
+        for seat in self._local_workers.seats:
+            if seat.ask is not None and not seat.exited:
+                quiet_s = self._port.now() - self._heard_at[seat.index]
+                self._port.network.to_leader(replace(seat.ask, quiet_s=quiet_s))
+
+    def hear(self, reply: Grant | Answer) -> None:
+        for seat in self._local_workers.seats:
+            ask = seat.ask
+            if ask is None or ask.wanted.call.reply_key != reply.key:
+                continue
+            if isinstance(reply, Answer):
+                seat.ask = None
+                self._port.workers.send(seat.index, reply)
+            elif reply.overdue:
+                if not ask.free:
+                    seat.ask = None  # Until the worker next speaks.
+            elif ask.free and (reply.seat, reply.done) == (seat.index, ask.wanted.done):
+                wanted = replace(ask.wanted, sums=None)
+                seat.ask = replace(ask, wanted=wanted, free=reply.task is None)
+                if reply.task is not None:
+                    self._port.workers.send(seat.index, reply)

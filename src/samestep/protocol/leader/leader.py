@@ -1,0 +1,163 @@
+"""The job's leader for one term. It decides the ledger's next entry, one at a time.
+
+A commit and a new view compete for that entry, so a step is either saved or retried, never both.
+Agents hear of an entry only once a majority has it. The leader is always in one of two phases:
+
+    From        On                                      To
+    (elected)                                           RollCall
+    RollCall    a View                                  Running, at the view's first step
+    Running     a Commit                                Running, at the next step
+    Running     a Start, Checkpoint or Finish           Running, at the same step
+    Running     a Break or a Trial                      RollCall
+    Running     a fault or a resize (an `EndOfView`)    RollCall
+    either      a Halt                                  RollCall, until agents resume the job
+
+So every recovery is the same: each member says which state it holds, and a new view follows.
+"""
+
+from samestep.core.entries import (
+    Break,
+    Checkpoint,
+    Commit,
+    Entry,
+    Evaluation,
+    Finish,
+    Halt,
+    Resize,
+    Start,
+    Trial,
+    View,
+)
+from samestep.core.messages.agents import ExitOrder, Heartbeat, Vote
+from samestep.protocol.history import History
+from samestep.protocol.leader import proofs
+from samestep.protocol.leader.arrivals import Arrivals
+from samestep.protocol.leader.notices import Notices
+from samestep.protocol.leader.roll_call import EndOfView, RollCall
+from samestep.protocol.leader.running import Running
+from samestep.protocol.leader.term import Term
+from samestep.protocol.ports import LeaderPort
+from samestep.protocol.tally import MustHalt
+
+
+class Leader:
+    def __init__(self, port: LeaderPort, history: History, term: int) -> None:
+        self.term = Term(port, history, term)
+        self._port, self._history = port, history
+        self._arrivals = Arrivals(port, history)
+        reason = "a new leader took over" if self.term.members else ""
+        self._phase: RollCall | Running = RollCall(self.term, EndOfView(reason))
+        self._appended_at: float | None = None  # Set while an entry is on its way to a majority.
+        self._queued: list[Resize | Evaluation] = []
+        self._must_halt: ExitOrder | None = None
+        self._notices = Notices(history)
+
+    @property
+    def waiting_for(self) -> str:
+        return self._phase.waiting_for
+
+    # Events.
+
+    def heartbeat(self, heartbeat: Heartbeat) -> None:
+        term, agent = self.term, heartbeat.machine.id
+        if refusal := self._arrivals.refusal(heartbeat):
+            self._port.send(agent, refusal)
+            return
+        is_new = agent not in term.roster.heartbeats
+        if not term.roster.hear(heartbeat, self._port.now()):
+            return
+        if is_new:
+            self._must_halt = self._arrivals.reason_to_halt(heartbeat) or self._must_halt
+            self._phase.welcome(heartbeat)
+        term.reply(heartbeat, self._history.view if heartbeat.view != term.directive.view else None)
+        if agent in term.members:
+            self._must_halt = self._must_halt or heartbeat.failure
+            term.stop_requested |= heartbeat.stop
+        self._hear(heartbeat)
+
+    def vote(self, vote: Vote) -> None:
+        self._hear(vote)
+
+    def tick(self) -> None:
+        """Call every few tens of milliseconds. All work that grows with the job is done here."""
+        self.term.roster.expire(self._port.now())
+        self._decide(review=True)
+
+    def request_stop(self) -> None:
+        self.term.stop_requested = bool(self.term.roster.heartbeats)
+
+    def request_resize(self, machines: int) -> None:
+        self._queued.append(Resize(machines, self.term.roster.policy.machines))
+
+    def record(self, entry: Evaluation) -> None:
+        """Appends the entry before the next commit, unless this leader is deposed first."""
+        self._queued.append(entry)
+        self._decide()
+
+    def learned(self, entry: Entry) -> None:
+        """A majority has the entry, and the history has applied it."""
+        term, now = self.term, self._port.now()
+        term.commit_us = round((now - (self._appended_at or now)) * 1e6)
+        self._appended_at = None
+        for text in self._notices.about(entry):
+            self._port.warn(text)
+        term.saving.reconsider(entry)
+        match entry, self._phase:
+            case View() as view, _:
+                term.take_members()
+                term.send_away(view.dismissed)
+                self._phase = Running(term, view)
+            case Commit(), Running() as running:
+                self._end_view(running.pass_step())
+            case Start() | Checkpoint() | Finish(), Running() as running:
+                running.refresh()
+            case Break(), _:
+                self._end_view(EndOfView("the program left its loop", planned=True))
+            case Trial(), Running() as running:
+                self._end_view(running.reason_for_trial())
+            case Halt() as halt, _:
+                term.take_members()
+                term.send_away(halt.agents)
+                self._arrivals.halted(halt)
+                self._must_halt, term.stop_requested = None, False
+                self._end_view(EndOfView(""))
+        self._decide()
+
+    # Decisions. Each appends one entry at most, and nothing is decided until that is learned.
+
+    def _hear(self, message: Heartbeat | Vote) -> None:
+        try:
+            can_decide = self._phase.hear(message)
+        except MustHalt as halt:
+            can_decide, self._must_halt = True, self._must_halt or halt.exit_order
+        if can_decide or self._must_halt:
+            self._decide()
+
+    def _decide(self, *, review: bool = False) -> None:
+        if self._appended_at is not None:
+            return
+        try:
+            decision = self._next(review)
+        except MustHalt as halt:
+            decision = self._halt(halt.exit_order)
+        if decision is None or isinstance(decision, EndOfView):
+            self._end_view(decision)
+        else:
+            self._appended_at = self._port.now()
+            self._port.append(decision)
+
+    def _next(self, review: bool) -> Entry | EndOfView | None:
+        if self._must_halt is not None:
+            return self._halt(self._must_halt)
+        return self._queued.pop(0) if self._queued else self._phase.decide(review=review)
+
+    def _halt(self, why: ExitOrder) -> Halt:
+        term, history = self.term, self._history
+        # A spare that is silent now must not take the job up again when it wakes.
+        silent = term.roster.known - history.exit_orders.keys()
+        agents = tuple(term.members.keys() | term.roster.heartbeats.keys() | silent)
+        return Halt(why.code, proofs.explained(why, history), agents, self._port.date())
+
+    def _end_view(self, end: EndOfView | None) -> None:
+        if end is not None:
+            self._phase = RollCall(self.term, end)

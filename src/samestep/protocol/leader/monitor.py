@@ -1,0 +1,119 @@
+"""Reads the members' heartbeats for whatever keeps a step from closing, while a view runs."""
+
+from msgspec.structs import replace
+
+from samestep.core.entries import Break, Checkpoint, StateSource, View
+from samestep.core.errors import Exit
+from samestep.core.messages.agents import Action, Evict, Heartbeat
+from samestep.protocol.leader import proofs
+from samestep.protocol.leader.notices import closing_words
+from samestep.protocol.leader.recovery import latest_restore, newest_checkpoint, slow_donor
+from samestep.protocol.leader.stalls import diagnose
+from samestep.protocol.leader.term import Term
+from samestep.protocol.tally import MustHalt
+
+
+class Monitor:
+    def __init__(self, term: Term, view: View) -> None:
+        self.fault = ""  # The first reason why this view cannot go on.
+        self._term, self._view = term, view
+        self._exited: set[int] = set()  # The members whose workers have all exited with code 0.
+
+    def hear(self, heartbeat: Heartbeat) -> None:
+        """Takes a heartbeat of this view."""
+        if heartbeat.exited and heartbeat.machine.id in self._term.members:
+            self._exited.add(heartbeat.machine.id)
+        self.fault = self.fault or heartbeat.trouble
+
+    def review(self, opened_serial: int, *, all_voted: bool) -> Checkpoint | Break | None:
+        """Sets `fault`, or returns an entry to append. Raises `MustHalt`.
+
+        `opened_serial` is that of the standing which opened the current attempt.
+        """
+        term, directive = self._term, self._term.directive
+        if self._exited >= term.members.keys():
+            raise self._all_exited()
+        self.fault = self.fault or self._silent_machine()
+        date = term.port.date()
+        if checkpoint := term.saving.review(
+            self._view, term.roster.heartbeats, term.roster.policy, date
+        ):
+            return checkpoint
+        self.fault = self.fault or self._better_source()
+        if self.fault or (all_voted and term.saving.step is not None and directive.save):
+            return None
+        heartbeats = [
+            heartbeat
+            for heartbeat in term.member_heartbeats
+            if heartbeat.heard >= (directive.term, opened_serial)
+        ]
+        everyone = len(heartbeats) == len(term.members)
+        if everyone and (end := self._loop_end(heartbeats)):
+            return end
+        if everyone and all(heartbeat.idle for heartbeat in heartbeats):
+            self._ask_why_idle(heartbeats)
+        self._enforce_deadline(heartbeats, everyone=everyone)
+        return None
+
+    def _all_exited(self) -> MustHalt:
+        history, step = self._term.history, self._term.directive.step
+        if history.start is None:
+            return MustHalt(Exit.USAGE, "the program ended without calling `samestep.join`")
+        if self._term.directive.task is Action.FINISH:
+            return MustHalt(Exit.FINISHED, closing_words(history))
+        if self._term.directive.replayed:
+            return MustHalt(
+                Exit.USAGE,
+                f"the program ended outside its loop, with the state of step {step} and not of "
+                f"step {history.cursor}. To read a job's state, use `samestep.load_state`",
+            )
+        return MustHalt(Exit.FINISHED, f"the program ended outside its loop, at step {step}")
+
+    def _silent_machine(self) -> str:
+        view, at_start = self._view, self._term.directive.step == self._view.start
+        # A machine whose workers have exited may still owe another the state.
+        owing = at_start and not self._exited.issuperset(view.needy)
+        for machine in view.machines + (view.donors if at_start else ()):
+            if (owing or machine.id not in self._exited) and self._term.roster.lost(machine):
+                return f"the machine at {machine.address} went silent"
+        return ""
+
+    def _better_source(self) -> str:
+        """Why a new view would get to the cursor sooner than this one, if it would."""
+        term, step, heartbeats = self._term, self._term.directive.step, self._term.roster.heartbeats
+        if term.directive.replayed:
+            latest = latest_restore(term.history, term.roster.policy, term.member_heartbeats)
+            if newest_checkpoint(term.history, heartbeats, step + 1, latest):
+                return "a machine came with a later checkpoint"
+        if step == self._view.start and (slow := slow_donor(self._view, heartbeats)):
+            return f"the disk of {slow.address} is slow to read a checkpoint"
+        return ""
+
+    def _loop_end(self, heartbeats: list[Heartbeat]) -> Break | None:
+        """A worker that was started after the loop's last pass has no say in whether it ended."""
+        directive = self._term.directive
+        left = any(heartbeat.left for heartbeat in heartbeats) and not any(
+            heartbeat.looping for heartbeat in heartbeats
+        )
+        if not left or directive.last:
+            return None
+        if directive.replayed:
+            what = "the replay left the loop, where the job had gone on"
+            raise proofs.refuted(self._term.history, directive.step, what, heartbeats)
+        return Break(directive.step, self._term.port.date())
+
+    def _ask_why_idle(self, heartbeats: list[Heartbeat]) -> None:
+        directive = self._term.directive
+        stalls = [heartbeat.stall for heartbeat in heartbeats if heartbeat.stall is not None]
+        if not directive.inquire:
+            self._term.tell_all(replace(directive, inquire=True))
+        elif len(stalls) == len(heartbeats):
+            diagnose(stalls, step=directive.step)
+
+    def _enforce_deadline(self, heartbeats: list[Heartbeat], *, everyone: bool) -> None:
+        term, cold = self._term, self._view.source is not StateSource.LIVE
+        if miss := term.watch.review(heartbeats, term.roster.policy, everyone=everyone, cold=cold):
+            self.fault = miss.reason
+            for heartbeat in heartbeats:
+                if not set(heartbeat.busy).isdisjoint(miss.evict):
+                    term.port.send(heartbeat.machine.id, Evict(self._view.number, miss.evict))

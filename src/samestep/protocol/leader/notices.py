@@ -1,0 +1,80 @@
+"""What the user is told about a job that goes on all the same."""
+
+from collections.abc import Iterator
+
+from samestep.core.entries import Entry, Start, StateSource, Trial, View
+from samestep.core.reduce.spec import spell
+from samestep.protocol.agreement import changes
+from samestep.protocol.history import History, TurnedNan
+from samestep.protocol.leader.proofs import rank_to_restart
+
+
+class Notices:
+    """Says each thing once in a leader's term."""
+
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._nans, self._unsaved = len(history.nans), len(history.unsaved)
+
+    def about(self, entry: Entry) -> Iterator[str]:
+        """Call with each entry, once the history has applied it."""
+        history = self._history
+        yield from _about_entry(history, entry)
+        yield from map(_turned_nan, history.nans[self._nans :])
+        if fresh := history.unsaved[self._unsaved :]:
+            yield (
+                f"the loop seems to depend on {_listed(fresh)}, which a restarted worker would "
+                "begin afresh. Keep such a value in `state`, or work it out from `step.number`"
+            )
+        self._nans, self._unsaved = len(history.nans), len(history.unsaved)
+
+
+def _about_entry(history: History, entry: Entry) -> Iterator[str]:
+    if isinstance(entry, Trial) and (rank := rank_to_restart(history)) is not None:
+        yield (
+            f"the self-test restarts rank {rank} at step {entry.commit.step}, which loses whatever "
+            "it keeps outside `state` (--no-self-test turns this off)"
+        )
+    match entry:
+        case Start() if found := changes(history):
+            yield f"this is not the program that last ran this job: {'; '.join(found)}"
+        case View() if entry.unproven:
+            yield (
+                f"no checkpoint before that of step {entry.start} is left, so the restored "
+                "workers cannot prove themselves on a replay"
+            )
+        case View() if entry.cut_short:
+            yield (
+                f"rank {spell(entry.cut_short)} may not have finished the loop's pass for step "
+                f"{entry.start - 1}, and will not run it again ({entry.reason}). Whatever only "
+                "that rank does there, such as logging or exporting, may be missing"
+            )
+        case View() if (
+            history.unsaved and entry.source is not StateSource.LIVE and not history.trial
+        ):
+            lost = f"step {entry.start}, without" if entry.start > history.origin else ""
+            where = lost or "its first step, to rebuild"
+            yield f"the job replays from {where} what `state` lacks: {_listed(history.unsaved)}"
+
+
+def _listed(names: list[str]) -> str:
+    return ", ".join(f"`{name}`" if " " not in name else name for name in names)
+
+
+def closing_words(history: History) -> str:
+    """Why a job that has finished ended."""
+    words = "finished"
+    if history.broke_at is not None:
+        words = (
+            f"the program left its loop at step {history.broke_at}, which ends the job for good "
+            "(`samestep fork` can go on from there)"
+        )
+    return f"{words}, but {_turned_nan(history.nans[0])}" if history.nans else words
+
+
+def _turned_nan(nan: TurnedNan) -> str:
+    steps = spell(range(nan.sound, max(nan.step, nan.sound + 1)))
+    return (
+        f"the state's key {nan.name!r} turned NaN in the update of step {steps}. "
+        "The last checkpoint from before that is kept"
+    )

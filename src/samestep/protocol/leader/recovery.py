@@ -1,0 +1,176 @@
+"""Where a new view gets its state: the latest that a live worker or a sound checkpoint has."""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from samestep.core.entries import Checkpoint, Machine, Policy, Restart, StateSource, View
+from samestep.core.errors import Exit
+from samestep.core.messages.agents import Heartbeat
+from samestep.protocol.history import History
+from samestep.protocol.tally import MustHalt
+
+_MAX_DONORS = 16
+_YOUNG_STEPS, _YOUNG_S = 1000, 600.0  # A job within either is worth running again from its start.
+
+
+class Recovery(NamedTuple):
+    start: int
+    source: StateSource
+    state_digest: int | None
+    donors: tuple[Machine, ...]
+    needy: tuple[int, ...]
+    unproven: bool = False
+
+
+def latest_start(history: History, policy: Policy) -> int:
+    bound = policy.until if policy.replay_from is None else policy.replay_from
+    return history.cursor if bound is None else min(bound, history.cursor)
+
+
+def latest_restore(history: History, policy: Policy, heartbeats: Sequence[Heartbeat]) -> int:
+    """The last step at which these members' workers may all be restored, and prove themselves."""
+    ended = history.cursor == history.limit and history.cursor in history.checkpoints
+    ended &= not _must_break_again(history, heartbeats)
+    if _begins_again(history):
+        provable = history.origin
+    elif ended and not history.edited:
+        provable = history.cursor  # The last pass has ended, and nothing more will be computed.
+    elif history.start is not None and history.start.settings.stateless:
+        provable = history.last_run
+    else:
+        provable = history.provable
+    return min(latest_start(history, policy), max(provable, history.origin))
+
+
+def reason_to_go_back(
+    history: History, view: View, policy: Policy, heartbeats: Sequence[Heartbeat]
+) -> str:
+    """Why the view starts too late, given what its members have said since it was made."""
+    if view.source is StateSource.LIVE:
+        missed_break = view.start == history.broke_at and _must_break_again(history, heartbeats)
+        lost_pass = missed_break or any(heartbeat.rewind for heartbeat in heartbeats)
+        return "a worker ended during the roll call, and its pass must run again" * lost_pass
+    excused = view.unproven and not history.edited
+    is_late = view.start > latest_restore(history, policy, heartbeats) and not excused
+    return "the changed program must reproduce the last steps" * is_late
+
+
+def _must_break_again(history: History, heartbeats: Sequence[Heartbeat]) -> bool:
+    """A new worker must take the `break` itself, since the code that follows may depend on it."""
+    end = history.broke_at
+    return end is not None and not all(heartbeat.all_left_at == end for heartbeat in heartbeats)
+
+
+def _begins_again(history: History) -> bool:
+    """Whether only workers that have run every step can be trusted, and that is affordable."""
+    if history.trial is not None:
+        return history.trial.restart is Restart.FROM_ORIGIN
+    young = history.cursor - history.origin <= _YOUNG_STEPS or history.run_s <= _YOUNG_S
+    return young and (history.refuted or bool(history.unsaved))
+
+
+def newest_checkpoint(
+    history: History, heartbeats: Mapping[int, Heartbeat], first: int, last: int
+) -> tuple[Checkpoint, list[Machine]] | None:
+    """The newest from step `first` to step `last` that a live machine has, and who has it."""
+    for step in sorted(
+        (each for each in history.checkpoints if first <= each <= last), reverse=True
+    ):
+        file = step, history.checkpoints[step].digest
+        if keepers := [heartbeat for heartbeat in heartbeats.values() if file in heartbeat.files]:
+            quick = [heartbeat for heartbeat in keepers if not heartbeat.slow_disk]
+            return history.checkpoints[step], [heartbeat.machine for heartbeat in quick or keepers]
+    return None
+
+
+def slow_donor(view: View, heartbeats: Mapping[int, Heartbeat]) -> Machine | None:
+    """One whose read may never end, if a new view could do without it."""
+    donors = [heartbeats[each.id] for each in view.donors if each.id in heartbeats]
+    slow = [heartbeat.machine for heartbeat in donors if heartbeat.slow_disk]
+    return (
+        slow[0] if view.source is StateSource.CHECKPOINT and 0 < len(slow) < len(donors) else None
+    )
+
+
+def plan_recovery(
+    history: History,
+    machines: Sequence[Machine],
+    heartbeats: Mapping[int, Heartbeat],
+    policy: Policy,
+    *,
+    patient: bool,
+) -> Recovery | None:
+    """`beats` must hold the old view's answers to the roll call.
+
+    If no machine has a state that the committed steps depend on, a `patient` caller gets None.
+    """
+
+    def plan(start: int, source: StateSource, digest: int | None, have: list[Machine]) -> Recovery:
+        ids = {machine.id for machine in have}
+        needy = tuple(machine.id for machine in machines if machine.id not in ids)
+        return Recovery(start, source, digest, tuple(have[:_MAX_DONORS]), needy)
+
+    last = latest_restore(history, policy, [heartbeats[each.id] for each in machines])
+    live, holders = _live_state(history, machines, heartbeats, policy)
+    stateless = history.start is not None and history.start.settings.stateless
+    if found := newest_checkpoint(
+        history, heartbeats, max(live + 1, last if stateless else 0), last
+    ):
+        checkpoint, keepers = found
+        return plan(checkpoint.step, StateSource.CHECKPOINT, checkpoint.digest, keepers)
+    # Version 0.2 recorded no code, and may have written the same state as other bytes.
+    comparable = history.cursor and history.first_start and history.first_start.code
+    initial = history.checkpoints.get(0) if comparable else None
+    if live >= 0:
+        # A live state of step 0 may be a fresh one that nobody has compared with the ledger yet.
+        expected = initial.digest if initial and live == 0 else None
+        return plan(live, StateSource.LIVE, expected, holders)
+    if stateless:
+        return plan(last, StateSource.FRESH, None, [machines[0]])
+    if patient and history.cursor:
+        return None
+    if not (history.edited or history.refuted or history.trial):
+        found = newest_checkpoint(history, heartbeats, last, latest_start(history, policy))
+    if found:
+        checkpoint, keepers = found
+        recovery = plan(checkpoint.step, StateSource.CHECKPOINT, checkpoint.digest, keepers)
+        return recovery._replace(unproven=True)
+    if history.origin:
+        raise MustHalt(
+            Exit.FAILED,
+            f"this job was forked at step {history.origin}, and no machine has a sound checkpoint "
+            f"from there up to step {last}. Earlier steps belong to {history.forks[-1].parent}, so "
+            "they cannot be replayed here. Bring a checkpoint back, or fork again.",
+        )
+    return plan(0, StateSource.FRESH, initial.digest if initial else None, [machines[0]])
+
+
+def _live_state(
+    history: History,
+    machines: Sequence[Machine],
+    heartbeats: Mapping[int, Heartbeat],
+    policy: Policy,
+) -> tuple[int, list[Machine]]:
+    """The latest step whose state may be copied from live workers, and who has it. Or else -1."""
+    view, trial = history.view, history.trial
+    # Until the initial state is in the ledger, nobody can tell whose it is.
+    restarts_all = trial and trial.restart is not Restart.LAST_RANK and not history.trial_begun
+    if view is None or not history.begun or restarts_all:
+        return -1, []
+    old = {each.id for each in view.machines}
+    answers = [heartbeats[each.id] for each in machines if each.id in old]
+    last = latest_start(history, policy)
+    if _must_break_again(history, [heartbeats[each.id] for each in machines]):
+        last = min(last, history.cursor - 1)
+    steps = [
+        heartbeat.holds
+        for heartbeat in answers
+        if heartbeat.holds is not None and heartbeat.holds <= last
+    ]
+    live = max(steps, default=-1)
+    holding = [heartbeat for heartbeat in answers if heartbeat.holds == live]
+    # A lone survivor may have drifted since the last check, and no other rank could show it.
+    alone = view.world_size > 1 and sum(heartbeat.holders for heartbeat in holding) < 2
+    if any(heartbeat.rewind for heartbeat in answers) or (alone and live > history.checked + 1):
+        return -1, []
+    return live, [heartbeat.machine for heartbeat in holding]

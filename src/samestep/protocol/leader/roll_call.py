@@ -1,0 +1,154 @@
+"""The leader's phase between two views. The next is made once each member has answered, or is lost.
+
+An answer is a beat that was sent after its agent heard of the roll call and stopped, so the state
+that it claims to hold is still the one that it holds when the view arrives.
+"""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from samestep.core.entries import StateSource, View
+from samestep.core.errors import Exit
+from samestep.core.messages.agents import Action, Heartbeat, Vote
+from samestep.protocol.history import first_job_id
+from samestep.protocol.layout import ranks_by_place
+from samestep.protocol.leader.proofs import rank_to_restart
+from samestep.protocol.leader.recovery import plan_recovery
+from samestep.protocol.leader.term import Term
+from samestep.protocol.tally import MustHalt
+
+
+class EndOfView(NamedTuple):
+    reason: str
+    planned: bool = False  # It is no fault, so `status` does not list it.
+    resize: bool = False  # The next view may have another number of machines.
+
+
+class RollCall:
+    """Making one tells every agent to stop, and to say what it holds."""
+
+    def __init__(self, term: Term, end: EndOfView) -> None:
+        self.waiting_for = ""
+        self._term, self._end = term, end
+        self._port, self._history, self._roster = term.port, term.history, term.roster
+        self._members = members = term.members
+        self._unanswered = {agent for agent, each in members.items() if not term.roster.lost(each)}
+        self._tenants = {each.home: agent for agent, each in members.items()}
+        self._began_at = term.port.now()
+        self._staffed_at: float | None = None
+        self._links_counted = False
+        term.saving.cancel()
+        waiting = replace(term.directive, task=Action.WAIT, save=False, inquire=False)
+        term.tell_all(replace(waiting, restart=rank_to_restart(term.history)))
+        self._directive = term.directive
+
+    def welcome(self, heartbeat: Heartbeat) -> None:
+        if heartbeat.policy != self._roster.policy:
+            self._choose_policy()
+
+    def hear(self, message: Heartbeat | Vote) -> bool:
+        """Returns whether this was the last answer missing."""
+        if isinstance(message, Vote):
+            return False
+        member = self._tenants.get(message.machine.home)
+        # If a successor has locked the member's folder, that member will never answer.
+        if member not in self._unanswered or (
+            member == message.machine.id and not self._is_answer(message)
+        ):
+            return False
+        self._unanswered.remove(member)
+        return not self._unanswered
+
+    def decide(self, *, review: bool) -> View | None:
+        """None while the job must wait. A `review` gives up on the lost. Raises `MustHalt`."""
+        if self._unanswered and not review:
+            return None
+        self._choose_policy()
+        wanted, resize = self._term.wanted_machines, self._end.resize
+        staffed_at, self._staffed_at = self._staffed_at, None  # Any other wait starts it anew.
+        if not self._settled():
+            return None
+        roster, now, old = self._roster, self._port.now(), tuple(self._members.values())
+        machines = roster.staff(old, wanted, resize=resize)
+        if isinstance(machines, str):
+            self._wait_for(machines)
+            return None
+        # The machines with checkpoints may be back in a moment, as after a reboot of them all.
+        # An empty folder at a holder's old address proves nothing, since its disk may have moved.
+        self._staffed_at = now if staffed_at is None else staffed_at
+        patient = now - self._staffed_at <= roster.policy.machine_timeout_s
+        recovery = plan_recovery(
+            self._history, machines, roster.heartbeats, roster.policy, patient=patient
+        )
+        if recovery is None:
+            self._wait_for("a machine that holds a checkpoint")
+            return None
+        leavers = set(old) - set(machines) if resize and len(machines) < len(old) else ()
+        date = self._port.date()
+        return View(
+            self._directive.view + 1,
+            machines,
+            **recovery._asdict(),
+            dismissed=tuple(sorted(machine.id for machine in leavers)),
+            reason=self._full_reason(),
+            time=date,
+            job=self._history.job or first_job_id(machines, date),
+            policy=roster.policy,
+            planned=self._end.planned and all(each.id in roster.heartbeats for each in old),
+            cut_short=self._cut_short()
+            if recovery.source is StateSource.LIVE and recovery.start
+            else (),
+        )
+
+    def _choose_policy(self) -> None:
+        view = self._history.view
+        self._roster.may_shrink = self._term.balances
+        self._roster.choose_policy(view.policy if view else None, self._members)
+
+    def _cut_short(self) -> tuple[int, ...]:
+        """A machine that is lost cannot say how far its ranks had come, so all of them count."""
+        view, heartbeats = self._history.view, self._roster.heartbeats
+        assert view is not None
+        return tuple(
+            rank
+            for machine, ranks in zip(view.machines, ranks_by_place(view), strict=True)
+            for rank in (heartbeats[machine.id].cut_short if machine.id in heartbeats else ranks)
+        )
+
+    def _settled(self) -> bool:
+        roster, members = self._roster, self._members
+        self._unanswered = {agent for agent in self._unanswered if not roster.lost(members[agent])}
+        if self._unanswered or not roster.heartbeats:
+            silent = ", ".join(members[agent].address for agent in list(self._unanswered)[:5])
+            self.waiting_for = f"an answer from {silent}" if silent else "agents"
+            return False
+        if not self._links_counted:
+            self._links_counted = True
+            roster.count_bad_links()
+        if self._port.now() - self._began_at < roster.retry_pause_s:
+            return False
+        # A member that fell silent and came back has not answered.
+        return all(
+            self._is_answer(roster.heartbeats[each])
+            for each in members
+            if each in roster.heartbeats
+        )
+
+    def _is_answer(self, heartbeat: Heartbeat) -> bool:
+        return heartbeat.heard >= (self._directive.term, self._directive.serial)
+
+    def _wait_for(self, what: str) -> None:
+        self.waiting_for = what
+        if self._term.stop_requested:
+            raise MustHalt(Exit.STOPPED, f"stopped while waiting for {what}")
+
+    def _full_reason(self) -> str:
+        reason = self._end.reason or (
+            "the job resumed" if self._history.view else "the job started"
+        )
+        heartbeats = self._roster.heartbeats
+        lost = [each.address for each in self._members.values() if each.id not in heartbeats]
+        if lost and not any(address in reason for address in lost):
+            reason += f"; lost {', '.join(lost[:3])}" + (" and others" if lost[3:] else "")
+        return reason

@@ -1,0 +1,205 @@
+"""Which agents are alive, and which of them should make up the next view.
+
+Only missed direct heartbeats make an agent silent, or a successor that has locked its folder.
+A wrong guess costs time and nothing else, since an evicted agent is fenced by the next view.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from itertools import takewhile
+
+from samestep.core.entries import Machine, Policy
+from samestep.core.messages.agents import Heartbeat
+
+_QUIET_S = 2.0  # With no arrival for this long, stop expecting more.
+_BENCH_TIMEOUTS = 30  # Trying a bad link again costs two time-outs, so it must be rare.
+
+
+class Roster:
+    def __init__(self, now: float, policy: Policy | None = None) -> None:
+        self.heartbeats: dict[int, Heartbeat] = {}  # Each live agent's latest.
+        self.policy = policy or Policy(machines=1)
+        self._heard_at: dict[int, float] = {}
+        self._tenants: dict[str, int] = {}
+        self._began_at = self._arrival_at = self._now = now
+        self._bad_links: Counter[frozenset[int]] = Counter()
+        self._failed_attempts = 0
+        self.may_shrink = False  # Whether the program balances, so survivors cover for the lost.
+        self._slow: set[int] = set()  # Agents that gave, or are to give, their place to a spare.
+        self._leaving: set[int] = set()
+        self._benched_at: dict[int, float] = {}  # Agents that were dropped for their bad links.
+
+    def hear(self, heartbeat: Heartbeat, now: float) -> bool:
+        """Returns False for a beat that a newer one has overtaken."""
+        machine = heartbeat.machine
+        last = self.heartbeats.get(machine.id)
+        if last is not None and last.number >= heartbeat.number:
+            return False
+        if last is None:
+            self.forget(self._tenants.get(machine.home, machine.id))
+            self._tenants[machine.home] = machine.id
+            self._arrival_at = now
+        self.heartbeats[machine.id], self._heard_at[machine.id] = heartbeat, now
+        return True
+
+    def choose_policy(self, recorded: Policy | None, members: Iterable[int]) -> None:
+        """The ledger's holds while a member lives. Otherwise new agents are resuming the job."""
+        asked = Counter(
+            heartbeat.policy for heartbeat in self.heartbeats.values() if not heartbeat.enlisted
+        )
+        if recorded and (not asked or any(agent in self.heartbeats for agent in members)):
+            self.policy = recorded
+        elif asked:
+            self.policy = max(asked, key=lambda each: (asked[each], each.machines))
+
+    @property
+    def known(self) -> set[int]:
+        """The latest agent of each folder that was ever heard, even if it is silent now."""
+        return set(self._tenants.values())
+
+    def forget(self, agent: int) -> None:
+        self.heartbeats.pop(agent, None)
+        self._heard_at.pop(agent, None)
+
+    def expire(self, now: float) -> None:
+        self._now = now
+        oldest = now - self.policy.machine_timeout_s
+        for agent in [agent for agent, heard in self._heard_at.items() if heard < oldest]:
+            self.forget(agent)
+        oldest = now - _BENCH_TIMEOUTS * self.policy.machine_timeout_s
+        self._benched_at = {agent: at for agent, at in self._benched_at.items() if at >= oldest}
+
+    @property
+    def next_expiry(self) -> float:
+        """When a machine will be lost, unless it is heard before."""
+        timeout_s = self.policy.machine_timeout_s
+        ends = (heard + timeout_s for heard in (self._began_at, *self._heard_at.values()))
+        return min((end for end in ends if end >= self._now), default=float("inf"))
+
+    def lost(self, machine: Machine) -> bool:
+        """A new leader gives each machine one time-out to be heard."""
+        if machine.id in self.heartbeats:
+            return False
+        waited_s = self._now - self._began_at
+        return machine.home in self._tenants or waited_s > self.policy.machine_timeout_s
+
+    def spares(self, members: Sequence[Machine]) -> list[Machine]:
+        """The live agents that are not members, those with no bad link first."""
+        taken = {machine.id for machine in members}
+        blame = self._blame() + Counter(self._benched_at.keys())
+        free = (
+            heartbeat.machine for agent, heartbeat in self.heartbeats.items() if agent not in taken
+        )
+        return sorted(
+            free,
+            key=lambda each: (blame[each.id], each.id in self._slow, len(each.home), each.home),
+        )
+
+    def should_resize(self, members: Sequence[Machine], wanted: int) -> bool:
+        if wanted <= len(members):
+            return wanted < len(members)
+        benched = self._benched_at.keys() - {machine.id for machine in members}
+        available = len(self.heartbeats.keys() - benched)
+        elastic = (self.policy.min_machines is not None or self.may_shrink) and self._quiet
+        return available >= wanted or (elastic and available > len(members))
+
+    def staff(
+        self, members: Sequence[Machine], wanted: int, *, resize: bool
+    ) -> tuple[Machine, ...] | str:
+        """The next view's machines, or whom the job waits for.
+
+        Survivors keep their places. The number changes only with `resize`, or for lack of spares.
+        """
+        suspect = self._suspect()
+        if suspect is not None:
+            without = self._fill(members, wanted, resize, {suspect})
+            if not isinstance(without, str):
+                self._benched_at[suspect] = self._now
+                return without
+        if self._leaving:
+            without = self._fill(members, wanted, resize, self._leaving)
+            if not isinstance(without, str) and len(without) >= len(members):
+                return without
+        return self._fill(members, wanted, resize, set())
+
+    def relieve(self, slow: Sequence[Machine], members: Sequence[Machine]) -> list[Machine]:
+        """The slow members whose places will go to spares of their size in the next view."""
+        spares = [each for each in self.spares(members) if each.id not in self._slow]
+        pairs = zip(slow, spares, strict=False)
+        leaving = [old for old, _ in takewhile(lambda p: p[0].workers == p[1].workers, pairs)]
+        self._leaving = {machine.id for machine in leaving}
+        self._slow |= self._leaving
+        return leaving
+
+    def count_bad_links(self) -> None:
+        """Counts the links that failed in the last attempt although both ends are alive."""
+        links = {
+            frozenset((agent, peer))
+            for agent, heartbeat in self.heartbeats.items()
+            for peer in heartbeat.unreachable
+            if peer in self.heartbeats
+        }
+        self._bad_links.update(links)
+        self._failed_attempts += bool(links)
+
+    def forgive(self) -> None:
+        self._bad_links.clear()
+        self._leaving = set()
+        self._failed_attempts = 0
+
+    @property
+    def retry_pause_s(self) -> float:
+        """A link that is refused fails at once, so retries must not spin."""
+        return min(0.1 * max(self._failed_attempts - 1, 0), 2.0)
+
+    def bad_links(self) -> str:
+        live = (link for link in self._bad_links if link <= self.heartbeats.keys())
+        ends = (sorted(self.heartbeats[agent].machine.address for agent in link) for link in live)
+        return ", ".join(" and ".join(pair) for pair in ends)
+
+    @property
+    def _quiet(self) -> bool:
+        return self._now - self._arrival_at >= _QUIET_S
+
+    def _blame(self) -> Counter[int]:
+        return Counter(agent for link in self._bad_links for agent in link)
+
+    def _suspect(self) -> int | None:
+        """After repeated failures, the agent on most bad links."""
+        ranked = [agent for agent, _ in self._blame().most_common() if agent in self.heartbeats]
+        return ranked[0] if ranked and self._failed_attempts >= 2 else None
+
+    def _fill(
+        self, members: Sequence[Machine], wanted: int, resize: bool, left_out: set[int]
+    ) -> tuple[Machine, ...] | str:
+        staying = {each.id for each in members if each.id in self.heartbeats} - left_out
+        spares = [each for each in self.spares(members) if each.id not in left_out]
+        available = len(staying) + len(spares)
+        goal = len(members) if staying and not resize else wanted
+        least = self.policy.min_machines or (1 if self.may_shrink and staying else wanted)
+        floor = min(wanted, least, len(members) if staying else wanted)
+        if available < floor or (available < goal and not staying and not self._quiet):
+            return f"{goal - available} more of {goal} machines"
+        places: list[Machine] = []
+        heirs = {spare.home: spare for spare in spares}
+        homes = {member.home for member in members}
+        spares = [each for each in spares if each.home not in homes]
+        for member in members:
+            if member.id in staying:
+                places.append(member)
+            elif member.home in heirs:
+                places.append(heirs[member.home])
+            elif spares:
+                places.append(spares.pop(0))
+        return _aligned(_trimmed(places + spares, goal, staying))
+
+
+def _trimmed(machines: list[Machine], size: int, staying: set[int]) -> list[Machine]:
+    """The first `size` of them, but newcomers go before any machine that has the state."""
+    kept = set(sorted(machines, key=lambda machine: machine.id not in staying)[:size])
+    return [machine for machine in machines if machine in kept]
+
+
+def _aligned(machines: Iterable[Machine]) -> tuple[Machine, ...]:
+    """Larger powers of two go first, so that each machine's ranks make up few subtrees."""
+    return tuple(sorted(machines, key=lambda machine: -(machine.workers & -machine.workers)))

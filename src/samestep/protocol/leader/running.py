@@ -1,0 +1,175 @@
+"""The leader's phase while a view runs: it opens each step, gathers the votes, and closes it."""
+
+from msgspec.structs import replace
+
+from samestep.core.entries import Entry, Timing, View
+from samestep.core.messages.agents import Action, Directive, Heartbeat, Vote
+from samestep.protocol.agreement import Agreement
+from samestep.protocol.layout import vote_heads
+from samestep.protocol.leader import proofs
+from samestep.protocol.leader.closing import REPLAYED, close_step
+from samestep.protocol.leader.monitor import Monitor
+from samestep.protocol.leader.recovery import reason_to_go_back
+from samestep.protocol.leader.roll_call import EndOfView
+from samestep.protocol.leader.term import Term
+from samestep.protocol.tally import Tally
+
+
+class Running:
+    def __init__(self, term: Term, view: View) -> None:
+        self._term, self._view = term, view
+        self._agreement = Agreement(term.history, term.members)
+        self._monitor = Monitor(term, view)
+        self._admitting = self._stopping = self._resizing = False
+        # The rank on whose work the view's restored workers prove themselves.
+        self._proof = proofs.rank_to_prove(view, term.roster.heartbeats)
+        term.tell_all(self._open(view.start), view)
+
+    @property
+    def waiting_for(self) -> str:
+        term = self._term
+        if links := term.roster.bad_links():
+            return f"the link between {links}"
+        if term.saving.step is not None and self._all_voted:
+            return f"the checkpoint of step {term.saving.step}"
+        return term.watch.waiting_for
+
+    def welcome(self, heartbeat: Heartbeat) -> None:
+        if heartbeat.policy != self._term.roster.policy and not heartbeat.enlisted:
+            self._term.port.warn(
+                f"the agent at {heartbeat.machine.home} was started with other options than the "
+                "running job, whose own stay in force. To change them, stop the job and resume it"
+            )
+
+    def hear(self, message: Heartbeat | Vote) -> bool:
+        """Returns whether there is something to decide. Raises `MustHalt`."""
+        vote = message if isinstance(message, Vote) else message.vote
+        # A heartbeat of an older view may be a dead agent's, from before the program was changed.
+        if isinstance(message, Heartbeat) and message.view == self._view.number:
+            self._monitor.hear(message)
+            if message.start is not None:
+                self._agreement.hear(message.machine, message.start)
+        if vote is not None:
+            self._tally.add(vote)
+        return (
+            (vote is not None and self._all_voted) or self._may_admit or bool(self._monitor.fault)
+        )
+
+    def decide(self, *, review: bool) -> Entry | EndOfView | None:
+        """With `review`, it also looks for faults. Raises `MustHalt`."""
+        term, monitor = self._term, self._monitor
+        if self._may_admit and not monitor.fault:
+            return self._admit()
+        if review:
+            self._resizing = term.roster.should_resize(self._view.machines, term.wanted_machines)
+            if entry := monitor.review(self._opened_serial, all_voted=self._all_voted):
+                return entry
+        if self._all_voted:
+            closed = close_step(term, self._view, self._tally, resizing=self._resizing)
+            if decision := self.pass_step() if closed is REPLAYED else closed:
+                return decision
+        return EndOfView(monitor.fault) if monitor.fault else None
+
+    def pass_step(self) -> EndOfView | None:
+        """The step is committed, or its replay matched. Opens the next, or ends for a resize."""
+        term, following = self._term, self._term.directive.step + 1
+        self._learn_from_step()
+        if self._resizing and following == term.history.cursor:
+            term.announce(replace(term.directive, step=following))
+            return EndOfView(f"resizing to {term.wanted_machines} machines", resize=True)
+        policy, date = term.roster.policy, term.port.date()
+        if following == term.history.cursor and term.saving.due(policy, date):
+            term.saving.begin(following, date, essential=False)
+        term.announce(self._open(following))
+        for machine in vote_heads(self._view):
+            term.port.send(machine.id, term.directive)
+        return None
+
+    def refresh(self) -> None:
+        """The ledger has an entry that may change what the agents are to do at this step."""
+        self._term.tell_all(self._directive_for(self._term.directive.step))
+
+    def reason_for_trial(self) -> EndOfView:
+        if not self._tally.dispute:
+            return EndOfView("the self-test restores a worker", planned=True)
+        reason = f"a restored worker is in doubt, since {self._tally.dispute}"
+        self._term.port.warn(f"{reason}. The job replays from a checkpoint to settle it")
+        return EndOfView(reason)
+
+    @property
+    def _all_voted(self) -> bool:
+        return len(self._tally.machines) == len(self._view.machines)
+
+    @property
+    def _may_admit(self) -> bool:
+        return self._agreement.complete and not self._admitting
+
+    def _admit(self) -> Entry | EndOfView | None:
+        """The members run one program. Once the ledger has it, their workers may get the state."""
+        term, view = self._term, self._view
+        if start := self._agreement.to_record():
+            return start
+        if reason := reason_to_go_back(
+            term.history, view, term.roster.policy, term.member_heartbeats
+        ):
+            return EndOfView(reason, planned=True)
+        self._admitting = True
+        term.tell_all(replace(term.directive, admit=True))
+        return None
+
+    def _open(self, step: int) -> Directive:
+        """Begins an attempt at the step, and returns the standing that must be announced next."""
+        term, until = self._term, self._term.roster.policy.until
+        self._stopping = term.stop_requested or (until is not None and step >= until)
+        self._tally = Tally(self._view.number, step)
+        self._opened_serial, self._opened_at = term.directive.serial + 1, term.port.now()
+        return self._directive_for(step)
+
+    def _directive_for(self, step: int) -> Directive:
+        term, history, policy = self._term, self._term.history, self._term.roster.policy
+        if step == history.limit:
+            task = Action.FINISH if history.finished else Action.CLOSE
+        elif self._stopping:
+            task = Action.CLOSE
+        else:
+            task = Action.SKIP if history.skips(step) else Action.RUN
+        if task in (Action.CLOSE, Action.FINISH) or not history.begun:
+            term.saving.insist(step, term.roster.heartbeats, term.port.date())
+        recorded, vouched = term.recorded(step), proofs.vouched(history, step)
+        # A pass that evaluated or left the loop made a decision, so none of it may be skipped.
+        decisive = step + 1 in history.evaluations or step + 1 == history.broke_at
+        testing = proofs.steps_to_self_test(history, policy) is not None
+        return Directive(
+            term.directive.term,
+            0,
+            self._view.number,
+            step,
+            task,
+            slots=recorded.slots if recorded else history.slots,
+            replayed=step < history.cursor,
+            admit=self._admitting,
+            save=term.saving.step == step,
+            shares=term.balance.shares,
+            check=testing or policy.keeps(step) or term.recorded_state(step) is not None,
+            pass_done=step < history.checked and not decisive,
+            last=step == history.limit,
+            vouched=vouched,
+            proof=None if vouched else self._proof,
+            counts=term.pace.counts if term.balances else None,
+        )
+
+    def _learn_from_step(self) -> None:
+        term, tally, now = self._term, self._tally, self._term.port.now()
+        term.watch.passed(now - self._opened_at, term.roster.policy)
+        term.roster.forgive()
+        if term.directive.task is Action.RUN:
+            self._proof = None
+            term.pace.learn(
+                tally.busy_s,
+                now - self._opened_at,
+                (tally.timing or Timing()).reduce_us / 1e6,
+                now,
+                slots=term.directive.slots,
+                balance=term.balances,
+            )
+        term.balance.learn(tally.arrivals)

@@ -1,0 +1,92 @@
+"""Why nothing moves: from every idle machine's account, tell a program's mistake from a delay.
+
+The accounts were given at different times, but contributions only grow. So if none of the awaited
+reductions has all its contributions, no rank can ever wake, and stopping is safe.
+The same goes for a reduction that lacks a rank whose body has returned.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Sequence
+
+from samestep.core.errors import Exit
+from samestep.core.messages.agents import Stall
+from samestep.core.reduce.spec import KEY_LIST, Name, Spec, label, spell
+from samestep.protocol.tally import MustHalt
+
+_MAX_NAMED = 5
+
+
+def diagnose(stalls: Sequence[Stall], *, step: int) -> None:
+    """Raises `MustHalt` if the ranks' reductions can never match."""
+    if any(stall.awaiting_state for stall in stalls):
+        return
+    if exited := [rank for stall in stalls for rank in stall.exited]:
+        raise MustHalt(
+            Exit.MISMATCH,
+            f"step {step}: {_ranks(exited)} left the loop, while the others went on. "
+            "To end a job early, all ranks must leave at the same step.",
+        )
+    specs: defaultdict[Name, dict[Spec, dict[int, bool]]] = defaultdict(dict)
+    awaited: defaultdict[Name, set[int]] = defaultdict(set)
+    for stall in stalls:
+        for spec, ranks in stall.contributed:
+            specs[spec.name].setdefault(spec, {}).update(ranks)
+        for name, waiters in stall.awaited:
+            awaited[name].update(waiters)
+    for name, variants in sorted(specs.items()):
+        if len(variants) > 1:
+            raise MustHalt(Exit.MISMATCH, f"step {step}: {_disagreement(name, variants)}")
+    held = {rank: slots for stall in stalls for rank, slots in stall.held.items()}
+    returned = {rank for stall in stalls for rank in stall.returned}
+    complaints, hopeless, coming = [], False, False
+    for name, waiting in sorted(awaited.items()):
+        key = repr(label(name)) if name != KEY_LIST else "the keys of `map_reduce`"
+        if name not in specs:
+            complaints.append(f"key {key}, which no rank contributed, holds up {_ranks(waiting)}")
+            continue
+        ((spec, ranks),) = specs[name].items()
+        owing = [r for r in held if not ranks.get(r) and spec.leaves_of(held[r])]
+        if owing:
+            hopeless |= not returned.isdisjoint(owing)
+            complaints.append(
+                f"key {key} came from {_ranks(ranks)}, but not from every slot of {_ranks(owing)}"
+            )
+        elif outside := [rank for rank in waiting if not spec.reaches(held[rank])]:
+            complaints.append(f"key {key} holds up {_ranks(outside)}, outside its group")
+        else:
+            coming = True
+    if complaints and (hopeless or not coming):
+        more = len(complaints) - _MAX_NAMED
+        listed = "; ".join(complaints[:_MAX_NAMED]) + (f"; and {more} more" if more > 0 else "")
+        raise MustHalt(
+            Exit.MISMATCH, f"step {step}: every rank waits, and none can go on: {listed}"
+        )
+
+
+def _disagreement(name: Name, variants: dict[Spec, dict[int, bool]]) -> str:
+    (first, first_ranks), (second, second_ranks), *_ = sorted(
+        variants.items(), key=lambda variant: min(variant[1])
+    )
+    aspects = _aspects(first), _aspects(second)
+    aspect = next(each for each in aspects[0] if aspects[0][each] != aspects[1][each])
+    return (
+        f"the ranks disagree on the {aspect} of key {label(name)!r}: "
+        f"{aspects[0][aspect]} on {_ranks(first_ranks)}, "
+        f"but {aspects[1][aspect]} on {_ranks(second_ranks)}"
+    ) + (", whose own slots differ" if first_ranks.keys() & second_ranks.keys() else "")
+
+
+def _aspects(spec: Spec) -> dict[str, str]:
+    members = spell(slot for run in spec.members for slot in range(*run))
+    return {
+        "op": spec.op,
+        "dtype": spec.dtype,
+        "shape": str(spec.shape),
+        "type": "a tensor" if spec.tensor else "an array",
+        "membership": f"slots [{members}]",
+        "contributors": f"the group's slots [{spell(range(spec.first, spec.first + spec.leaves))}]",
+    }
+
+
+def _ranks(ranks: Collection[int]) -> str:
+    return f"rank{'s' if len(ranks) > 1 else ''} {spell(ranks)}"

@@ -1,0 +1,138 @@
+"""The evaluations in the ledger: which of them may answer a call, and when to write one.
+
+One entry holds all that is known about a call, and a later entry for the call replaces it. For a
+call without a name, that is each different result with the ranks that computed it. A result is
+written at once if it is new. That another rank computed the same is written later, for many ranks
+together, so the number of entries does not grow with the number of ranks.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import Protocol
+
+import msgspec
+
+from samestep.core import entries
+from samestep.core.entries import Entry, Evaluation, Record
+from samestep.core.messages.evaluation import Call, Sums
+from samestep.protocol.history import History
+
+MAX_RESULTS = 8
+"""How many different results are stored when the ranks make one call without a name."""
+
+
+class EvaluationResult(Record, frozen=True):
+    """`Evaluation.sums` is a list of these, so this is stored data."""
+
+    sums: Sums
+    ranks: bytes = b""  # One bit for each rank that computed them alone, the lowest first.
+
+    @property
+    def bits(self) -> int:
+        return int.from_bytes(self.ranks, "little")
+
+    def with_rank(self, rank: int) -> "EvaluationResult":
+        bits = self.bits | 1 << rank
+        return EvaluationResult(self.sums, bits.to_bytes((bits.bit_length() + 7) // 8, "little"))
+
+
+class LedgerPort(Protocol):
+    date: Callable[[], float]
+
+    def read(self, index: int) -> Entry: ...
+
+    def record(self, entry: Evaluation) -> None:
+        """Appends the entry before the next commit, unless the lead is lost first."""
+
+
+@dataclass
+class _Draft:
+    """What the leader knows about a call, for as long as that is more than the ledger has."""
+
+    results: list[EvaluationResult]
+    changed: bool = True  # Since it was last handed to the ledger.
+    in_flight: bool = False
+
+
+class StoredSums:
+    def __init__(self, port: LedgerPort, history: History) -> None:
+        self.launched_at = 0  # The ledger's index of the last view in which every agent was new.
+        self._port, self._history = port, history
+        self._drafts: dict[tuple[int, int], _Draft] = {}
+        self._results_at = lru_cache(maxsize=16)(self._read)
+
+    def durable(self, call: Call) -> list[EvaluationResult]:
+        """The results that a majority of coordinators has, if they may answer this call."""
+        index = self._history.evaluations.get(call.step, {}).get(call.key)
+        if index is None or (index < self.launched_at and not self._outlives_its_agents(call)):
+            return []
+        return self._results_at(index)
+
+    def _outlives_its_agents(self, call: Call) -> bool:
+        """Whether the call belongs to the job's history, which a later launch may replay.
+
+        Code outside the loop may evaluate something else each time that the job is launched, and
+        the steps before a fork were run by another program.
+        """
+        return call.in_pass and call.step > self._history.origin
+
+    def add_shared(self, call: Call, sums: Sums) -> None:
+        self._drafts[call.place] = _Draft([EvaluationResult(sums)])
+        self.write(call.place)
+
+    def of_rank(self, call: Call, rank: int) -> Sums | None:
+        """What this rank has computed alone. It may not be durable yet."""
+        return next((each.sums for each in self._known(call) if each.bits >> rank & 1), None)
+
+    def add_own(self, call: Call, rank: int, sums: Sums) -> bool:
+        """Notes a rank's result, for a later `write`. Returns False if there is no room for it."""
+        results = list(self._known(call))
+        same = next((at for at, each in enumerate(results) if each.sums == sums), None)
+        if same is not None:
+            results[same] = results[same].with_rank(rank)
+        elif len(results) < MAX_RESULTS and (results or self._has_room_for(call)):
+            results.append(EvaluationResult(sums).with_rank(rank))
+        else:
+            return False
+        draft = self._drafts.setdefault(call.place, _Draft(results))
+        draft.results, draft.changed = results, True
+        return True
+
+    def _has_room_for(self, call: Call) -> bool:
+        """Ranks that each evaluate other data make calls with other keys, which are limited too."""
+        keys = {key for step, key in self._drafts if step == call.step}
+        keys.update(self._history.evaluations.get(call.step, ()))
+        return len(keys) < MAX_RESULTS * call.number
+
+    def has_every_rank(self, call: Call) -> bool:
+        return sum(each.bits.bit_count() for each in self._known(call)) == call.world_size
+
+    def write(self, place: tuple[int, int]) -> None:
+        """Does nothing while an earlier entry for the same call is on its way."""
+        draft = self._drafts.get(place)
+        if draft is not None and draft.changed and not draft.in_flight:
+            draft.changed, draft.in_flight = False, True
+            self._port.record(Evaluation(*place, entries.encode(draft.results), self._port.date()))
+
+    def write_all(self) -> None:
+        for place in list(self._drafts):
+            self.write(place)
+
+    def written(self, place: tuple[int, int]) -> None:
+        if draft := self._drafts.get(place):
+            draft.in_flight = False
+            if not draft.changed:
+                del self._drafts[place]
+
+    def forget_drafts(self) -> None:
+        self._drafts.clear()
+
+    def _known(self, call: Call) -> list[EvaluationResult]:
+        draft = self._drafts.get(call.place)
+        return draft.results if draft else self.durable(call)
+
+    def _read(self, index: int) -> list[EvaluationResult]:
+        entry = self._port.read(index)
+        assert isinstance(entry, Evaluation)
+        return msgspec.msgpack.decode(entry.sums, type=list[EvaluationResult])

@@ -1,0 +1,90 @@
+"""What a leader keeps for its whole term, and how it tells the agents what to do."""
+
+from msgspec.structs import replace
+
+from samestep.core.entries import Commit, Machine, StateCheck, View
+from samestep.core.messages.agents import Action, Directive, Heartbeat, HeartbeatReply
+from samestep.protocol.history import History
+from samestep.protocol.leader.checkpoint_schedule import CheckpointSchedule
+from samestep.protocol.leader.deadlines import Deadlines
+from samestep.protocol.leader.pace import Pace
+from samestep.protocol.leader.roster import Roster
+from samestep.protocol.leader.slice_shares import SliceShares
+from samestep.protocol.ports import LeaderPort
+
+
+class Term:
+    def __init__(self, port: LeaderPort, history: History, number: int) -> None:
+        view = history.view
+        self.port, self.history = port, history
+        self.roster = Roster(port.now(), view.policy if view else None)
+        self.directive = Directive(
+            number, 0, view.number if view else 0, history.step_in_view, Action.WAIT
+        )
+        self.members: dict[int, Machine] = {}  # By agent id. There are none after a halt.
+        self.watch, self.saving = Deadlines(), CheckpointSchedule(history)
+        self.balance, self.pace = SliceShares(), Pace()
+        self.stop_requested = False
+        self.commit_us = 0  # How long the ledger took over the last entry.
+        self.take_members()
+
+    def take_members(self) -> None:
+        """Call when the ledger has a new view or a halt."""
+        view = None if self.history.halt else self.history.view
+        self.members = {machine.id: machine for machine in view.machines} if view else {}
+        self.balance.seat(view.machines if view else ())
+        self.pace.seat(view)
+
+    @property
+    def member_heartbeats(self) -> list[Heartbeat]:
+        return [
+            self.roster.heartbeats[agent]
+            for agent in self.members
+            if agent in self.roster.heartbeats
+        ]
+
+    @property
+    def wanted_machines(self) -> int:
+        resize, base = self.history.resize, self.roster.policy.machines
+        return resize.machines if resize and resize.base == base else base
+
+    @property
+    def balances(self) -> bool:
+        """Whether the program passed `balance=True` to `join`."""
+        return self.history.start is not None and self.history.start.balance
+
+    # What the ledger holds about a step.
+
+    def recorded(self, step: int) -> Commit | None:
+        """Its results: those of its commit, or of its trial."""
+        if step >= self.history.cursor:
+            return self.history.trial.commit if self.history.trial else None
+        commit = self.port.read(self.history.commit_index(step))
+        assert isinstance(commit, Commit)
+        return commit
+
+    def recorded_state(self, step: int) -> StateCheck | None:
+        if step == self.history.checked and self.history.last_check:
+            return self.history.last_check
+        entries = self.recorded(step), self.history.checkpoints.get(step)
+        return next((each.state for each in entries if each and each.state), None)
+
+    # Telling the agents.
+
+    def announce(self, directive: Directive) -> None:
+        """Makes it the current one. An agent hears of it at its next heartbeat, if not before."""
+        self.directive = replace(directive, serial=self.directive.serial + 1)
+
+    def tell_all(self, directive: Directive, view: View | None = None) -> None:
+        self.announce(directive)
+        for heartbeat in self.roster.heartbeats.values():
+            self.reply(heartbeat, view)
+
+    def reply(self, heartbeat: Heartbeat, view: View | None) -> None:
+        unwanted = self.saving.unwanted(heartbeat, self.directive.step, self.roster.policy)
+        self.port.send(heartbeat.machine.id, HeartbeatReply(self.directive, view, unwanted))
+
+    def send_away(self, agents: tuple[int, ...]) -> None:
+        for agent in agents:
+            self.port.send(agent, self.history.exit_orders[agent])
+            self.roster.forget(agent)

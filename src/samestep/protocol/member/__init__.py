@@ -1,0 +1,1 @@
+"""An agent's side of a job: its workers, and its attempt at each step."""

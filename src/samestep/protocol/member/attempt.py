@@ -1,0 +1,240 @@
+"""One attempt at a step on one machine, from the workers' contributions to the machine's vote.
+
+The machine votes when every body has returned and it holds every result that it contributed to,
+or that it delivered in an earlier attempt at this step. Those must come out the same again.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Collection
+from typing import Any, NamedTuple
+
+from samestep.core.entries import Timing
+from samestep.core.errors import Exit
+from samestep.core.messages.agents import ResultDigest, Stall, Vote
+from samestep.core.messages.workers import Contribution, Done, Result, Waiting
+from samestep.core.reduce import arithmetic, packing, tree
+from samestep.core.reduce.combine import Bytes
+from samestep.core.reduce.spec import Name, Spec, label, spell
+from samestep.protocol.layout import vote_team
+from samestep.protocol.member.exchange import Exchange
+from samestep.protocol.member.local_workers import LocalWorkers, Worker
+from samestep.protocol.member.packs import Packs
+from samestep.protocol.member.plans import Plans
+from samestep.protocol.ports import MemberPort
+from samestep.protocol.tally import MustHalt, Tally
+
+
+class _Result(NamedTuple):
+    spec: Spec
+    data: Bytes
+    names: set[Name]  # Several, for a pack.
+    listing: bytes = b""
+
+
+class Attempt:
+    """`earlier` is shared by all attempts at this step. `fail` is told if the job must stop."""
+
+    def __init__(
+        self,
+        port: MemberPort,
+        local_workers: LocalWorkers,
+        plans: Plans,
+        step: int,
+        earlier: dict[Name, ResultDigest],
+        fail: Callable[[MustHalt], None],
+    ) -> None:
+        self.layout = layout = plans.layout
+        self.step = step
+        self.vote: Vote | None = None
+        self.exchange = Exchange(port, plans, step, self._reduced)
+        self.packs = Packs(port.network, layout, step, self.exchange, self._pack_reduced)
+        self._port, self._local_workers, self._earlier, self._fail = (
+            port,
+            local_workers,
+            earlier,
+            fail,
+        )
+        self._complete: set[Name] = set()
+        self._outcomes: dict[Spec, ResultDigest] = {}
+        self._undelivered: list[list[_Result]] = [[] for _ in layout.ranks]
+        self._pending: set[Spec] = set()
+        self._recomputed: list[Worker] = []
+        self._contributed_at = self._completed_at = 0.0
+        self._team = vote_team(layout.place, len(layout.view.machines))
+        self._tally = Tally(layout.view.number, step)
+        self._sent_up = False
+
+    def resume(self, *, reduces: bool) -> None:
+        """Takes over from earlier attempts. Unless the task `reduces`, no result is awaited."""
+        if reduces:
+            specs = (old.spec for old in self._earlier.values())
+            self._pending.update(spec for spec in specs if spec.reaches(self.layout.own_slots))
+        runs = [seat.run for seat in self._local_workers.seats if seat.run is not None]
+        kept = [each for run in runs for each in run.contributions]
+        self._pending.update(*(_specs(contribution) for contribution, _ in kept))
+        for contribution, data in kept:
+            self._contribute(contribution, data)
+        self.try_vote()
+
+    def began(self, seat: Worker) -> None:
+        self._recomputed.append(seat)
+
+    def from_body(self, seat: Worker, message: Contribution | Waiting | Done, data: Bytes) -> None:
+        """The seat's run has noted the message already."""
+        match message:
+            case Contribution():
+                self._contribute(message, data)
+            case Waiting():
+                self._deliver_if_awaited(seat)
+            case Done():
+                self.try_vote()
+
+    def _contribute(self, contribution: Contribution, data: Bytes) -> None:
+        self._contributed_at = self._port.now()
+        self._pending.update(_specs(contribution))
+        if contribution.listing:
+            self.packs.add(packing.described(contribution.listing), contribution.span, data)
+        else:
+            self.exchange.contribute(contribution.spec, contribution.span, data)
+
+    def _deliver_if_awaited(self, seat: Worker) -> None:
+        run = seat.run
+        if run is not None and run.waiting is not None:
+            if run.waiting in self._complete:
+                self.deliver(seat)
+            if run.waiting in run.delivered:
+                run.waiting = None
+
+    def deliver(self, seat: Worker) -> None:
+        """Results wait until a worker needs one, so that it is woken no more than it must be."""
+        assert seat.run is not None
+        ready, self._undelivered[seat.index] = self._undelivered[seat.index], []
+        fresh = [result for result in ready if not result.names <= seat.run.delivered]
+        for result in fresh:
+            seat.run.delivered |= result.names
+            message = Result(result.spec, result is not fresh[-1], result.listing)
+            self._port.workers.send(seat.index, message, result.data)
+
+    def try_vote(self) -> None:
+        if self.vote is not None or self._pending:
+            return
+        dones = [seat.run.done for seat in self._local_workers.seats if seat.run and seat.run.done]
+        if len(dones) < len(self.layout.ranks):
+            return
+        own = Tally(self._tally.view, self.step)
+        own.machines.add(self.layout.place)
+        own.outcomes, own.arrivals = self._outcomes, self.exchange.arrivals
+        own.busy_s[self.layout.place] = max(each.read_us + each.compute_us for each in dones) / 1e6
+        reduce_us = max(0, round((self._completed_at - self._contributed_at) * 1e6))
+        try:
+            for rank, done in zip(self.layout.ranks, dones, strict=True):
+                timing = Timing(rank, done.read_us, done.compute_us, 0, reduce_us)
+                own.add_rank(done.findings, timing)
+        except MustHalt as halt:
+            self._fail(halt)
+            return
+        self.vote = own.vote()
+        if self.layout.place == self._team[0]:
+            self.collect(self.vote)
+        else:
+            self._port.network.to_peer(self.layout.view.machines[self._team[0]], self.vote)
+        for (
+            seat
+        ) in self._local_workers.seats:  # They can unpack the results while the ledger syncs.
+            self.deliver(seat)
+
+    def collect(self, vote: Vote) -> None:
+        """Merges a vote of this machine's team, and tells the leader when it has them all."""
+        try:
+            self._tally.add(vote)
+        except MustHalt as halt:
+            self._fail(halt)
+        if len(self._tally.machines) == len(self._team) and not self._sent_up:
+            self._sent_up = True
+            self._port.network.to_leader(self._tally.vote())
+
+    def stall(self) -> Stall:
+        contributed: dict[Spec, dict[int, bool]] = {}
+        awaited: dict[Name, set[int]] = {spec.name: set() for spec in self._pending}
+        seats = self._local_workers.seats
+        held = {seat.rank: self._local_workers.slots_of(seat) for seat in seats}
+        for rank, run in ((seat.rank, seat.run) for seat in seats if seat.run is not None):
+            slots = held[rank]
+            sent: Counter[Spec] = Counter()
+            for contribution, _ in run.contributions:
+                sent.update(dict.fromkeys(_specs(contribution), len(range(*contribution.span))))
+            for spec, leaves in sent.items():
+                contributed.setdefault(spec, {})[rank] = leaves == tree.size(spec.leaves_of(slots))
+            if run.waiting is not None:
+                awaited.setdefault(run.waiting, set()).add(rank)
+        return Stall(
+            tuple(contributed.items()),
+            tuple((name, tuple(ranks)) for name, ranks in awaited.items()),
+            returned=tuple(seat.rank for seat in seats if seat.run and seat.run.done),
+            exited=tuple(seat.rank for seat in seats if seat.exited or seat.left),
+            awaiting_state=any(seat.run is None and not seat.exited for seat in seats),
+            held=held,
+        )
+
+    def _reduced(self, spec: Spec, data: Bytes, checksum: int) -> None:
+        if spec.packed:
+            self.packs.reduced(spec, data)
+        else:
+            self._completed(_Result(spec, data, {spec.name}), [_outcome(spec, data, checksum)])
+
+    def _pack_reduced(self, pack: packing.Pack, data: Bytes) -> None:
+        result = _Result(pack.spec, data, set(pack.places), pack.listing)
+        self._completed(result, _outcomes(pack, data))
+
+    def _completed(self, result: _Result, outcomes: list[ResultDigest]) -> None:
+        spec, specs = result.spec, [outcome.spec for outcome in outcomes]
+        if not self._complete.isdisjoint(result.names):
+            # Two specs under one name: never vote, and let the leader ask.
+            self._pending.update(specs)
+            return
+        for outcome in () if spec.internal else outcomes:
+            if self._earlier.setdefault(outcome.spec.name, outcome).checksum != outcome.checksum:
+                self._fail(self._not_reproducible(outcome.spec.name))
+                return
+            self._outcomes[outcome.spec] = outcome
+        self._completed_at = self._port.now()
+        self._complete |= result.names
+        self._pending.difference_update(specs)
+        for seat, slots in zip(self._local_workers.seats, self.layout.slots_by_seat, strict=True):
+            if spec.reaches(slots):
+                self._undelivered[seat.index].append(result)
+                self._deliver_if_awaited(seat)
+        self.try_vote()
+
+    def _not_reproducible(self, name: Name) -> MustHalt:
+        spans = (span for seat in self._recomputed if seat.run for span in seat.run.slots)
+        slots = [slot for span in spans for slot in range(*span)]
+        where = f" Slots computed again on this machine: {spell(slots)}." if slots else ""
+        return MustHalt(
+            Exit.NOT_REPRODUCIBLE,
+            f"step {self.step}: a retry gave other bits for key {label(name)!r}, so the "
+            "program's compute is not deterministic, or depends on something that is missing from "
+            f"`state`, such as a random generator of its own.{where}",
+        )
+
+
+def _specs(contribution: Contribution) -> Collection[Spec]:
+    listing = contribution.listing
+    return packing.described(listing).specs if listing else (contribution.spec,)
+
+
+def _outcomes(pack: packing.Pack, data: Bytes) -> list[ResultDigest]:
+    values, checksums = data.view(pack.spec.result_dtype), arithmetic.checksums(data, pack.bounds)
+    return [
+        ResultDigest(spec, checksum, None if spec.shape else _scalar(values[start]))
+        for (spec, start, _), checksum in zip(pack.places.values(), checksums, strict=True)
+    ]
+
+
+def _outcome(spec: Spec, data: Bytes, checksum: int) -> ResultDigest:
+    scalar = None if spec.result_shape else _scalar(data.view(spec.result_dtype)[0])
+    return ResultDigest(spec, checksum, scalar)
+
+
+def _scalar(value: Any) -> int | float:
+    return int(value) if value.dtype.kind in "iub" else float(value)

@@ -1,0 +1,113 @@
+"""With `balance`: one machine's slots, dealt out to its workers as they become free.
+
+Each worker has an equal share, which it works through from the front, so that it can read ahead.
+One that runs out takes from the back of the longest share. Slots go out in whole subtrees, large
+at first and then single, so that a worker can add most of its own and all end at about one time.
+"""
+
+from collections import deque
+from collections.abc import Collection, Mapping
+
+from samestep.core.reduce import tree
+from samestep.core.reduce.spec import runs
+from samestep.core.reduce.tree import Span, Spans
+
+_MEMORY = 0.8  # The weight of a worker's past speed, against that of its latest slots.
+_BLOCK = (
+    1 / 2
+)  # The most that one claim takes, of what the worker can expect to do in the time left.
+_SLOW = 1.5  # A worker whose slots take this many times the usual may be told to stop early.
+
+
+class Dealer:
+    def __init__(self, seats: int) -> None:
+        self._costs: dict[int, float] = {}  # Seconds for a slot, by seat.
+        self._shares: list[deque[int]] = [deque() for _ in range(seats)]
+        self._open: set[int] = set()  # Seats that will ask again.
+        self._unserved: set[int] = set()  # Seats that are owed a first slot.
+        self._latest: dict[int, tuple[float, int]] = {}  # When a seat got slots, and how many.
+
+    def deal(self, slots: Spans, taken: Mapping[int, Spans], closed: Collection[int]) -> None:
+        """Shares out the slots that no seat has `taken`. The `closed` seats will take no more."""
+        gone = {slot for spans in taken.values() for span in spans for slot in range(*span)}
+        free = [slot for span in slots for slot in range(*span) if slot not in gone]
+        seats = range(len(self._shares))
+        self._open = set(seats).difference(closed)
+        self._unserved, self._latest = self._open - taken.keys(), {}
+        self._shares = [deque() for _ in seats]
+        order = sorted(self._open, key=lambda seat: (seat in taken, seat))
+        for turn, seat in enumerate(order):
+            self._shares[seat].extend(free[at] for at in tree.cut(len(free), len(order), turn))
+
+    def share(self, seat: int) -> Spans:
+        """What is left of it."""
+        return runs(self._shares[seat])
+
+    def likely(self, seat: int) -> Span:
+        return max(self.share(seat), key=lambda span: span[1] - span[0], default=(0, 0))
+
+    def claim(self, seat: int, now: float, *, settle: bool = False) -> tuple[Spans, bool]:
+        """The seat's next slots, and whether they are its last."""
+        if not settle:
+            self._note_speed(seat, now)
+        first = seat in self._unserved
+        self._unserved.discard(seat)
+        if settle:
+            sources = [at for at in range(len(self._shares)) if at == seat or at not in self._open]
+            slots = [slot for at in sources for slot in self._take_all(at)]
+        elif not first and self._would_end_last(seat):
+            slots = []
+        else:
+            slots = self._take_block(seat)
+        last = settle or not slots or not any(map(self._spare, range(len(self._shares))))
+        if last:
+            self._open.discard(seat)
+        self._latest[seat] = now, len(slots)
+        return runs(slots), last
+
+    def _note_speed(self, seat: int, now: float) -> None:
+        since, count = self._latest.get(seat, (now, 0))
+        if count:
+            cost = max(now - since, 1e-6) / count
+            self._costs[seat] = _MEMORY * self._costs.get(seat, cost) + (1 - _MEMORY) * cost
+
+    def _cost(self, seat: int) -> float:
+        return self._costs.get(seat) or min(self._costs.values(), default=1.0)
+
+    def _spare(self, seat: int) -> int:
+        """How many of a seat's slots another may take."""
+        return max(len(self._shares[seat]) - (seat in self._unserved), 0)
+
+    def _would_end_last(self, seat: int) -> bool:
+        """Whether the others would be through with every slot before this seat was with one."""
+        rates = [1 / self._cost(other) for other in self._open - {seat}]
+        if not rates:
+            return False
+        left, usual_s = sum(map(len, self._shares)), len(rates) / sum(rates)
+        return self._cost(seat) > max(_SLOW * usual_s, left / sum(rates) + usual_s)
+
+    def _take_block(self, seat: int) -> list[int]:
+        """A whole subtree, from its own share or else from the one that would take longest."""
+        rate = sum(1 / self._cost(each) for each in self._open | {seat})
+        most = max(int(sum(map(len, self._shares)) / self._cost(seat) / rate * _BLOCK), 1)
+        if own := self._shares[seat]:
+            size = 1
+            while 2 * size <= min(most, len(own)) and _is_subtree(
+                own[0], own[2 * size - 1], 2 * size
+            ):
+                size *= 2
+            return [own.popleft() for _ in range(size)]
+        victim = max(range(len(self._shares)), key=lambda at: self._spare(at) * self._cost(at))
+        share, most = self._shares[victim], min(most, self._spare(victim))
+        size = min(most, 1)
+        while 0 < 2 * size <= most and _is_subtree(share[-2 * size], share[-1], 2 * size):
+            size *= 2
+        return [share.pop() for _ in range(size)]
+
+    def _take_all(self, seat: int) -> deque[int]:
+        taken, self._shares[seat] = self._shares[seat], deque()
+        return taken
+
+
+def _is_subtree(first: int, last: int, size: int) -> bool:
+    return first % size == 0 and last == first + size - 1

@@ -1,0 +1,105 @@
+"""One attempt's reductions on one machine, as the rest of the protocol sees them.
+
+The exchange starts a reduction when this machine's leaves are all there, hears that it is done, and
+cancels it. A large one runs on the data threads meanwhile, and none of its chunks comes by here.
+A small one runs on the spot, since waking a thread would take longer than the work.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from functools import partial
+
+from samestep.core.messages.peers import Chunk, Started
+from samestep.core.reduce.combine import Bytes
+from samestep.core.reduce.spec import Spec
+from samestep.core.reduce.tree import Span
+from samestep.protocol.member.plans import Plan, Plans
+from samestep.protocol.member.reduction import Reduction
+from samestep.protocol.ports import MemberPort, RunningReduction
+
+
+class Exchange:
+    """`on_result(spec, data, checksum)` is called once for each reduction that completes."""
+
+    def __init__(
+        self,
+        port: MemberPort,
+        plans: Plans,
+        step: int,
+        on_result: Callable[[Spec, Bytes, int], None],
+    ) -> None:
+        self._port, self._plans, self._layout = port, plans, plans.layout
+        self._attempt = plans.layout.view.number, step
+        self._on_result: Callable[[Spec, Bytes, int], None] | None = on_result
+        self._own: defaultdict[Spec, dict[Span, Bytes]] = defaultdict(dict)
+        self._own_leaves: Counter[Spec] = Counter()
+        self._small: dict[Spec, Reduction] = {}
+        self._running: dict[Spec, RunningReduction] = {}
+        self._balanced: list[RunningReduction] = []
+        self._began_at = port.data.now()
+
+    @property
+    def arrivals(self) -> dict[int, list[float]]:
+        """This machine's part of `balance.Arrivals`, if it took part in a large reduction."""
+        latest = [max(each) for each in zip(*(r.heard_at for r in self._balanced), strict=True)]
+        if not latest or not all(latest):
+            return {}
+        return {self._layout.place: [float(time - self._began_at) for time in latest]}
+
+    def close(self) -> None:
+        """Cancels every reduction, and lets go of all memory."""
+        self._on_result = None
+        for running in self._running.values():
+            running.cancel()
+        for held in (self._own, self._small, self._running, self._balanced):
+            held.clear()
+
+    def contribute(self, spec: Spec, span: Span, data: Bytes) -> None:
+        self._own[spec][span] = data
+        self._own_leaves[spec] += span[1] - span[0]
+        plan = self._plans.plan(spec)
+        if self._own_leaves[spec] == plan.own_leaves:
+            self._start(plan)
+
+    def withdraw(self, spec: Spec) -> dict[Span, Bytes]:
+        """Gives back this machine's contributions to a reduction that can never complete."""
+        self._small.pop(spec, None)
+        if running := self._running.pop(spec, None):
+            running.cancel()
+        return self._own.pop(spec)
+
+    def receive(self, message: Chunk | Started, payload: Bytes) -> None:
+        """Raises `Garbled` if the payload is damaged."""
+        plan = self._plans.plan(message.spec)
+        if not plan.own_leaves and plan.spec not in self._running:
+            self._start(plan)
+        if isinstance(message, Chunk):
+            self._small_one(plan).receive(message, payload)
+
+    def _start(self, plan: Plan) -> None:
+        own = self._own[plan.spec]
+        if plan.large:
+            for machine in plan.to_tell:
+                self._port.network.to_peer(machine, Started(*self._attempt, plan.spec))
+            done = partial(self._done, plan.spec)
+            self._note(plan, self._port.data.start(self._attempt, plan, own, done))
+        else:
+            small = self._small_one(plan)
+            self._note(plan, small)
+            small.start(own)
+
+    def _note(self, plan: Plan, running: RunningReduction) -> None:
+        self._running[plan.spec] = running
+        if plan.balanced:
+            self._balanced.append(running)
+
+    def _small_one(self, plan: Plan) -> Reduction:
+        """It exists from its first chunk, which may come before this machine's own leaves."""
+        if plan.spec not in self._small:
+            done = partial(self._done, plan.spec)
+            self._small[plan.spec] = Reduction(self._port, self._attempt, plan, done)
+        return self._small[plan.spec]
+
+    def _done(self, spec: Spec, result: Bytes, checksum: int) -> None:
+        if self._on_result is not None:
+            self._on_result(spec, result, checksum)

@@ -1,0 +1,94 @@
+"""One machine's part in each reduction. It is worked out once, and serves for many steps."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from samestep.core.entries import Machine, digest_of
+from samestep.core.reduce import schedule, tree
+from samestep.core.reduce.combine import Adding, Bytes, Copying, Recipe, combiner
+from samestep.core.reduce.spec import Spec
+from samestep.core.reduce.tree import Span, Spans
+from samestep.protocol.layout import Layout
+
+_MAX_PLANS = 4096
+LARGE_BYTES = 1 << 20  # Reading and writing less than this takes no longer than waking a thread.
+_FAN_OUT = 8
+
+Parts = Mapping[Span, Bytes]
+"""Contributions, by the leaves that they stand for."""
+
+
+@dataclass(frozen=True, eq=False)
+class Plan:
+    """One machine's part in every reduction of one spec."""
+
+    spec: Spec
+    machines: list[Machine]  # Those that get the result. Routes refer to places in this list.
+    me: int
+    own_leaves: int
+    routes: list[schedule.Route]
+    combiner: Adding | Copying
+    balanced: bool  # Whether all the view's machines own a slice, sized by their shares.
+    large: bool  # Whether it runs on the data threads. All machines agree on this.
+    to_tell: list[Machine]  # Those that contribute nothing, and learn of it from this machine.
+    _recipes: dict[Spans, list[Recipe]] = field(default_factory=dict)
+
+    def recipes(self, own: Spans) -> list[Recipe]:
+        """One for each chunk, given the leaves of each of this machine's contributions."""
+        if own not in self._recipes:
+            self._recipes.clear()
+            self._recipes[own] = [self.combiner.recipe(route, own) for route in self.routes]
+        return self._recipes[own]
+
+
+class Plans:
+    def __init__(self, layout: Layout) -> None:
+        self.layout = layout
+        self._plans: dict[Spec, Plan] = {}
+        self._shares = b""
+
+    def share_out(self, shares: bytes) -> None:
+        """Call between attempts."""
+        if shares != self._shares:
+            self._shares = shares
+            self._plans = {spec: plan for spec, plan in self._plans.items() if not plan.balanced}
+
+    def plan(self, spec: Spec) -> Plan:
+        """Only for a spec that reaches this machine."""
+        plan = self._plans.get(spec)
+        if plan is None:
+            if len(self._plans) == _MAX_PLANS:
+                self._plans.clear()
+            plan = self._plans[spec] = self._make_plan(spec)
+        return plan
+
+    def _make_plan(self, spec: Spec) -> Plan:
+        layout = self.layout
+        places = [place for place, held in enumerate(layout.slots_by_place) if spec.reaches(held)]
+        spans = [spec.leaves_of(layout.slots_by_place[place]) for place in places]
+        me, how = places.index(layout.place), combiner(spec)
+        size, salt = how.elements * how.itemsize, digest_of(spec.name)
+        everyone = len(places) == len(layout.view.machines)
+        balanced = everyone and schedule.can_balance(len(places), size)
+        shares = self._shares if balanced else b""
+        routes = schedule.routes(spans, spec.leaves, me, how.elements, how.itemsize, salt, shares)
+        machines = [layout.view.machines[place] for place in places]
+        inputs = 1 if spec.copies else -(-spec.leaves // len(places))
+        return Plan(
+            spec=spec,
+            machines=machines,
+            me=me,
+            own_leaves=tree.size(spans[me]),
+            routes=routes,
+            combiner=how,
+            balanced=balanced,
+            large=size * (inputs + 1) >= LARGE_BYTES,
+            to_tell=[machines[place] for place in _to_tell(spans, me)],
+        )
+
+
+def _to_tell(spans: list[Spans], me: int) -> list[int]:
+    """The news goes down a tree, from the first machine with leaves to all that have none."""
+    first = next(place for place, held in enumerate(spans) if held)
+    told = [first, *(place for place, held in enumerate(spans) if not held)]
+    return told[1 + told.index(me) * _FAN_OUT :][:_FAN_OUT] if me in told else []

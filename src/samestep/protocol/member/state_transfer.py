@@ -1,0 +1,213 @@
+"""Getting the state of the current step onto this machine, for whoever needs it.
+
+There is one path. The state comes from a live worker, a checkpoint file or other machines, as the
+view says, and goes to new workers, to other machines and to disk. A healer serves one attempt.
+"""
+
+from collections.abc import Callable
+
+from samestep.core.entries import Machine, StateSource, View
+from samestep.core.errors import Exit
+from samestep.core.messages.agents import StateRequest
+from samestep.core.messages.peers import StatePiece
+from samestep.core.messages.workers import Admit, Donate
+from samestep.core.reduce.arithmetic import checksum
+from samestep.core.reduce.combine import Bytes
+from samestep.core.reduce.tree import cut
+from samestep.protocol.member.local_workers import LocalWorkers, Worker
+from samestep.protocol.ports import MemberPort
+from samestep.protocol.tally import MustHalt
+
+PIECE_BYTES = 1 << 20
+_DONORS_AT_ONCE = 4
+_FAN_OUT = 4
+
+
+def suppliers(view: View, machine: int) -> list[Machine]:
+    """Whom a needy machine asks. The first few ask donors, and pass it on down a tree."""
+    turn, roots = view.needy.index(machine), max(2, len(view.donors))
+    if turn >= roots:
+        parent = view.needy[(turn - roots) // _FAN_OUT]
+        return [each for each in view.machines if each.id == parent]
+    count = min(_DONORS_AT_ONCE, len(view.donors))
+    return [view.donors[(turn * count + i) % len(view.donors)] for i in range(count)]
+
+
+class StateTransfer:
+    """`changed(trouble)` is called when the state arrives, or with the reason why it cannot."""
+
+    def __init__(
+        self,
+        port: MemberPort,
+        local_workers: LocalWorkers,
+        me: Machine,
+        view: View,
+        step: int,
+        changed: Callable[[str], None],
+    ) -> None:
+        self.loading = False
+        self._reading_since: float | None = None
+        self._port, self._local_workers, self._me, self._view, self._step = (
+            port,
+            local_workers,
+            me,
+            view,
+            step,
+        )
+        self._changed = changed
+        self._state: Bytes | None = None
+        self._digest = 0
+        self._asked = False
+        self._takers: list[Callable[[Bytes], None]] = []
+        self._arriving: Bytes | None = None
+        self._pieces: dict[int, int] = {}  # The digest that came with each offset.
+        self._unplaced: list[tuple[StatePiece, Bytes]] = []
+
+    @property
+    def reading_s(self) -> float:
+        """For how long it has been waiting for a checkpoint file."""
+        return 0.0 if self._reading_since is None else self._port.now() - self._reading_since
+
+    def give(self, taker: Callable[[Bytes], None]) -> None:
+        """Hands the state to `taker` now, or once `advance` has obtained it."""
+        if self._state is None:
+            self._takers.append(taker)
+        else:
+            taker(self._state)
+
+    def advance(self, *, admit: bool) -> None:
+        """`admit` if the workers that have joined may run. Raises `MustHalt`."""
+        newcomers = [
+            seat for seat in self._local_workers.seats if seat.step is None and not seat.exited
+        ]
+        if self._state is None:
+            if (newcomers or self._takers) and not self._asked:
+                self._asked = self._ask(admit)
+            return
+        self._check(self._digest)
+        for seat in newcomers:
+            if admit and seat.start is not None and seat.step is None:
+                self._admit(seat, self._state)
+
+    def ask_again(self) -> None:
+        """The worker that was asked for the state can no longer give it."""
+        self._asked = False
+
+    def obtained(self, state: Bytes, expected: int | None = None) -> None:
+        """`expected` is the digest that the state must have, if it came over the network."""
+
+        def hashed(digest: int) -> None:
+            self.loading = False
+            if expected not in (None, digest):
+                self._changed("the state was damaged on its way")
+                return
+            self._state, self._digest = state, digest
+            while self._takers:
+                self._takers.pop()(state)
+            self._changed("")
+
+        view = self._view
+        if self._step == view.start and (view.needy or view.state_digest is not None):
+            self.loading = True
+            self._port.compute(lambda: checksum(state), hashed)
+        else:  # No machine will fetch it, and there is nothing to compare it with.
+            hashed(0)
+
+    def serve(self, fetch: StateRequest) -> None:
+        def send(state: Bytes) -> None:
+            for index in cut(-(-len(state) // PIECE_BYTES), fetch.shares, fetch.share):
+                offset = index * PIECE_BYTES
+                piece = StatePiece(fetch.view, fetch.step, len(state), self._digest, offset)
+                payload = state[offset : offset + PIECE_BYTES]
+                self._port.network.to_peer(fetch.sender, piece, payload)
+
+        self.give(send)
+
+    def receive(self, piece: StatePiece, payload: Bytes) -> None:
+        if piece.offset in self._pieces:
+            return
+        if not self._pieces:  # Taking gigabytes of memory can last longer than a heartbeat.
+            self.loading = True
+            self._port.compute(lambda: self._port.allocate(piece.size), self._allocated)
+        if piece.digest != next(iter(self._pieces.values()), piece.digest):
+            raise MustHalt(
+                Exit.NOT_REPRODUCIBLE,
+                f"step {self._step}: the ranks that were asked for their state gave different "
+                "ones. The state must be the same on all ranks, and change only after a commit.",
+            )
+        self._pieces[piece.offset] = piece.digest
+        self._unplaced.append((piece, payload))
+        if self._arriving is not None and not self.loading:
+            self._place_pieces(self._arriving)
+
+    def _allocated(self, memory: Bytes) -> None:
+        self._arriving = memory
+        self._place_pieces(memory)
+
+    def _place_pieces(self, state: Bytes) -> None:
+        """Copies the pieces that have come so far, on another thread."""
+        pieces, self._unplaced = self._unplaced, []
+
+        def copy() -> None:
+            for piece, payload in pieces:
+                state[piece.offset : piece.offset + len(payload)] = payload
+
+        def copied(_: None) -> None:
+            self.loading = False
+            if self._unplaced:
+                self._place_pieces(state)
+            elif len(self._pieces) * PIECE_BYTES >= len(state):
+                self.obtained(state, expected=pieces[0][0].digest)
+
+        self.loading = True
+        self._port.compute(copy, copied)
+
+    def _ask(self, admit: bool) -> bool:
+        """Returns whether the state is on its way."""
+        view, seats = self._view, self._local_workers.seats
+        at_start = self._step == view.start
+        if at_start and view.source is StateSource.FRESH and self._me in view.donors:
+            if not admit or seats[0].start is None:
+                return False
+            self._admit(seats[0], None)
+        holders = [seat for seat in seats if seat.can_donate and seat.step == self._step]
+        if holders:
+            holders = [seat for seat in holders if seat.proven] or holders
+            donor = next((seat for seat in holders if seat.blocked), holders[-1])
+            donor.donating = True
+            self._port.workers.send(donor.index, Donate(self._step))
+        elif at_start and self._me.id in view.needy:
+            machines = suppliers(view, self._me.id)
+            for share, machine in enumerate(machines):
+                fetch = StateRequest(view.number, self._step, self._me, share, len(machines))
+                self._port.network.to_peer(machine, fetch)
+        elif at_start and view.source is StateSource.CHECKPOINT and view.state_digest is not None:
+            self.loading, self._reading_since = True, self._port.now()
+            self._port.disk.load(self._step, view.state_digest, self._loaded)
+        else:
+            self._changed("a machine lost its last copy of the state")
+        return True
+
+    def _loaded(self, state: Bytes | None) -> None:
+        self.loading, self._reading_since = False, None
+        if state is None:
+            self._changed(f"a copy of the checkpoint of step {self._step} is damaged or missing")
+        else:
+            self.obtained(state)
+
+    def _check(self, digest: int) -> None:
+        view = self._view
+        if self._step == view.start and view.state_digest not in (None, digest):
+            raise MustHalt(
+                Exit.NOT_REPRODUCIBLE,
+                "no machine has a sound checkpoint, and the program's initial state is not the "
+                "one that this job began with, so the committed steps cannot be replayed. Bring "
+                "back a machine or folder that holds a checkpoint.",
+            )
+
+    def _admit(self, seat: Worker, state: Bytes | None) -> None:
+        seat.step = self._step
+        if not self._step:  # It has missed nothing.
+            seat.proofs_due = 0
+        order = Admit(self._step, seat.rank, self._view.world_size)
+        self._port.workers.send(seat.index, order, state)

@@ -1,0 +1,1 @@
+"""The program's state: how it is saved, restored, digested and checked."""

@@ -1,0 +1,51 @@
+"""Where the elements of arrays lie in memory."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.lib.array_utils import byte_bounds
+from numpy.typing import NDArray
+
+
+class MemoryPlace(NamedTuple):
+    """Two arrays with one place have the very same elements."""
+
+    address: int
+    shape: tuple[int, ...]
+    strides: tuple[int, ...]
+    dtype: np.dtype[Any]
+
+
+def place_of(array: NDArray[Any]) -> MemoryPlace:
+    steps = zip(array.strides, array.shape, strict=True)
+    strides = tuple(stride if length > 1 else 0 for stride, length in steps)
+    return MemoryPlace(array.ctypes.data, array.shape, strides, array.dtype)
+
+
+def overlapping(arrays: dict[Any, NDArray[Any]]) -> list[list[Any]]:
+    """Groups of the keys whose ranges of addresses overlap, each in the order of `arrays`."""
+    keys = list(arrays)
+    spans = sorted((*byte_bounds(x), index) for index, x in enumerate(arrays.values()) if x.size)
+    groups: list[list[int]] = []
+    end = 0
+    for low, high, index in spans:
+        if low >= end:
+            groups.append([])
+        groups[-1].append(index)
+        end = max(end, high)
+    return [[keys[index] for index in sorted(group)] for group in groups]
+
+
+def is_dense(array: NDArray[Any]) -> bool:
+    """Whether it has no gaps and no repeats, in whatever order of axes."""
+    return array.flags.c_contiguous or array.transpose(_slowest_first(array)).flags.c_contiguous
+
+
+def order_of(array: NDArray[Any]) -> list[int] | None:
+    """Its axes from the slowest to the fastest. None for C order, and if it is not dense."""
+    return None if array.flags.c_contiguous or not is_dense(array) else _slowest_first(array)
+
+
+def _slowest_first(array: NDArray[Any]) -> list[int]:
+    strides = place_of(array).strides
+    return sorted(range(array.ndim), key=lambda axis: -strides[axis])

@@ -1,0 +1,275 @@
+"""Which arrays of the state share memory, with each other or with the program's own variables.
+
+An array's home is the memory that it had at `join`. A restore fills each array in place, unless
+the snapshot's record says otherwise. The record is empty for most states, and has these keys:
+
+    same    name -> an earlier name with the same elements. Only that one is stored.
+    views   name -> [kind, base, offset, strides]. It lies in the array `base`, in the home of
+            `base`, or in a new block named after `base`.
+    left    name -> whether anything still refers to the home that it has left.
+    orders  name -> its axes from the slowest to the fastest, where that has changed.
+
+Homes are followed only for arrays that began with another name or another reference, since
+nothing can tell what became of the others.
+"""
+
+import sys
+import weakref
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import byte_bounds
+from numpy.typing import NDArray
+
+from samestep.core.errors import UsageError
+from samestep.state.addresses import MemoryPlace, is_dense, order_of, overlapping, place_of
+from samestep.state.bulk import copy_all
+from samestep.state.digest import array_digest
+from samestep.state.tensors import as_array, empty_tensor, is_tensor, memory_at
+from samestep.state.tree import array_of
+
+Arrays = dict[str, NDArray[Any]]
+Record = dict[str, dict[str, Any]]
+
+
+def views_of(sources: dict[str, Any]) -> Arrays:
+    return {name: array_of(value, name) for name, value in sources.items()}
+
+
+class _Home:
+    """It keeps no memory alive."""
+
+    def __init__(self, source: Any, array: NDArray[Any]) -> None:
+        self.place, self._writeable = place_of(array), array.flags.writeable
+        owner = source.untyped_storage() if is_tensor(source) else source
+        while isinstance(getattr(owner, "base", None), np.ndarray):
+            owner = owner.base
+        self._owner, self._bounds = weakref.ref(owner), _bounds(owner)
+
+    def view(self, offset: int, like: MemoryPlace) -> NDArray[Any] | None:
+        """An array `offset` bytes from the home. None if the memory has been freed."""
+        if (owner := self._owner()) is None or _bounds(owner) != self._bounds:
+            return None
+        low, high = self._bounds
+        memory, start = memory_at(low, high - low, owner), self.place.address + offset - low
+        if not self._writeable:
+            memory.flags.writeable = False
+        return np.ndarray(like.shape, like.dtype, memory, start, like.strides)
+
+
+class Aliasing:
+    def __init__(self, sources: dict[str, Any]) -> None:
+        held = _held_by_program(sources)
+        arrays = views_of(sources)
+        shared = {name for group in overlapping(arrays) if len(group) > 1 for name in group}
+        self._orders = {name: order_of(array) for name, array in arrays.items()}
+        self._gapped = {
+            name: place_of(array)._replace(address=0)
+            for name, array in arrays.items()
+            if array.flags.writeable and not is_dense(array)
+        }
+        self._homes = {
+            name: _Home(sources[name], array)
+            for name, array in arrays.items()
+            if name in shared or (name in held and array.size and array.flags.writeable)
+        }
+        self._forgotten: set[str] = set()
+        self._restored: tuple[dict[str, MemoryPlace], Record] | None = None
+
+    def live_homes(self) -> Arrays:
+        homes = {name: home for name, home in self._homes.items() if name not in self._forgotten}
+        views = {name: home.view(0, home.place) for name, home in homes.items()}
+        return {name: view for name, view in views.items() if view is not None}
+
+    def moved(self, address: int, tensor: Any) -> None:
+        """The tensor has left `address`, where it had no alias, and takes its home along."""
+        for name, home in self._homes.items():
+            if home.place.address == address and name not in self._forgotten:
+                self._homes[name] = _Home(tensor, as_array(tensor))
+
+    def describe(self, arrays: Arrays) -> Record:
+        homes, places = self.live_homes(), {name: place_of(x) for name, x in arrays.items()}
+        if self._restored is not None and self._restored[0] == places:
+            return self._restored[1]  # The donor's variables are not this worker's yet.
+        at_home = {name for name, home in homes.items() if places.get(name) == place_of(home)}
+        views = {}
+        everything = {(True, name): home for name, home in homes.items()}
+        everything |= {(False, name): x for name, x in arrays.items() if name not in at_home}
+        for group in overlapping(everything):
+            names = [name for is_home, name in group if not is_home]
+            if names and (len(group) > 1 or self._has_new_gaps(names[0], arrays[names[0]])):
+                kind, base, start = self._base([everything[key] for key in group], group)
+                for name in names:
+                    if (kind, base) != ("array", name):
+                        offset = places[name].address - start
+                        views[name] = [kind, base, offset, places[name].strides]
+        first: dict[MemoryPlace, str] = {}
+        same = {name: first.setdefault(places[name], name) for name, x in arrays.items() if x.size}
+        orders = {name: order_of(x) for name, x in arrays.items() if name not in views}
+        record: Record = {
+            "same": {name: other for name, other in same.items() if other != name},
+            "views": dict(sorted(views.items())),
+            "left": {name: name in homes for name in self._homes if name not in at_home},
+            "orders": {
+                name: order
+                for name, order in orders.items()
+                if order != self._orders.get(name)
+                or (name in self._gapped and is_dense(arrays[name]))
+            },
+        }
+        return {key: value for key, value in record.items() if value}
+
+    def _has_new_gaps(self, name: str, array: NDArray[Any]) -> bool:
+        """A dense copy would not do, since strides can change the order of a sum."""
+        as_it_began = place_of(array)._replace(address=0) == self._gapped.get(name)
+        return not is_dense(array) and (name in self._homes or not as_it_began)
+
+    def _base(self, arrays: list[Any], keys: list[tuple[bool, str]]) -> tuple[str, str, int]:
+        """What a group of overlapping homes and arrays is measured from, and its address."""
+        if keys[0][0]:
+            return "home", keys[0][1], arrays[0].ctypes.data
+        lows, highs = zip(*map(byte_bounds, arrays), strict=True)
+        whole = [
+            name
+            for array, (_, name) in zip(arrays, keys, strict=True)
+            if is_dense(array) and array.nbytes == max(highs) - min(lows)
+        ]
+        # One that was there from the start can be filled in place.
+        whole.sort(key=lambda name: name not in self._orders)
+        return ("array", whole[0], min(lows)) if whole else ("block", keys[0][1], min(lows))
+
+    def fill(self, record: Record, saved: Arrays, current: Arrays, tensors: set[str]) -> Arrays:
+        """Lays out memory as the record says, and copies `saved` into it."""
+        views, left = record.get("views", {}), record.get("left", {})
+        self._forgotten = {name for name, is_live in left.items() if not is_live}
+        # If nothing referred to an array's home, any variable that refers to it here has moved
+        # with the array, as in `state["w"] = w = w - update`. So it gets the values too.
+        free = {
+            name: old
+            for name, old in current.items()
+            if name in saved and not left.get(name) and _alike(old, saved[name])
+        }
+        for name in views.keys() & free.keys():
+            _copy(free[name], saved[name])
+        bases = {base for kind, base, *_ in views.values() if kind == "array"}
+        groups = {name: group[0] for group in overlapping(current) for name in group}
+        orders = self._orders | record.get("orders", {})
+        targets: Arrays = {}
+        taken: dict[str, set[MemoryPlace]] = {}
+        later: list[tuple[NDArray[Any], NDArray[Any]]] = []  # Their order does not matter.
+        shared = {name for name, first in groups.items() if name != first}
+        shared |= {groups[name] for name in shared}
+        for name in (name for name in saved if name not in views):
+            old, places = free.get(name), taken.setdefault(groups.get(name, name), set())
+            needs_dense = name in bases or name in record.get("orders", {})
+            if (
+                old is None
+                or order_of(old) != orders.get(name)
+                or (needs_dense and not is_dense(old))
+            ):
+                usable = False
+            elif name in self._homes and name not in left:
+                # Where version 1 stored two names, only their values tell if they have parted.
+                usable = place_of(old) not in places or same_bits(old, saved[name])
+            else:
+                usable = old.flags.writeable and not places
+            if old is not None and usable:
+                places.add(place_of(old))
+                targets[name] = old
+            else:
+                targets[name] = _empty(saved[name], orders.get(name), name in tensors)
+            if name in shared:
+                _copy(targets[name], saved[name])
+            elif targets[name].flags.writeable:
+                later.append((targets[name], saved[name]))
+        copy_all(later)
+        blocks = {base: _flat(targets[base]) for base in bases}
+        for name, (kind, base, offset, strides) in views.items():
+            like = MemoryPlace(0, saved[name].shape, tuple(strides), saved[name].dtype)
+            if kind == "block" and base not in blocks:
+                blocks[base] = _block(base, views, saved, name in tensors)
+            view = self._homes[base].view(offset, like) if kind == "home" else None
+            if view is None:
+                view = np.ndarray(like.shape, like.dtype, blocks[base], offset, like.strides)
+            _copy(view, saved[name])
+            targets[name] = view
+        return targets
+
+    def placed(self, record: Record) -> set[str]:
+        """The names for which a copy with the same values would not do."""
+        views = record.get("views", {})
+        return {*self._homes, *views, *(x[1] for x in views.values()), *record.get("orders", {})}
+
+    def restored(self, record: Record, arrays: Arrays) -> None:
+        """Checks that the arrays share what the record says."""
+        self._restored = None
+        ours = self.describe(arrays)
+        for name, other in record.get("same", {}).items():
+            if ours.get("same", {}).get(name) != other:
+                raise UsageError(
+                    f"state {name!r} shared its memory with {other!r} when it was saved, and does "
+                    "not after a restore; let load_state_dict keep the arrays that it is given"
+                )
+        if not record:  # These were copied by a `load_state_dict`, as they may be in any program.
+            self._homes = {k: x for k, x in self._homes.items() if k not in ours.get("left", {})}
+        self._restored = {name: place_of(array) for name, array in arrays.items()}, record
+
+    def end_pass(self) -> None:
+        self._restored = None
+
+
+def _held_by_program(sources: dict[str, Any]) -> set[str]:
+    """The arrays that something refers to besides `sources` and one container or attribute."""
+    holder = [np.empty(0)]
+    counted = sources | {"": holder[0]}
+    counts = {name: _references(counted, name) for name in counted}
+    usual = counts.pop("") + 1  # The others are in `sources` too.
+    return {name for name, count in counts.items() if count > usual}
+
+
+def _references(arrays: dict[str, Any], name: str) -> int:
+    count = sys.getrefcount(arrays[name])
+    if isinstance(arrays[name], np.ndarray) and isinstance(arrays[name].base, np.ndarray):
+        count += sys.getrefcount(arrays[name].base) - 2  # Less this view's and this call's.
+    return count
+
+
+def _bounds(owner: Any) -> tuple[int, int]:
+    if isinstance(owner, np.ndarray):
+        return byte_bounds(owner)
+    return owner.data_ptr(), owner.data_ptr() + owner.nbytes()
+
+
+def _alike(left: NDArray[Any], right: NDArray[Any]) -> bool:
+    return (left.shape, left.dtype) == (right.shape, right.dtype)
+
+
+def same_bits(left: NDArray[Any], right: NDArray[Any]) -> bool:
+    return array_digest(left) == array_digest(right)
+
+
+def _copy(target: NDArray[Any], source: NDArray[Any]) -> None:
+    if target.flags.writeable:  # Otherwise it is a view of an array that is filled, or constant.
+        np.copyto(target, source)
+
+
+def _flat(dense: NDArray[Any]) -> NDArray[np.uint8]:
+    return memory_at(dense.ctypes.data, dense.nbytes, dense)
+
+
+def _block(base: str, views: dict[str, Any], saved: Arrays, tensor: bool) -> NDArray[np.uint8]:
+    end = 0
+    for name, (kind, other, offset, strides) in views.items():
+        if (kind, other) == ("block", base):
+            steps = zip(strides, saved[name].shape, strict=True)
+            last = offset + sum(max(stride, 0) * (length - 1) for stride, length in steps)
+            end = max(end, last + saved[name].itemsize)
+    return _empty(np.broadcast_to(np.uint8(0), end), None, tensor)
+
+
+def _empty(like: NDArray[Any], order: list[int] | None, tensor: bool) -> NDArray[Any]:
+    if order is not None:
+        return _empty(like.transpose(order), None, tensor).transpose(np.argsort(order))
+    if tensor and "torch" in sys.modules:
+        return as_array(empty_tensor(like.shape, like.dtype))
+    return np.empty(like.shape, like.dtype)

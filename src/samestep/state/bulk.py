@@ -1,0 +1,89 @@
+"""Copying and digesting all the arrays of a state, on several threads if they are large.
+
+One core reads about a third of what memory can deliver, and fills fresh pages far more slowly
+still. The threads last for one call, so a program that forks never meets them.
+"""
+
+import os
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import Any, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core.reduce.arithmetic import copy, scan
+
+Array = NDArray[Any]
+Piece = TypeVar("Piece")
+
+_PIECE_BYTES = 8 << 20  # It is also the least that repays the start of a thread.
+_MAX_THREADS = 4
+
+
+def copy_all(pairs: Sequence[tuple[Array, Array]]) -> None:
+    """Copies each second array into the first, of its shape and dtype, in no particular order."""
+    pieces: list[tuple[Array, Array]] = []
+    for target, source in pairs:
+        if target.nbytes > _PIECE_BYTES and _are_contiguous(target, source):
+            pieces += zip(_cut(target), _cut(source), strict=True)
+        else:
+            pieces.append((target, source))
+    _share(lambda pair: _copy(*pair), pieces, sum(target.nbytes for target, _ in pairs))
+
+
+def scan_all(arrays: Sequence[Array]) -> list[tuple[int, bool]]:
+    """For each array, a digest of its elements in C order, and whether one of them is a NaN."""
+    nbytes = sum(array.nbytes for array in arrays)
+    if nbytes <= _PIECE_BYTES:
+        return list(map(scan_one, arrays))
+    pieces = [
+        (index, number * _PIECE_BYTES, piece)
+        for index, array in enumerate(arrays)
+        for number, piece in enumerate(_cut(array) if array.flags.c_contiguous else [array])
+    ]
+    found: list[tuple[int, tuple[int, bool]]] = []
+    _share(lambda piece: found.append((piece[0], scan_one(piece[2], piece[1]))), pieces, nbytes)
+    totals = [(0, False)] * len(arrays)
+    for index, (digest, has_nan) in found:
+        totals[index] = (totals[index][0] + digest) % 2**64, totals[index][1] or has_nan
+    return totals
+
+
+def scan_one(array: Array, offset: int = 0) -> tuple[int, bool]:
+    return scan(array.ravel().view(np.uint8), array.dtype, offset)
+
+
+def _copy(target: Array, source: Array) -> None:
+    if _are_contiguous(target, source):  # This copy never reads the target, unlike NumPy's.
+        copy(target.ravel().view(np.uint8), source.ravel().view(np.uint8))
+    else:
+        np.copyto(target, source)
+
+
+def _are_contiguous(target: Array, source: Array) -> bool:
+    return target.flags.c_contiguous and source.flags.c_contiguous
+
+
+def _cut(array: Array) -> list[Array]:
+    flat, length = array.reshape(-1), _PIECE_BYTES // array.itemsize
+    return [flat[start : start + length] for start in range(0, len(flat), length)]
+
+
+def _share(work: Callable[[Piece], None], pieces: list[Piece], nbytes: int) -> None:
+    left, cores = iter(pieces), sorted(os.sched_getaffinity(0))
+    count = min(nbytes // _PIECE_BYTES, _MAX_THREADS, len(cores))
+
+    def take_pieces(thread: int) -> None:
+        with suppress(OSError):  # In a virtual machine, new threads often begin on one core.
+            os.sched_setaffinity(0, cores[thread::count])
+        for piece in left:
+            work(piece)
+
+    if count < 2:
+        for piece in left:
+            work(piece)
+        return
+    with ThreadPoolExecutor(count) as threads:
+        list(threads.map(take_pieces, range(count)))

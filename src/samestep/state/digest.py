@@ -1,0 +1,95 @@
+"""Digests of the state by readable name. One name with two values, on two ranks, is drift.
+
+The ledger stores a digest of these, and a replay compares it. So a release that changes how an
+existing state is digested must also stop comparing the digests that older releases stored.
+"""
+
+import json
+import re
+from collections.abc import Iterator
+from itertools import islice
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest as _digest
+
+from samestep.state.bulk import scan_all, scan_one
+from samestep.state.tree import Flattener, child_name, is_stateful
+
+LONGEST_PERIOD = 64
+"""The most steps from one check of the state to the next."""
+
+_KEYS = "(the set of keys)"
+_BYTES_A_STEP = 1 << 20  # A state that costs more to digest than this is checked less often.
+_BYTES_A_CHARACTER = 256  # What a character of the state's outline costs, in bytes of an array.
+_HEADER_BYTES_A_CHARACTER = 8  # A generous bound for a snapshot's header, by the same measure.
+_MAX_NAMES_PER_KEY = 2048  # Further arrays share their key's digest, so that votes stay small.
+_MAX_NANS_PER_KEY = 8
+_MAX_PLAIN_VALUES = 100
+_LONGEST_PLAIN = 80  # In characters, or items of a list.
+_SPELLED_FLOAT = re.compile(r'\["(?:float|scalar", "(b?float\d+))", "(\w+)"\]')
+
+
+class StateDigests(NamedTuple):
+    digests: dict[str, int]  # One for each array, and one for the rest of each key.
+    arrays: set[str]  # The names of the arrays that hold more than one number.
+    nans: tuple[str, ...]
+    period: int  # The state is due for a check at each multiple of this step.
+    size: int  # A snapshot should need no more bytes.
+
+
+def survey(values: dict[Any, Any]) -> StateDigests:
+    found = {_KEYS: _digest(ascii(sorted(map(str, values))).encode())}
+    arrays: set[str] = set()
+    nans: list[str] = []
+    characters = nbytes = 0
+    for key, value in values.items():
+        name, flattener = str(key), Flattener()
+        outline = json.dumps(flattener.flatten(value, name))
+        scans = dict(zip(flattener.arrays, scan_all(list(flattener.arrays.values())), strict=True))
+        own = [(label, digest) for label, (digest, _) in scans.items()]
+        named = dict(own[:_MAX_NAMES_PER_KEY])
+        rest = f"{outline}{named.get(name)}{own[_MAX_NAMES_PER_KEY:]}"
+        found |= named | {name: _digest(rest.encode())}
+        arrays.update(label for label, array in flattener.arrays.items() if array.size > 1)
+        with_nans = [label for label, (_, has_nan) in scans.items() if has_nan]
+        nans += ([name] * _spells_nan(outline) + with_nans)[:_MAX_NANS_PER_KEY]
+        characters += len(outline)
+        nbytes += sum(array.nbytes for array in flattener.arrays.values())
+    cost = nbytes + characters * _BYTES_A_CHARACTER
+    period = min(1 << (cost // _BYTES_A_STEP).bit_length(), LONGEST_PERIOD)
+    size = nbytes + characters * _HEADER_BYTES_A_CHARACTER + 4096
+    return StateDigests(found, arrays, tuple(nans), period, size)
+
+
+def digests(values: dict[Any, Any]) -> dict[str, int]:
+    return survey(values).digests
+
+
+def array_digest(array: NDArray[Any]) -> int:
+    return scan_one(array)[0]
+
+
+def plain_values(values: dict[Any, Any]) -> dict[str, str]:
+    """The first few numbers and words in the state, such as learning rates, by name."""
+    return dict(islice(_plain(values, ""), _MAX_PLAIN_VALUES))
+
+
+def _plain(value: Any, name: str) -> Iterator[tuple[str, str]]:
+    value = value.state_dict() if is_stateful(value) else value
+    if isinstance(value, dict):
+        for key, item in value.items():
+            yield from _plain(item, child_name(name, key))
+    elif isinstance(value, list | tuple) and any(isinstance(item, dict) for item in value[:1]):
+        for index, item in enumerate(value[:_LONGEST_PLAIN]):
+            yield from _plain(item, child_name(name, index))
+    elif isinstance(value, float | str | np.number) or (type(value) is int and abs(value) < 2**64):
+        yield name.encode(errors="replace").decode(), ascii(str(value))[1:-1][:_LONGEST_PLAIN]
+
+
+def _spells_nan(outline: str) -> bool:
+    return any(
+        np.isnan(np.frombuffer(bytes.fromhex(bits), dtype or "float64")).any()
+        for dtype, bits in _SPELLED_FLOAT.findall(outline)
+    )

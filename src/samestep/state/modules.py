@@ -1,0 +1,238 @@
+"""One torch module's own layers, tensors and attributes as plain values, and back.
+
+A new module is made without its constructor, from a class that the program has already imported.
+"""
+
+import importlib
+import sys
+from contextlib import suppress
+from functools import cache
+from typing import Any
+
+from samestep.core.errors import UsageError
+from samestep.state.tensors import is_tensor
+from samestep.state.tree import Builder, Flattener, class_name
+
+Description = dict[str, Any]
+
+_FIELDS = ("_parameters", "_buffers", "_modules")
+
+
+class Model:
+    """What a module was at `join`."""
+
+    def __init__(self, module: Any) -> None:
+        self.kind = class_of(module)
+        self.attributes = _attributes(module)
+        self.hooks = _hooks(module)
+        self._sizes = _sizes(module)
+
+    def changed_sizes(self, module: Any, resized: set[tuple[int, int]]) -> dict[str, int]:
+        """Attributes such as `config.vocab_size`, which have changed as a tensor's axis has."""
+        return {k: n for k, n in _sizes(module).items() if (self._sizes.get(k), n) in resized}
+
+
+def unrestorable(name: str, what: str) -> UsageError:
+    return UsageError(
+        f"state {name.lstrip('+')!r} {what} during training, and a restarted worker could not do "
+        "the same; set it up before join, and let the loop decide when to use it"
+    )
+
+
+def class_of(module: Any) -> type:
+    """torch gives each parametrized module a class of its own, which this looks past."""
+    kind: type = _utils("parametrize").type_before_parametrizations(module)
+    return kind
+
+
+def describe(module: Any, labels: dict[int, str]) -> Description:
+    """`labels` has a name for each module and parameter, by id."""
+    caches = module._non_persistent_buffers_set
+    return {
+        "children": [[k, labels[id(x)]] for k, x in module._modules.items() if x is not None],
+        "parameters": [
+            [key, labels[id(x)], *_form(x)]
+            for key, x in module._parameters.items()
+            if x is not None
+        ],
+        "buffers": [
+            [k, *_form(x)] for k, x in module._buffers.items() if x is not None and k not in caches
+        ],
+        # These also have the keys whose value is None, such as an absent bias.
+        "keys": {
+            field: [k for k, _ in getattr(module, field).items() if k not in caches]
+            for field in _FIELDS
+        },
+        "pruned": [hook._tensor_name for hook in _pruning_hooks(module).values()],
+    }
+
+
+def describe_new(label: str, module: Any, models: dict[str, Model]) -> Description:
+    """What `make` needs. An attribute that is not plain must be that of a module at `join`."""
+    kind, plain, borrowed = class_of(module), [], []
+    is_local = "<locals>" in kind.__qualname__ or len(_classes_named(class_name(kind))) > 1
+    if is_local and not any(model.kind is kind for model in models.values()):
+        raise unrestorable(label, f"became a {kind.__name__}, a class that was defined")
+    if hooks := _hooks(module):
+        raise unrestorable(label, f"was added with the hook {hooks[0]}")
+    for key, value in _attributes(module).items():
+        flattener = Flattener()
+        with suppress(UsageError):
+            node = flattener.flatten(value, key)
+            if not flattener.arrays and not flattener.code:
+                plain.append([key, node])
+                continue
+        lenders = (name for name, x in models.items() if _equal(x.attributes.get(key), value))
+        if (lender := next(lenders, None)) is None:
+            raise unrestorable(label, f"was added with an attribute {key!r} that cannot be saved")
+        borrowed.append([key, lender])
+    caches = sorted(module._non_persistent_buffers_set)
+    return {"class": class_name(kind), "plain": plain, "borrowed": borrowed, "caches": caches}
+
+
+def check_hooks(label: str, module: Any, model: Model, old: Description, new: Description) -> None:
+    """A hook that came or went with a parameter computes with it, as `weight_norm`'s does."""
+    hooks = sorted(set(_hooks(module)) ^ set(model.hooks))
+    if hooks and [x[0] for x in old["parameters"]] != [x[0] for x in new["parameters"]]:
+        raise unrestorable(label, f"gained or lost the hook {hooks[0]}")
+
+
+def resized(old: Description, new: Description) -> set[tuple[int, int]]:
+    """The old and new length of each axis that has changed."""
+    shapes = {each[0]: each[-2] for each in old["parameters"] + old["buffers"]}
+    return {
+        (before, after)
+        for each in new["parameters"] + new["buffers"]
+        for before, after in zip(shapes.get(each[0], ()), each[-2], strict=False)
+        if before != after
+    }
+
+
+def make(layout: Description, models: dict[str, Model], label: str) -> Any:
+    known = [model.kind for model in models.values() if class_name(model.kind) == layout["class"]]
+    if not (kinds := known or _classes_named(layout["class"])):
+        raise UsageError(
+            f"state {label.lstrip('+')!r} was saved as a {layout['class']}, which this worker has "
+            "not imported; import it before join"
+        )
+    module: Any = object.__new__(kinds[0])
+    sys.modules["torch"].nn.Module.__init__(module)
+    module._non_persistent_buffers_set.update(layout["caches"])
+    values = {key: Builder({}).build(node) for key, node in layout["plain"]}
+    values |= {key: models[lender].attributes[key] for key, lender in layout["borrowed"]}
+    for key, value in values.items():
+        (module._buffers if key in layout["caches"] else vars(module))[key] = value
+    return module
+
+
+def arrange(module: Any, layout: Description, found: dict[str, Any]) -> None:
+    """Gives it the layers and tensors described, with any values. New parameters join `found`."""
+    torch, parametrize = sys.modules["torch"], _utils("parametrize")
+    for number, hook in _pruning_hooks(module).items():
+        del module._forward_pre_hooks[number]
+        vars(module).pop(hook._tensor_name, None)
+    module.__class__ = class_of(module)
+    parameters = {}
+    for key, label, *form in layout["parameters"]:
+        if label not in found:
+            found[label] = torch.nn.Parameter(_tensor(None, *form), requires_grad=False)
+        if _form(found[label]) != form:
+            _resize(found[label], _tensor(None, *form))
+        parameters[key] = found[label]
+    buffers = {key: _tensor(module._buffers.get(key), *form) for key, *form in layout["buffers"]}
+    caches = {k: x for k, x in module._buffers.items() if k in module._non_persistent_buffers_set}
+    children = {key: found[label] for key, label in layout["children"]}
+    for field, values in zip(_FIELDS, (parameters, buffers | caches, children), strict=True):
+        getattr(module, field).clear()
+        getattr(module, field).update(dict.fromkeys(layout["keys"][field]) | values)
+    if _is_parametrized(module):
+        parametrize._inject_new_class(module)
+    for path, size in layout.get("sizes", {}).items():
+        holder, _, key = path.rpartition(".")
+        vars(getattr(module, holder) if holder else module)[key] = size
+
+
+def finish(module: Any, layout: Description) -> None:
+    """Adds the code that computes pruned and parametrized tensors, once all are arranged."""
+    if _is_parametrized(module):
+        for key in module.parametrizations:
+            _utils("parametrize")._inject_property(module, key)
+    for key in layout["pruned"]:
+        hook = _utils("prune").Identity()  # Every method only multiplies by the mask.
+        hook._tensor_name = key
+        module.register_forward_pre_hook(hook)
+
+
+def apply_masks(module: Any) -> None:
+    """Computes its pruned tensors, as a forward pass would."""
+    for hook in _pruning_hooks(module).values():
+        hook(module, ())
+
+
+def _utils(name: str) -> Any:
+    return importlib.import_module(f"torch.nn.utils.{name}")
+
+
+def _is_parametrized(module: Any) -> bool:
+    return isinstance(module._modules.get("parametrizations"), sys.modules["torch"].nn.ModuleDict)
+
+
+def _pruning_hooks(module: Any) -> dict[int, Any]:
+    hooks = module._forward_pre_hooks.items()
+    return {k: hook for k, hook in hooks if isinstance(hook, _utils("prune").BasePruningMethod)}
+
+
+def _hooks(module: Any) -> list[str]:
+    pruning = _pruning_hooks(module)
+    hooks = {**module._forward_pre_hooks, **module._forward_hooks, **module._backward_hooks}
+    return [getattr(x, "__name__", type(x).__name__) for k, x in hooks.items() if k not in pruning]
+
+
+def _attributes(module: Any) -> dict[str, Any]:
+    """All that a constructor set, other than layers and the tensors of the `state_dict`."""
+    own = _module_fields() | {hook._tensor_name for hook in _pruning_hooks(module).values()}
+    caches = {key: module._buffers.get(key) for key in sorted(module._non_persistent_buffers_set)}
+    return {key: value for key, value in vars(module).items() if key not in own} | caches
+
+
+@cache
+def _module_fields() -> set[str]:
+    return set(vars(sys.modules["torch"].nn.Module()))
+
+
+def _sizes(module: Any) -> dict[str, int]:
+    sizes: dict[str, int] = {}
+    for key, value in _attributes(module).items():
+        inner = {f"{key}.{k}": x for k, x in getattr(value, "__dict__", {}).items()}
+        sizes |= {name: x for name, x in (inner | {key: value}).items() if type(x) is int}
+    return sizes
+
+
+def _equal(old: Any, new: Any) -> bool:
+    if type(old) is type(new) and old is not new:
+        with suppress(ValueError, RuntimeError):  # Containers of arrays cannot be compared.
+            return bool(old.equal(new) if is_tensor(old) else old == new)
+    return old is new
+
+
+def _classes_named(name: str) -> list[type]:
+    classes = [sys.modules["torch"].nn.Module]
+    for kind in classes:
+        classes += kind.__subclasses__()
+    return [kind for kind in dict.fromkeys(classes) if class_name(kind) == name]
+
+
+def _form(tensor: Any) -> list[Any]:
+    return [list(tensor.shape), str(tensor.dtype).removeprefix("torch.")]
+
+
+def _tensor(old: Any, shape: list[int], dtype: str) -> Any:
+    if old is not None and _form(old) == [shape, dtype]:
+        return old
+    torch = sys.modules["torch"]
+    return torch.zeros(shape, dtype=getattr(torch, dtype), device="cpu")
+
+
+def _resize(parameter: Any, data: Any) -> None:
+    parameter.grad = None
+    parameter.data = data

@@ -1,0 +1,167 @@
+"""Loads a snapshot's tree into the arrays, containers and objects that the program refers to."""
+
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core.errors import UsageError
+from samestep.state.addresses import MemoryPlace, place_of
+from samestep.state.aliasing import Arrays
+from samestep.state.contents import array_holders
+from samestep.state.tensors import is_module, is_sparse, is_tensor, is_trainable, tensor_view
+from samestep.state.tree import Builder, Flattener, Node, array_of, is_stateful
+
+
+class Restorer(Builder):
+    """`targets` already hold the saved values, and `sources` are the program's own arrays."""
+
+    def __init__(
+        self, arrays: Arrays, targets: Arrays, sources: dict[str, Any], twins: dict[str, str]
+    ) -> None:
+        super().__init__(arrays)
+        self._targets, self._sources, self._twins = targets, sources, twins
+        self._by_place: dict[tuple[MemoryPlace, bool], Any] = {}
+        for name, source in sources.items():
+            self._by_place.setdefault((place_of(array_of(source, name)), is_tensor(source)), source)
+        self._containers: dict[str, Any] = {}
+        self._used: set[int] = set()
+        self._depth = 0  # In objects, whose containers belong to their `state_dict`.
+
+    def build_array(self, stored: str, source: NDArray[Any], tensor: bool) -> Any:
+        target, old = self._targets[stored], self._sources.get(stored)
+        place = place_of(target)
+        if old is not None and is_tensor(old) == tensor:
+            had = place_of(array_of(old, stored))
+            if had == place or (
+                not target.size and (had.shape, had.dtype) == (place.shape, place.dtype)
+            ):
+                return old
+        if not target.size or (place, tensor) not in self._by_place:
+            self._by_place[place, tensor] = _wrap(target, old, tensor)
+        return self._by_place[place, tensor]
+
+    def build_container(
+        self, tag: str, items: list[Node], option: list[Any], current: Any, name: str
+    ) -> Any:
+        if not self._depth and self._twins.get(name) in self._containers:
+            return self._containers[self._twins[name]]
+        reuse = not self._depth and id(current) not in self._used
+        self._used.add(id(current))
+        built = super().build_container(tag, items, option, current, name)
+        if hasattr(current, "_metadata") and type(built) is type(current):
+            built._metadata = current._metadata  # The layers' versions, which loading consults.
+        if reuse and type(built) is type(current) and hasattr(current, "clear"):
+            current.clear()
+            (current.update if isinstance(current, dict | set) else current.extend)(built)
+            built = current
+        self._containers[name] = built
+        return built
+
+    def build_object(self, node: Node, frozen: list[str], current: Any, name: str) -> Any:
+        if not is_stateful(current):
+            raise UsageError(
+                f"state {name!r} was saved from an object with state_dict, and this rank has no "
+                "such object to load it into; put the object in the state before calling join"
+            )
+        for label, parameter in current.named_parameters() if is_module(current) else ():
+            parameter.requires_grad = label not in frozen
+        self._depth += 1
+        saved = self.build(node, current.state_dict(), name)
+        self._depth -= 1
+        try:
+            current.load_state_dict(saved)
+        except (RuntimeError, ValueError, KeyError) as error:
+            raise UsageError(f"state {name!r} does not fit the saved one: {error}") from error
+        return current
+
+    def rebind(self, loaded: Flattener, wanted: set[str], saved: Arrays) -> None:
+        """Puts the intended arrays where a `load_state_dict` has put copies or kept its own.
+
+        That matters for the `wanted` names, and where the copy has another dtype: torch rounds an
+        optimizer's state to its parameter's dtype, float32 state of a bfloat16 model included.
+        """
+        wrong: dict[str, dict[MemoryPlace, list[str]]] = {}
+        for name in loaded.owners.keys() & self._targets.keys():
+            now, target = array_of(loaded.sources[name], name), self._targets[name]
+            if array_of(self._sources.get(name, target), name).dtype != target.dtype:
+                continue  # The program is another one, which the last check will say.
+            matters = name in wanted or now.dtype != target.dtype
+            if matters and now.size and place_of(now) != place_of(target):
+                by_place = wrong.setdefault(loaded.owners[name], {})
+                by_place.setdefault(place_of(now), []).append(name)
+        others = set(map(id, loaded.code.values()))
+        for owner, by_place in wrong.items():
+            for holder, key in list(array_holders(loaded.code[owner], others)):
+                with suppress(UsageError, TypeError):  # It is unreadable, or in a tuple.
+                    names = sorted(by_place.get(place_of(array_of(holder[key], owner)), []))
+                    if names:
+                        name = next((x for x in names if x.endswith(f".{key}")), names[0])
+                        self._rebind(holder, key, name)
+        for name, target in self._targets.items() if wrong else ():
+            if target.flags.writeable:  # Loading may have written through memory that has parted.
+                np.copyto(target, saved[name])
+
+    def _rebind(self, holder: Any, key: Any, name: str) -> None:
+        old = holder[key]
+        new = self.build_array(name, self._targets[name], is_tensor(old))
+        if is_trainable(old):  # Optimizers refer to this very object.
+            old.data = new.detach()
+        else:
+            holder[key] = new
+
+
+@contextmanager
+def optimizer_kept(optimizer: Any, parameters: list[list[Any]] | None) -> Iterator[None]:
+    """Loading gives it groups of these `parameters`, and keeps its lists and dicts in place.
+
+    torch would replace them, and so part them from any wrapper or variable that refers to them.
+    """
+    groups, state = optimizer.param_groups, optimizer.state
+    own_groups: list[Any] = []
+
+    def before(*_: object) -> None:
+        if parameters is not None:
+            del groups[len(parameters) :]
+            groups.extend({"params": []} for _ in parameters[len(groups) :])
+            for group, members in zip(groups, parameters, strict=True):
+                group["params"][:] = members
+        own_groups[:] = groups
+
+    def after(*_: object) -> None:
+        pairs = [*zip(own_groups, optimizer.param_groups, strict=True), (state, optimizer.state)]
+        for own, loaded in pairs:
+            if own is not loaded:
+                own.clear()
+                own.update(loaded)
+        optimizer.param_groups, optimizer.state = groups, state
+
+    with (
+        optimizer.register_load_state_dict_pre_hook(before),
+        optimizer.register_load_state_dict_post_hook(after, prepend=True),
+    ):
+        yield
+
+
+def lay_out_like_parameters(optimizer: Any) -> None:
+    """Fused kernels assume that state has its parameter's strides, which version 1 did not keep."""
+    for parameter, values in optimizer.state.items():
+        if is_tensor(parameter) and not parameter.is_contiguous():
+            for key, value in values.items():
+                if is_tensor(value) and not is_sparse(value) and value.shape == parameter.shape:
+                    like = sys.modules["torch"].empty_like(parameter, dtype=value.dtype)
+                    values[key] = like.copy_(value)
+
+
+def _wrap(target: NDArray[Any], old: Any, tensor: bool) -> Any:
+    if not tensor or (torch := sys.modules.get("torch")) is None:
+        return target
+    new = tensor_view(target)
+    if not is_trainable(old) or old.dtype != new.dtype:
+        return new
+    if isinstance(old, torch.nn.Parameter):
+        return torch.nn.Parameter(new, old.requires_grad)
+    return new.requires_grad_()

@@ -1,0 +1,219 @@
+"""The user's state: copied out as one safetensors file, and restored in place.
+
+After `restore(snapshot)`, the state gives that same snapshot again, byte for byte. If an
+object's `load_state_dict` breaks this, the restore fails rather than train on other values.
+
+A snapshot of version 1 holds values alone. One of version 2 also holds a record of modes, layouts
+and shared memory. A state that needs no such record is written as version 1.
+"""
+
+import json
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core.errors import DataError, UsageError
+from samestep.state import modules, safetensors_file
+from samestep.state.aliasing import Aliasing, Arrays, views_of
+from samestep.state.bulk import copy_all, scan_all
+from samestep.state.contents import Content, parts
+from samestep.state.guard import Guard
+from samestep.state.modes import Modes
+from samestep.state.restore import Restorer, lay_out_like_parameters, optimizer_kept
+from samestep.state.structure import Structure
+from samestep.state.tensors import is_module, is_optimizer
+from samestep.state.tree import Builder, Flattener, Node, array_of, child_name, is_array
+
+Record = dict[str, Any]
+
+_VERSIONS = ("1", "2")
+_TIME_PER_CHECK_TIME = 200  # Checks between passes take about 0.5% of the time.
+
+
+class State:
+    def __init__(self, user_state: dict[Any, Any] | None) -> None:
+        if user_state is not None and type(user_state) is not dict:
+            raise UsageError(
+                f"state must be a dict or None, not a {type(user_state).__name__}; "
+                'write state={"model": model, "optimizer": optimizer}, for example'
+            )
+        self.values = {} if user_state is None else user_state
+        flat = self._flatten()[1]  # Refuses at once what could not be saved later.
+        # Training may add keys and grow arrays. What tells of another program is a
+        # difference in how the state began, so every snapshot carries that.
+        self._declared = _outline(self.values, "")
+        flat.arrays.clear()  # `Aliasing` counts the references to each array.
+        self._memory = Aliasing(flat.sources)
+        found = list(parts(self.values))
+        self._layout, self._modes = Structure(found, flat.code), Modes(found)
+        self._guard: Guard | None = None
+        self._check_at = 0.0
+        self._is_checked = False  # Since the last pass.
+
+    def begin_loop(self) -> None:
+        """Call once, when the program's own preparations are over."""
+        self._modes.begin()
+        self._guard, self._is_checked = Guard(self.values), False
+
+    def end_first_body(self) -> None:
+        if self._guard is not None:
+            self._guard.excuse_body()
+
+    def end_pass(self) -> None:
+        """Call after each pass of the loop, before any snapshot of the step that follows."""
+        self._memory.end_pass()
+        self._modes.note()
+        self._is_checked = False
+        if time.monotonic() >= self._check_at:
+            self.check()
+
+    def check(self) -> None:
+        """Raises `UsageError` if training has changed anything that a restore would miss."""
+        began = time.thread_time()
+        self._checked_layout(self._flatten()[1])
+        self._check_at = time.monotonic() + _TIME_PER_CHECK_TIME * (time.thread_time() - began)
+
+    def moved(self, address: int, tensor: Any) -> None:
+        """samestep itself has moved a tensor from `address`. No snapshot will show that."""
+        self._memory.moved(address, tensor)
+
+    def check_once(self) -> None:
+        """Like `check`, unless that or a snapshot has been made since the last pass."""
+        if not self._is_checked:
+            self.check()
+
+    def mode_digests(self) -> dict[str, int]:
+        return self._modes.digests()
+
+    def snapshot(self, allocate: Callable[[int], NDArray[np.uint8]]) -> NDArray[np.uint8]:
+        """Fill the buffer from one call of `allocate(nbytes)` with a safetensors file."""
+        tree, flat = self._flatten()
+        record = {
+            "layout": self._checked_layout(flat),
+            "modes": self._modes.changed,
+            "memory": self._memory.describe(views_of(flat.sources)),
+            "containers": _twins(flat.containers),
+        }
+        record = {key: value for key, value in record.items() if value}
+        metadata = {
+            "samestep.version": _VERSIONS[bool(record)],
+            "samestep.tree": json.dumps(tree, separators=(",", ":")),
+            "samestep.declared": json.dumps(self._declared, separators=(",", ":"), sort_keys=True),
+        }
+        if record:
+            metadata["samestep.record"] = json.dumps(record, separators=(",", ":"))
+        repeated = record.get("memory", {}).get("same", {})
+        arrays = {name: array for name, array in flat.arrays.items() if name not in repeated}
+        return safetensors_file.write(arrays, metadata, allocate, copy_all)
+
+    def restore(self, buffer: Any) -> None:
+        """Become the snapshot in `buffer`, in place, and keep no reference to it."""
+        tree, arrays, declared, record = _read(buffer)
+        for name in sorted(declared.keys() | self._declared.keys()):
+            saved, ours = declared.get(name, "absent"), self._declared.get(name, "absent")
+            if saved != ours:
+                raise UsageError(
+                    f"state {name!r} is {ours} in this program, but was {saved} when the job "
+                    "began; give every rank and every restart the same state, or start a new run"
+                )
+        homes = self._memory.live_homes()  # This keeps them from being freed meanwhile.
+        self._load(tree, arrays, record)
+        del homes
+        self._modes.follow(list(parts(self.values)))
+        self._modes.restore(record.get("modes", {}), rebuilt="layout" in record)
+        our_tree, flat = self._flatten()
+        keys = zip(self.values, our_tree[1], tree[1], strict=True)
+        wrong = [str(key) for key, our_node, node in keys if our_node != node]
+        wrong = wrong or _differing(arrays, flat.arrays)
+        if wrong:
+            raise UsageError(
+                f"state {wrong[0]!r} differs from the saved one after a restore; check that its "
+                "dtypes are unchanged and that load_state_dict restores all that state_dict returns"
+            )
+        self._memory.restored(record.get("memory", {}), views_of(flat.sources))
+
+    def _load(self, tree: Node, arrays: Arrays, record: Record) -> None:
+        groups = self._layout.rebuild(record.get("layout", {}), list(parts(self.values)))
+        objects = {id(part.get()): part.get() for part in parts(self.values)}.values()
+        optimizers = list(filter(is_optimizer, objects))
+        memory, sources = record.get("memory", {}), self._flatten()[1].sources
+        saved, tensors = Builder(arrays).arrays_in(tree)
+        targets = self._memory.fill(memory, saved, views_of(sources), tensors)
+        restorer = Restorer(arrays, targets, sources, record.get("containers", {}))
+        with ExitStack() as stack:
+            for optimizer in optimizers:
+                stack.enter_context(optimizer_kept(optimizer, groups.get(optimizer)))
+            restorer.build(tree, self.values)
+        restorer.rebind(self._flatten()[1], self._memory.placed(memory), saved)
+        for optimizer in optimizers if "orders" not in memory else ():
+            lay_out_like_parameters(optimizer)
+        for module in filter(is_module, objects):
+            module.apply(modules.apply_masks)
+
+    def _checked_layout(self, flat: Flattener) -> Record:
+        found: list[Content] = list(parts(self.values))
+        self._modes.follow(found)
+        layout = self._layout.describe(found, flat.code)
+        if self._guard is not None:
+            self._guard.check()
+        self._is_checked = True
+        return layout
+
+    def _flatten(self) -> tuple[Node, Flattener]:
+        flattener = Flattener()
+        try:
+            return flattener.flatten(self.values, ""), flattener
+        except RecursionError:
+            raise UsageError("the state contains itself, so it cannot be saved") from None
+
+
+def decode(buffer: Any) -> dict[Any, Any]:
+    """A snapshot as plain values, with each object's `state_dict()` in the object's place.
+
+    Tensors come back as tensors if torch has been imported, and as arrays otherwise.
+    """
+    tree, arrays, *_ = _read(buffer)
+    values: dict[Any, Any] = Builder(arrays).build(tree)
+    return values
+
+
+def _read(buffer: Any) -> tuple[Node, Arrays, dict[str, str], Record]:
+    arrays, metadata = safetensors_file.read(buffer)
+    if (version := metadata.get("samestep.version")) not in _VERSIONS:
+        raise DataError(
+            f"the snapshot has format version {version}, and this samestep reads versions "
+            f"{' and '.join(_VERSIONS)}; use the samestep that wrote it"
+        )
+    record = json.loads(metadata.get("samestep.record", "{}"))
+    for name, stored in record.get("memory", {}).get("same", {}).items():
+        arrays[name] = arrays[stored]
+    tree, declared = (json.loads(metadata[f"samestep.{key}"]) for key in ("tree", "declared"))
+    return tree, arrays, declared, record
+
+
+def _differing(saved: Arrays, ours: Arrays) -> list[str]:
+    scans = scan_all(list(saved.values())), scan_all([ours[name] for name in saved])
+    return [name for name, left, right in zip(saved, *scans, strict=True) if left != right]
+
+
+def _twins(containers: dict[str, Any]) -> dict[str, str]:
+    """For each later name of a list, dict or set, its first name."""
+    first: dict[int, str] = {}
+    names = {name: first.setdefault(id(value), name) for name, value in containers.items()}
+    return {name: other for name, other in names.items() if other != name}
+
+
+def _outline(value: Any, name: str) -> dict[str, str]:
+    """Describe the top-level keys, and the arrays that no `load_state_dict` would check."""
+    if is_array(value):
+        array = array_of(value, name)
+        return {name: f"{array.dtype}{list(array.shape)}"}
+    outline = {} if name else dict.fromkeys(map(str, value), "a value")
+    if isinstance(value, dict | list | tuple):
+        for key, item in value.items() if isinstance(value, dict) else enumerate(value):
+            outline |= _outline(item, child_name(name, key) or "''")
+    return outline

@@ -1,0 +1,246 @@
+"""A user's value as a JSON tree plus named arrays, and back, with its exact types and bits.
+
+A node is a JSON scalar that stands for itself, or a list that starts with a tag. A dict's order
+is kept, because a loop over it can decide the order of a sum. Nothing here runs stored code: a
+function in an object's `state_dict` is only marked, and a restore keeps the program's own.
+"""
+
+import math
+import struct
+import sys
+from collections import Counter, OrderedDict, defaultdict, deque
+from functools import cache, partial
+from types import BuiltinFunctionType, FunctionType, MethodType
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core.errors import UsageError
+from samestep.state import generators, safetensors_file
+from samestep.state.tensors import as_array, is_module, is_sparse, is_tensor, tensor_copy
+
+Node = Any
+
+MAPPINGS: dict[str, Any] = {t.__name__: t for t in (dict, OrderedDict, Counter, defaultdict)}
+SEQUENCES = {kind.__name__: kind for kind in (list, tuple, deque)}
+_SETS = {kind.__name__: kind for kind in (set, frozenset)}
+_FACTORIES = {kind.__name__: kind for kind in (int, float, list, dict, set)}
+CONTAINERS = frozenset([*MAPPINGS.values(), *SEQUENCES.values()])
+FUNCTIONS = (FunctionType, BuiltinFunctionType, MethodType, partial)
+_NO_FUNCTION = object()
+
+
+def is_array(value: object) -> bool:
+    return type(value) in (np.ndarray, np.memmap) or (is_tensor(value) and not is_sparse(value))
+
+
+def is_stateful(value: object) -> bool:
+    return hasattr(value, "state_dict") and hasattr(value, "load_state_dict")
+
+
+def class_name(kind: type) -> str:
+    return f"{kind.__module__}.{kind.__qualname__}"
+
+
+def child_name(name: str, key: object) -> str:
+    return f"{name}.{key}" if name else str(key)
+
+
+def array_of(value: Any, name: str) -> NDArray[Any]:
+    """View an array or a tensor of the state as an array."""
+    if is_tensor(value):
+        try:
+            return as_array(value)
+        except UsageError as error:
+            raise UsageError(f"state {name!r}: {error}") from error
+    if value.dtype.kind in "OTV" and value.dtype not in safetensors_file.DTYPE_NAMES:
+        raise UsageError(f"state {name!r}: arrays of dtype {value.dtype} cannot be saved")
+    return np.asarray(value)
+
+
+def raw_bytes(array: NDArray[Any]) -> NDArray[np.uint8]:
+    return np.ascontiguousarray(array).reshape(-1).view(np.uint8)
+
+
+class Flattener:
+    """Turns values into nodes, and collects views of their arrays under readable names."""
+
+    def __init__(self) -> None:
+        self.arrays: dict[str, NDArray[Any]] = {}
+        # The program's own values, by name.
+        self.sources: dict[str, Any] = {}  # The array or tensor that each of `arrays` views.
+        self.code: dict[str, Any] = {}  # Objects and functions, which a restore cannot make.
+        self.containers: dict[str, Any] = {}  # Those that can change, and are in no object.
+        self.owners: dict[str, str] = {}  # The innermost object of each array that is in one.
+        self._objects: list[str] = []
+
+    def flatten(self, value: Any, name: str) -> Node:
+        kind = type(value)
+        if value is None or kind in (bool, str):
+            return value
+        if kind is int:
+            return value if value.bit_length() < 64 else ["int", hex(value)]
+        if kind is float:
+            return value if math.isfinite(value) else ["float", struct.pack("<d", value).hex()]
+        if is_array(value):
+            tag = "tensor" if is_tensor(value) else "array"
+            node = [tag, *self._store(array_of(value, name), name)]
+            self.sources[node[1]] = value
+            if self._objects:
+                self.owners[node[1]] = self._objects[-1]
+            return node
+        if isinstance(value, np.generic):
+            array = array_of(np.asarray(value), name)
+            return ["scalar", _dtype_name(array.dtype), array.tobytes().hex()]
+        if kind is complex:
+            return ["complex", struct.pack("<dd", value.real, value.imag).hex()]
+        if kind in (bytes, bytearray):
+            return [kind.__name__, *self._store(np.frombuffer(value, np.uint8), name)]
+        if is_stateful(value):
+            self.code.setdefault(name, value)
+            self._objects.append(name)
+            inner = self.flatten(value.state_dict(), name)
+            self._objects.pop()
+            return ["object", inner, _frozen_parameters(value)]
+        if kind in FUNCTIONS and self._objects:
+            self.code.setdefault(name, value)
+            return ["function"]
+        if is_sparse(value):
+            parts = {"indices": value._indices(), "values": value._values()}
+            stored = [self._store(array_of(x, name), f"{name}.{key}") for key, x in parts.items()]
+            return ["sparse", stored, list(value.shape), value.is_coalesced()]
+        if (generator := generators.kind_of(value)) is not None:
+            return ["generator", generator, self.flatten(generators.get_state(value), name)]
+        return self._flatten_container(value, name)
+
+    def _flatten_container(self, value: Any, name: str) -> Node:
+        kind = type(value)
+        if not self._objects and hasattr(kind, "clear"):
+            self.containers[name] = value
+        if kind in SEQUENCES.values():
+            items = [self.flatten(item, child_name(name, i)) for i, item in enumerate(value)]
+            return [kind.__name__, items, *([value.maxlen] if kind is deque else [])]
+        if kind in _SETS.values():
+            return [kind.__name__, [self.flatten(item, name) for item in sorted(value, key=repr)]]
+        if kind in MAPPINGS.values():
+            items = [
+                [self.flatten(key, name), self.flatten(item, child_name(name, key))]
+                for key, item in value.items()
+            ]
+            if kind is not defaultdict:
+                return [kind.__name__, items]
+            if value.default_factory in _FACTORIES.values():
+                return [kind.__name__, items, value.default_factory.__name__]
+        raise UsageError(
+            f"state {name!r} is a {class_name(kind)}, which cannot be saved; "
+            "use arrays, tensors, plain values, or an object with state_dict and load_state_dict"
+        )
+
+    def _store(self, array: NDArray[Any], name: str) -> list[Any]:
+        unique, count = name, len(self.arrays)
+        while unique in self.arrays or unique == safetensors_file.METADATA:
+            unique, count = f"{name}#{count}", count + 1
+        native = array.dtype in safetensors_file.DTYPE_NAMES
+        self.arrays[unique] = array if native else raw_bytes(array)
+        return [unique, _dtype_name(array.dtype), list(array.shape)]
+
+
+class Builder:
+    """Turns nodes into new values, which share no memory with the arrays it was given."""
+
+    def __init__(self, arrays: dict[str, NDArray[Any]]) -> None:
+        self._arrays = arrays
+
+    def build(self, node: Node, current: Any = None, name: str = "") -> Any:
+        """`current` is the value that this one replaces, for a subclass to reuse."""
+        match node:
+            case ["array" | "tensor" as tag, stored, dtype, shape]:
+                return self.build_array(stored, self.view(stored, dtype, shape), tag == "tensor")
+            case ["sparse", stored, shape, coalesced]:
+                return _sparse([self.view(*each) for each in stored], shape, coalesced, current)
+            case ["generator", kind, inner]:
+                return generators.with_state(kind, Builder(self._arrays).build(inner), current)
+            case ["function"]:
+                return current if callable(current) else _NO_FUNCTION
+            case ["object", inner, frozen]:
+                return self.build_object(inner, frozen, current, name)
+            case ["int", digits]:
+                return int(digits, 16)
+            case ["float", bits]:
+                return struct.unpack("<d", bytes.fromhex(bits))[0]
+            case ["complex", bits]:
+                return complex(*struct.unpack("<dd", bytes.fromhex(bits)))
+            case ["scalar", dtype, bits]:
+                return np.frombuffer(bytes.fromhex(bits), dtype)[0]
+            case ["bytes", stored, *_]:
+                return self._arrays[stored].tobytes()
+            case ["bytearray", stored, *_]:
+                return bytearray(self._arrays[stored].data)
+            case [tag, items, *option]:
+                return self.build_container(tag, items, option, current, name)
+        return node
+
+    def arrays_in(self, node: Node) -> tuple[dict[str, NDArray[Any]], set[str]]:
+        """Views of the node's arrays and tensors by name, and the names of the tensors."""
+        found, tensors, todo = {}, set(), [node]
+        while todo:
+            match todo.pop():
+                case ["array" | "tensor" as tag, str(stored), str(dtype), list(shape)]:
+                    found[stored] = self.view(stored, dtype, shape)
+                    tensors |= {stored} if tag == "tensor" else set()
+                case list(items):
+                    todo += reversed(items)
+        return found, tensors
+
+    def view(self, stored: str, dtype: str, shape: list[int]) -> NDArray[Any]:
+        source = self._arrays[stored]
+        return source if source.dtype == np.dtype(dtype) else source.view(dtype).reshape(shape)
+
+    def build_array(self, stored: str, source: NDArray[Any], tensor: bool) -> Any:
+        return tensor_copy(source) if tensor and "torch" in sys.modules else source.copy()
+
+    def build_object(self, node: Node, frozen: list[str], current: Any, name: str) -> Any:
+        return self.build(node, None, name)
+
+    def build_container(
+        self, tag: str, items: list[Node], option: list[Any], current: Any, name: str
+    ) -> Any:
+        if tag in _SETS:
+            return _SETS[tag](map(self.build, items))
+        if tag in SEQUENCES:
+            old = dict(enumerate(current)) if type(current) in SEQUENCES.values() else {}
+            built = [self.build(x, old.get(i), child_name(name, i)) for i, x in enumerate(items)]
+            return SEQUENCES[tag]([None if x is _NO_FUNCTION else x for x in built], *option)
+        old = current if isinstance(current, dict) else {}
+        mapping = MAPPINGS[tag](*(_FACTORIES[factory] for factory in option))
+        for key_node, item in items:
+            key = self.build(key_node)
+            value = self.build(item, old.get(key), child_name(name, key))
+            if value is not _NO_FUNCTION:  # Then an object that loads this keeps its own.
+                mapping[key] = value
+        return mapping
+
+
+def _sparse(parts: list[NDArray[Any]], shape: list[int], coalesced: bool, current: Any) -> Any:
+    if (torch := sys.modules.get("torch")) is None:
+        return {"indices": parts[0].copy(), "values": parts[1].copy(), "shape": shape}
+    indices, values = map(tensor_copy, parts)
+    built = torch.sparse_coo_tensor(
+        indices, values, shape, is_coalesced=coalesced, check_invariants=True
+    )
+    if is_sparse(current) and (current.shape, current.dtype) == (built.shape, built.dtype):
+        with torch.no_grad():
+            return current.copy_(built)
+    return built
+
+
+def _frozen_parameters(value: Any) -> list[str]:
+    """Training can freeze and thaw parameters, and a module's state_dict does not say which."""
+    parameters = value.named_parameters() if is_module(value) else ()
+    return [name for name, parameter in parameters if not parameter.requires_grad]
+
+
+@cache
+def _dtype_name(dtype: np.dtype[Any]) -> str:
+    return dtype.name if dtype in safetensors_file.DTYPE_NAMES else dtype.str

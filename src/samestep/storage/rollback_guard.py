@@ -1,0 +1,88 @@
+"""The mark: a note in the machine's memory of how far a voter's disk had come (rule 7).
+
+No process can tell that its disk is an old copy, but memory is never rolled back. So a
+coordinator whose disk is not behind its mark may vote at once after a restart. A lost mark costs
+only that shortcut, while a stale one could lose a commit: when in doubt, a mark is deleted.
+"""
+
+import fcntl
+import os
+import struct
+from contextlib import suppress
+from pathlib import Path
+from urllib.parse import quote
+
+from samestep.core.errors import DataError
+from samestep.protocol.consensus import Position
+
+_VERSION = 1
+# Version, database id, promise and position: one small write, which no kill can tear.
+# The path of the ledger's folder follows it.
+_NOTE = struct.Struct("<Q16sQQQ")
+
+
+def _folder() -> Path:
+    folder = Path(f"/dev/shm/samestep-marks-{os.getuid()}")
+    folder.mkdir(mode=0o700, exist_ok=True)
+    if folder.lstat().st_uid != os.getuid():
+        raise DataError(f"{folder} belongs to another user; remove it and start again")
+    return folder
+
+
+def mark_path(address: str) -> Path:
+    # An address names a coordinator only within one network namespace.
+    namespace = os.stat("/proc/self/ns/net").st_ino
+    return _folder() / f"{quote(address, safe=':')}@{namespace}"
+
+
+def remove_mark(address: str) -> None:
+    """Forget an address, as a reboot would. Its next start is as a non-voter."""
+    mark_path(address).unlink(missing_ok=True)
+
+
+class RollbackGuard:
+    def __init__(
+        self, address: str, folder: Path, database_id: bytes, promised: int, position: Position
+    ) -> None:
+        """Compare the mark with what the disk holds, and set `vouches`."""
+        self._database_id = database_id
+        self._ledger_folder = os.fsencode(folder.resolve())
+        path = mark_path(address)
+        self.vouches = False
+        with suppress(FileNotFoundError, struct.error):
+            version, marked_id, marked_promise, *marked = _NOTE.unpack_from(path.read_bytes())
+            self.vouches = (
+                (version, marked_id) == (_VERSION, database_id)
+                and promised >= marked_promise
+                and position >= Position(*marked)
+            )
+        if not self.vouches:
+            path.unlink(missing_ok=True)
+        self._file = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+        fcntl.flock(self._file, fcntl.LOCK_SH)  # Keeps other coordinators' sweeps away.
+        os.ftruncate(self._file, _NOTE.size)
+        os.pwrite(self._file, self._ledger_folder, _NOTE.size)
+        self._sweep(path)
+
+    def write(self, promised: int, position: Position) -> None:
+        os.pwrite(self._file, _NOTE.pack(_VERSION, self._database_id, promised, *position), 0)
+
+    def close(self) -> None:
+        os.close(self._file)
+
+    def _sweep(self, own: Path) -> None:
+        """Delete this ledger's marks under other addresses, and those of deleted folders.
+
+        The former would go stale from now on. Without the latter, marks would pile up.
+        """
+        for path in own.parent.iterdir():
+            with suppress(OSError), path.open("rb") as file:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                content = file.read()
+                folder = content[_NOTE.size :]
+                if (
+                    self._database_id in content[: _NOTE.size]
+                    or folder == self._ledger_folder
+                    or (folder and not os.path.exists(folder))
+                ):
+                    path.unlink()

@@ -1,0 +1,93 @@
+"""Sending arrays between two processes on one machine. Large ones are lent, not copied.
+
+The sender keeps a lent array alive, and so out of its pool, until the receiver has let go of every
+view of it. Each region's descriptor is sent once, and stays mapped until the sender frees it.
+"""
+
+import weakref
+from collections import deque
+from functools import partial
+from itertools import count
+from typing import Generic, TypeVar
+
+import msgspec
+import numpy as np
+
+from samestep.transport.memory import Bytes, Lease, Region, region_of
+
+Message = TypeVar("Message")
+
+
+class Envelope(msgspec.Struct, Generic[Message], array_like=True, omit_defaults=True, gc=False):
+    message: Message
+    data: bytes | tuple[int, int, int] | None = None  # Or a loan's ticket, region and size.
+    returned: tuple[int, ...] = ()  # Tickets.
+    freed: tuple[int, ...] = ()  # Regions.
+
+
+class ArrayLender:
+    """One end. With `private`, what it receives is read-only, and no write reaches the sender."""
+
+    def __init__(self, *, private: bool) -> None:
+        self._private = private
+        self._tickets = count()
+        self._lent: dict[int, Bytes] = {}
+        self._introduced: weakref.WeakKeyDictionary[Region, Lease] = weakref.WeakKeyDictionary()
+        self._borrowed: dict[int, Region] = {}
+        self._returned: deque[int] = deque()  # These three are filled from any thread.
+        self._used: deque[Region] = deque()
+        self._freed: deque[int] = deque()
+
+    def wrap(self, message: Message, data: Bytes | None) -> tuple[Envelope[Message], Region | None]:
+        """The envelope, and the region whose descriptor must go with it."""
+        envelope = Envelope(message, None, _drain(self._returned), _drain(self._freed))
+        if data is None:
+            return envelope, None
+        region = region_of(data)
+        if region is None:
+            envelope.data = data.tobytes()
+            return envelope, None
+        ticket, region_id, freed = next(self._tickets), region.id, self._freed
+        self._lent[ticket] = data
+        envelope.data = ticket, region_id, len(data)
+        if region in self._introduced:
+            return envelope, None
+        self._introduced[region] = Lease(lambda: freed.append(region_id))
+        return envelope, region
+
+    def unwrap(self, envelope: Envelope[Message], descriptors: deque[int]) -> Bytes | None:
+        for ticket in envelope.returned:
+            del self._lent[ticket]
+        for region_id in envelope.freed:
+            del self._borrowed[region_id]
+        if not isinstance(envelope.data, tuple):
+            return None if envelope.data is None else np.frombuffer(envelope.data, np.uint8)
+        ticket, region_id, size = envelope.data
+        region = self._borrowed.get(region_id)
+        if region is None:
+            if not descriptors:
+                raise MemoryError("this process has too many open files to map shared memory")
+            region = Region(descriptors.popleft(), private=self._private)
+            self._borrowed[region_id] = region
+        self.tidy()
+        lease = Lease(partial(self._give_back, ticket, region))
+        return region.lend(size, lease, writable=not self._private)
+
+    def close(self) -> None:
+        """The other end is gone, and so will give nothing back. Borrowed arrays stay usable."""
+        self._lent.clear()
+        self._borrowed.clear()
+
+    def tidy(self) -> None:
+        """Undoes writes to what was given back. It takes time, so call it when there is some."""
+        while self._used:
+            self._used.popleft().forget_writes()
+
+    def _give_back(self, ticket: int, region: Region) -> None:
+        if self._private:
+            self._used.append(region)
+        self._returned.append(ticket)
+
+
+def _drain(queue: deque[int]) -> tuple[int, ...]:
+    return tuple([queue.popleft() for _ in range(len(queue))]) if queue else ()

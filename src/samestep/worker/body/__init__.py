@@ -1,0 +1,1 @@
+"""One run of a step's body: its slots, and its contributions on their way to the agent."""

@@ -1,0 +1,105 @@
+"""Copying one worker's small contributions into packs, and taking their results out.
+
+Keys go in as they come. A pack ends when it is full, when another slot contributes, or when the
+rank is about to wait. So ranks that run the same code make the same packs with no talk, and a
+blocked rank holds back no key.
+"""
+
+from collections import deque
+from typing import Any
+from weakref import WeakValueDictionary
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core.reduce import arithmetic, packing
+from samestep.core.reduce.packing import Field, Kind, Pack, Series
+from samestep.core.reduce.spec import Name
+from samestep.transport.memory import Bytes, Pool
+
+_PACK_BYTES = 4 << 20  # Then a pack is being summed while the next is filled.
+_OWN_COPY_BYTES = 16 << 10  # Such results are often kept, and cheap to copy.
+_MAX_REMEMBERED = 1024
+
+# By its first key, the bytes that each pack came to last time. A wrong guess only costs a copy.
+_sizes: dict[str, int] = {}
+# By step and name, the packs' results that the program still refers to.
+_in_use: WeakValueDictionary[tuple[int, Name], Bytes] = WeakValueDictionary()
+
+
+class _Open:
+    def __init__(self, data: Bytes, dtype: np.dtype[Any]) -> None:
+        self.fields: list[Field] = []
+        self.data, self.values, self.used = data, data.view(dtype), 0
+
+    def move_to(self, data: Bytes) -> None:
+        values = data.view(self.values.dtype)
+        values[: self.used] = self.values[: self.used]
+        self.data, self.values = data, values
+
+
+class Packer:
+    def __init__(self, pool: Pool) -> None:
+        self.ended: deque[tuple[int, Pack, Bytes]] = deque()  # With their slots, to be sent.
+        self._pool = pool
+        self._slot = -1
+        self._open: dict[Kind, _Open] = {}
+        self._last: dict[tuple[int, Series], Pack] = {}  # By slot too.
+
+    def add(self, slot: int, kind: Kind, field: Field, array: NDArray[Any]) -> None:
+        if slot != self._slot:
+            self.end_all()
+            self._slot = slot
+        pack, length = self._open.get(kind), packing.padded(array.size)
+        if pack is None or pack.used + length > len(pack.values):
+            pack = self._with_room(kind, field[0], length, array.dtype)
+        arithmetic.copy(pack.values[pack.used : pack.used + array.size], array.ravel())
+        pack.fields.append(field)
+        pack.used += length
+
+    def end_all(self) -> None:
+        for kind in sorted(self._open):
+            self._end(kind)
+
+    def _with_room(self, kind: Kind, key: str, length: int, dtype: np.dtype[Any]) -> _Open:
+        """Where packs end must not depend on `_sizes`, which a new worker lacks."""
+        if pack := self._open.get(kind):
+            if (pack.used + length) * dtype.itemsize <= _PACK_BYTES:
+                pack.move_to(self._pool.allocate(_PACK_BYTES))
+                return pack
+            self._end(kind)
+        size = max(_sizes.get(key, 0), length * dtype.itemsize)
+        pack = self._open[kind] = _Open(self._pool.allocate(size), dtype)
+        return pack
+
+    def _end(self, kind: Kind) -> None:
+        ended, slot = self._open.pop(kind), self._slot
+        pack = packing.following(self._last.get((slot, kind[0])), kind, tuple(ended.fields))
+        self._last[slot, pack.series] = pack
+        if len(_sizes) == _MAX_REMEMBERED:
+            _sizes.clear()
+        size = _sizes[ended.fields[0][0]] = ended.used * ended.values.itemsize
+        if size < len(ended.data):
+            ended.move_to(self._pool.allocate(size))
+        self.ended.append((slot, pack, ended.data))
+
+
+def unpack(pack: Pack, data: Bytes, step: int) -> dict[Name, tuple[NDArray[Any], bool]]:
+    """Each key's result, and whether it is to be a tensor.
+
+    A view keeps its whole pack. So once the program is seen to keep one, it gets copies, and at
+    most two steps' packs are ever kept for the sake of a small part.
+    """
+    least_shared = _OWN_COPY_BYTES
+    if len(pack.places) > 1 and len(data) > least_shared:
+        if any(older < step - 1 for older, _ in _in_use):
+            least_shared = max(len(data) // 2, least_shared)
+        else:
+            _in_use[step, pack.spec.name] = data
+    values, found = data.view(pack.spec.result_dtype), {}
+    for name, (spec, start, stop) in pack.places.items():
+        piece = values[start:stop]
+        if piece.nbytes < least_shared:
+            piece = np.frombuffer(piece.tobytes(), piece.dtype)
+        found[name] = piece.reshape(spec.shape), spec.tensor
+    return found

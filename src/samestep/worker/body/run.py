@@ -1,0 +1,306 @@
+"""One run of the body on one rank: what it sends, and the results that it has been given.
+
+The body may call from several threads, and they take turns: copies and sums release the GIL.
+"""
+
+import math
+import sys
+import threading
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core.entries import digest_of
+from samestep.core.errors import UsageError
+from samestep.core.messages.agents import Findings
+from samestep.core.messages.workers import (
+    Committed,
+    Contribution,
+    Done,
+    Go,
+    Result,
+    SlotClaim,
+    Slots,
+    Waiting,
+)
+from samestep.core.reduce import packing
+from samestep.core.reduce.arithmetic import DTYPES
+from samestep.core.reduce.packing import SMALL_BYTES, Series
+from samestep.core.reduce.spec import Name, Op, Spec, label
+from samestep.core.reduce.tree import Span
+from samestep.state.digest import array_digest
+from samestep.state.tensors import as_array, is_tensor, tensor_copy
+from samestep.transport import memory
+from samestep.transport.memory import Bytes
+from samestep.worker.body.holding import Holding
+from samestep.worker.body.packer import unpack
+from samestep.worker.body.rows import Rows
+from samestep.worker.body.sorter import Sorter
+from samestep.worker.body.subtrees import PartialSum, Subtrees
+from samestep.worker.session import Abandoned, Session
+
+MAX_BYTES = 64 << 30
+MAX_KEY_LENGTH = 1000
+MAX_KEYS = 100_000  # In a step. The leader must merge them all between two heartbeats.
+_POOLED_BYTES = 64 << 10  # A smaller buffer is a plain array.
+_DTYPE_NAMES = {dtype: name for name, dtype in DTYPES.items()}
+
+
+class _Sum(NamedTuple):
+    spec: Spec
+    parts: Subtrees | Rows
+
+
+def dtype_name(name: Name, array: NDArray[Any]) -> str:
+    dtype = _DTYPE_NAMES.get(array.dtype)
+    if dtype is None:
+        raise UsageError(
+            f"key {label(name)!r} has dtype {array.dtype}; use one of {', '.join(DTYPES)}"
+        )
+    return dtype
+
+
+class BodyRun:
+    def __init__(self, session: Session, go: Go) -> None:
+        self.assignment = go.assignment
+        self.held = Holding(go)
+        self.open = True
+        self.read_s = 0.0
+        self.work: dict[str, int] | None = None  # If set, it gathers a digest of each key.
+        self._session, self._number = session, go.run
+        self._turn = threading.RLock()
+        self._abandoned = self._more_results = False
+        self._sorter = Sorter(go.assignment.step, session.pool)
+        self._first_packs: dict[tuple[Series, int], Spec] = {}  # By number too.
+        self._differ_from: dict[Series, int] = {}  # The first pack on which its own slots differ.
+        self._sums: dict[Name, list[_Sum]] = {}  # Several, if its own slots disagree.
+        self._unmatched: set[Name] = set()  # Sums of packed keys, since the last wait.
+        self._given: defaultdict[Name, set[int]] = defaultdict(set)  # The slots, by key.
+        self._buffers: dict[tuple[int, int], Bytes] = {}  # By address and size.
+        self._results: dict[Name, tuple[NDArray[Any], bool]] = {}  # And if it is a tensor.
+        packing.enter_step(go.assignment.step)
+
+    def has_slot(self, index: int) -> bool:
+        """Whether the rank gets as many slots as that. With `balance`, it asks for more."""
+        while index >= len(self.held.slots) and not self.held.complete:
+            self._claim(settle=False)
+        return index < len(self.held.slots)
+
+    def all_slots(self) -> Sequence[int]:
+        """With `balance`, the rank settles for its own share."""
+        if not self.held.complete:
+            self._claim(settle=True)
+        return self.held.slots
+
+    def buffer(self, shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[Any]:
+        with self._turn:
+            size = math.prod(shape) * dtype.itemsize
+            if size > MAX_BYTES or (shape and min(shape) < 0):
+                raise UsageError(
+                    f"a buffer holds 0 to {MAX_BYTES} bytes, so shape {shape} is refused"
+                )
+            if size < _POOLED_BYTES:
+                return np.empty(shape, dtype)
+            if size < SMALL_BYTES:  # It will be copied, so the next of about its size can reuse it.
+                raw = self._session.pool.allocate(1 << (size - 1).bit_length())[:size]
+            else:
+                raw = self._session.pool.allocate(size)
+                self._buffers[raw.ctypes.data, size] = raw
+            return raw.view(dtype).reshape(shape)
+
+    def contribute(
+        self,
+        slot: int,
+        name: Name,
+        value: Any,
+        op: Op,
+        members: tuple[tuple[int, int], ...],
+        leaves: range,
+    ) -> None:
+        """Takes the value of one of `leaves`, which count the group's slots from 0."""
+        with self._turn:
+            self._check_open()
+            given = self._given[name]
+            if len(self._given) > MAX_KEYS:
+                raise UsageError(
+                    f"a step may have at most {MAX_KEYS:,} keys; join small ones into arrays"
+                )
+            if slot in given:
+                raise UsageError(f"slot {slot} contributed key {label(name)!r} twice in one step")
+            array = as_array(value)
+            dtype, size = dtype_name(name, array), array.nbytes
+            if size * (len(leaves) if op == "gather" else 1) > MAX_BYTES:
+                raise UsageError(f"key {label(name)!r} is over the limit of {MAX_BYTES} bytes")
+            given.add(slot)
+            self._hash(slot, name, array)
+            tensor = array is not value and is_tensor(value)
+            if packing.is_small(op, size):
+                series, field = (name[0], members, len(leaves)), (name[1], array.shape, tensor)
+                self._sorter.add(slot, (series, op, dtype), field, array)
+                if self._sorter.ended:
+                    self._send_packs()
+                    self._session.flush()
+                return
+            spec = Spec(*name, op, dtype, array.shape, tensor, members, leaves.start, len(leaves))
+            spec, parts = self._sum(spec)
+            parts.add(spec.members_below(slot) - leaves.start, array, self._frozen(array))
+            self._session.flush()  # Others may be waiting for it.
+
+    def draft(self, slot: int, key: str, length: int) -> PartialSum | None:
+        """Begins a slot's float32 vector for a sum over all slots, which `finish_draft` ends.
+
+        None if the vector must be given whole to `contribute`: to be hashed or packed, or because
+        the program has turned on flush-to-zero, which must not reach a sum.
+        """
+        with self._turn:
+            self._check_open()
+            flushes = not sys.float_info.min / 2
+            if self.work is not None or flushes or not SMALL_BYTES <= 4 * length <= MAX_BYTES:
+                return None
+            self._given["", key].add(slot)
+            spec = Spec("", key, "sum", "float32", (length,), False, (), 0, self.assignment.slots)
+            parts = self._sum(spec).parts
+            assert isinstance(parts, Subtrees)
+            return parts.draft(slot)
+
+    def finish_draft(self, draft: PartialSum) -> None:
+        with self._turn:
+            self._check_open()
+            draft.finish()
+            self._session.flush()
+
+    def wait_for(self, name: Name) -> None:
+        with self._turn:
+            self._check_open()
+            while self._more_results and name not in self._results:
+                self._receive()
+            if name not in self._results:
+                self._sorter.end_all()
+                self._send_packs()
+                self._give_up([name, *self._unmatched])
+                self._session.queue(Waiting(self._number, name))
+            while name not in self._results:
+                self._receive()
+
+    def result(self, name: Name) -> Any:
+        array, tensor = self._results[name]
+        return tensor_copy(array) if tensor else array[()] if not array.shape else array
+
+    def finish(self, findings: Findings, busy_s: float) -> None:
+        """Says that the body has returned, and waits for the commit."""
+        with self._turn:
+            self._check_open()
+            self.open = False
+            self._sorter.end_all()
+            self._send_packs()
+            self._give_up(self._sums)
+            self._sums.clear()
+            self._buffers.clear()
+            read_us, compute_us = round(self.read_s * 1e6), round((busy_s - self.read_s) * 1e6)
+            self._session.queue(Done(self._number, findings, read_us, compute_us))
+            while not isinstance(self._receive(), Committed):
+                pass
+
+    def release(self) -> None:
+        """The program may keep a step, but that must not keep its memory."""
+        self.open = False
+        self._sums, self._buffers, self._results = {}, {}, {}
+        self._sorter = Sorter(self.assignment.step, self._session.pool)
+
+    def _claim(self, *, settle: bool) -> None:
+        with self._turn:
+            if self.held.complete:
+                return  # Another thread has had the last answer meanwhile.
+            self._check_open()
+            self._session.queue(SlotClaim(self._number, settle))
+            while not (isinstance(more := self._receive(), Slots) and more.run == self._number):
+                pass
+            self.held.add(more)
+            for variants in self._sums.values():
+                for spec, parts in variants:
+                    parts.expect(spec.leaves_of(more.spans))
+
+    def _hash(self, slot: int, name: Name, array: NDArray[Any]) -> None:
+        if self.work is not None:  # A sum, so that the order of the calls does not matter.
+            key, digest = label(name), digest_of((slot, array_digest(array)))
+            self.work[key] = (self.work.get(key, 0) + digest) % 2**64
+
+    def _send_packs(self) -> None:
+        while self._sorter.ended:
+            slot, pack, data = self._sorter.ended.popleft()
+            leaf = pack.spec.members_below(slot)
+            if pack.number >= self._differ_from.get(pack.series, math.inf):
+                values = data.view(DTYPES[pack.spec.dtype])  # Key by key, its slots can be added.
+                for spec, start, stop in pack.places.values():
+                    self._sum(spec).parts.add(leaf, values[start:stop], None)
+                self._unmatched.update(pack.places)
+                continue
+            self._unmatched.add(pack.spec.name)
+            parts = self._sum(pack.spec, pack.listing).parts
+            assert isinstance(parts, Subtrees)
+            parts.take(leaf, data)
+            if self._first_packs.setdefault((pack.series, pack.number), pack.spec) != pack.spec:
+                self._differ_from[pack.series] = pack.number
+                self._give_up([*self._unmatched])  # So the agent sees both, and does likewise.
+
+    def _sum(self, spec: Spec, listing: bytes = b"") -> _Sum:
+        variants = self._sums.setdefault(spec.name, [])
+        for known in variants:  # Hashing a spec would take a pass over its group's members.
+            if known.spec == spec:
+                return known
+        session, number = self._session, self._number
+
+        def send(span: Span, data: Bytes) -> None:
+            session.queue(Contribution(number, spec, span, listing), data)
+
+        joiner = Rows if spec.copies and spec.leaf_bytes < SMALL_BYTES else Subtrees
+        variants.append(
+            _Sum(spec, joiner(spec, spec.leaves_of(self.held.spans), session.pool, send))
+        )
+        return variants[-1]
+
+    def _give_up(self, names: Iterable[Name]) -> None:
+        for name in names:
+            for _, parts in self._sums.get(name, ()):
+                parts.give_up()
+        self._unmatched.clear()
+
+    def _frozen(self, array: NDArray[Any]) -> Bytes | None:
+        if not self._buffers or not array.flags.c_contiguous:
+            return None
+        raw = self._buffers.pop((array.ctypes.data, array.nbytes), None)
+        return None if raw is None else memory.sealed(raw)
+
+    def _receive(self) -> object:
+        try:
+            message, data = self._session.receive_in_run()
+        except Abandoned:
+            self._abandoned = True
+            raise
+        if isinstance(message, Result) and data is not None:
+            self._more_results = message.more
+            self._unpack(message, data)
+        return message
+
+    def _unpack(self, result: Result, data: Bytes) -> None:
+        """At once, since the rank is waiting anyway."""
+        spec = result.spec
+        if spec.packed:
+            self._results |= unpack(packing.described(result.listing), data, self.assignment.step)
+            return
+        array = data.view(spec.result_dtype).reshape(spec.result_shape)
+        self._results[spec.name] = array, spec.tensor
+        if packing.is_small(spec.op, spec.leaf_bytes):  # So its pack was taken apart.
+            self._sorter.sort_from_next_step()
+
+    def _check_open(self) -> None:
+        if self._abandoned:  # The program swallowed it.
+            raise Abandoned
+        if not self.open:
+            raise UsageError(
+                f"step {self.assignment.step} is over. Contribute and read results inside the "
+                "body, and return what the loop needs"
+            )

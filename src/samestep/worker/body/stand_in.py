@@ -1,0 +1,56 @@
+"""A second run of the body, with another rank's slots, whose contributions are only hashed.
+
+It is how a restored worker and its witness compute the same work. See `protocol.proofs`.
+"""
+
+from typing import Any
+
+from msgspec.structs import replace
+
+from samestep.core.messages.workers import Go, Slots
+from samestep.core.reduce.spec import Name, Op
+from samestep.state.tensors import as_array
+from samestep.worker.body.run import BodyRun
+from samestep.worker.session import Session
+
+
+class OutOfReach(BaseException):
+    """Ends the run at the result of a group that this worker is not in."""
+
+
+class StandIn(BodyRun):
+    """It reads the results of `real`, this worker's own run of the same step.
+
+    With `balance`, no rank's slots are fixed, so it computes slot 0.
+    """
+
+    def __init__(self, session: Session, real: BodyRun, rank: int) -> None:
+        first = None if real.assignment.shared is None else Slots(0, ((0, 1),), last=True)
+        super().__init__(session, Go(0, replace(real.assignment, rank=rank), first=first))
+        self.work: dict[str, int] = {}
+        self._real = real
+        self._reachable = {""}  # The names of groups.
+
+    def contribute(
+        self,
+        slot: int,
+        name: Name,
+        value: Any,
+        op: Op,
+        members: tuple[tuple[int, int], ...],
+        leaves: range,
+    ) -> None:
+        with self._turn:
+            own, array = self._real.held.spans, as_array(value)
+            if any(max(a[0], b[0]) < min(a[1], b[1]) for a in own for b in members):
+                self._reachable.add(name[0])
+            self._hash(slot, name, array)
+            self._buffers.pop((array.ctypes.data, array.nbytes), None)
+
+    def wait_for(self, name: Name) -> None:
+        if name[0] not in self._reachable:
+            raise OutOfReach
+        self._real.wait_for(name)
+
+    def result(self, name: Name) -> Any:
+        return self._real.result(name)

@@ -1,0 +1,127 @@
+"""Adding up one worker's contributions to one reduction, as far as the sum tree allows.
+
+Two subtrees are added as soon as both are there. So slots that come in order need memory for the
+logarithm of their number. The program's own arrays are only ever read.
+"""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core.reduce import arithmetic, tree
+from samestep.core.reduce._scale import scale
+from samestep.core.reduce.spec import Spec
+from samestep.core.reduce.tree import Span, Spans
+from samestep.transport.memory import Bytes, Pool
+
+_ADD_TWO = bytes([0, 1])
+
+
+class _Node(NamedTuple):
+    span: Span
+    values: NDArray[Any]
+    memory: Bytes | None  # None while the values are the program's, which it may yet change.
+    scratch: bool  # Whether it may be overwritten.
+
+
+class PartialSum:
+    """A float32 leaf that is written in pieces, straight into the subtree that it completes."""
+
+    def __init__(self, node: _Node, addends: list[NDArray[Any]], add: Callable[[_Node], None]):
+        self._node, self._addends, self._add = node, addends, add
+
+    def write(self, start: int, values: NDArray[np.float32], factor: float) -> None:
+        """The leaf's elements from `start` on are `values * factor`. Write each element once."""
+        part = slice(start, start + len(values))
+        scale(self._node.values[part], values, factor, tuple(x[part] for x in self._addends))
+
+    def finish(self) -> None:
+        self._add(self._node)
+
+
+class Subtrees:
+    """`send(span, data)` gets each subtree that this worker cannot add to any further."""
+
+    def __init__(
+        self, spec: Spec, own: Spans, pool: Pool, send: Callable[[Span, Bytes], None]
+    ) -> None:
+        self._spec, self._pool, self._send = spec, pool, send
+        self._dtype = arithmetic.DTYPES[spec.dtype]
+        self._final = set(tree.cover_all(own, spec.leaves))
+        self._waiting: list[_Node] = []
+
+    def expect(self, more: Spans) -> None:
+        """The worker has been given these leaves too."""
+        self._final.update(tree.cover_all(more, self._spec.leaves))
+
+    def add(self, leaf: int, array: NDArray[Any], frozen: Bytes | None) -> None:
+        """`frozen` is the array's bytes, if they are in shared memory and can no longer change."""
+        values = array if frozen is None else frozen.view(array.dtype)
+        self._add(_Node((leaf, leaf + 1), values, frozen, False))
+
+    def take(self, leaf: int, data: Bytes) -> None:
+        """Like `add`, for memory that the program never saw, and so may be overwritten."""
+        self._add(_Node((leaf, leaf + 1), data.view(self._dtype), data, True))
+
+    def draft(self, leaf: int) -> PartialSum:
+        """Takes the place of `add` in a sum of float32, and needs no memory for the leaf itself."""
+        span, siblings = (leaf, leaf + 1), []
+        while sibling := self._take_sibling(span):
+            span = min(span[0], sibling.span[0]), max(span[1], sibling.span[1])
+            siblings.append(sibling)
+        memory = next((each.memory for each in reversed(siblings) if each.scratch), None)
+        if memory is None:
+            memory = self._pool.allocate(self._spec.leaf_bytes)
+        node = _Node(span, memory.view(np.float32), memory, True)
+        return PartialSum(node, [each.values for each in siblings], self._add)
+
+    def give_up(self) -> None:
+        """Sends what still waits for a slot that will not come, so that the step cannot commit."""
+        while self._waiting:
+            node = self._waiting.pop()
+            assert node.memory is not None
+            self._send(node.span, node.memory)
+
+    def _add(self, node: _Node) -> None:
+        while sibling := self._take_sibling(node.span):
+            node = self._added(*sorted((sibling, node), key=lambda each: each.span))
+        node = self._kept(node)
+        assert node.memory is not None
+        if self._is_final(node.span):
+            self._send(node.span, node.memory)
+        else:
+            self._waiting.append(node)
+
+    def _is_final(self, span: Span) -> bool:
+        return self._spec.copies or span in self._final
+
+    def _take_sibling(self, span: Span) -> _Node | None:
+        for index, each in enumerate(() if self._is_final(span) else self._waiting):
+            if tree.siblings(min(each.span, span), max(each.span, span), self._spec.leaves):
+                return self._waiting.pop(index)
+        return None
+
+    def _kept(self, node: _Node) -> _Node:
+        if node.memory is not None:
+            return node
+        memory = self._pool.allocate(node.values.nbytes)
+        values = memory.view(node.values.dtype)
+        if node.values.flags.c_contiguous:
+            arithmetic.copy(values, node.values)
+        else:
+            np.copyto(values.reshape(node.values.shape), node.values)
+        return _Node(node.span, values, memory, True)
+
+    def _added(self, left: _Node, right: _Node) -> _Node:
+        dtype = arithmetic.partial_dtype(self._dtype)
+        reusable = (each for each in (left, right) if each.scratch and each.values.dtype == dtype)
+        memory = next((each.memory for each in reusable), None)
+        if memory is None:
+            memory = self._pool.allocate(left.values.size * dtype.itemsize)
+        values = memory.view(dtype)
+        arithmetic.fold(
+            values, (left.values.ravel(), right.values.ravel()), _ADD_TWO, self._spec.op
+        )
+        return _Node((left.span[0], right.span[1]), values, memory, True)

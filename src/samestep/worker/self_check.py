@@ -1,0 +1,102 @@
+"""What a worker checks of its own state, and reports for the ranks to compare."""
+
+from samestep.core.errors import UsageError
+from samestep.core.messages.agents import Findings
+from samestep.state.digest import StateDigests, survey
+from samestep.state.loop_variables import LoopVariables
+from samestep.state.state import State
+
+_MAX_NAME_LENGTH = 200
+_MAX_NAMES = 100  # For one checkpoint.
+
+
+class StateChanged(Exception):
+    """Code that may run twice has changed the state."""
+
+
+class SelfCheck:
+    """Make it when the state has just been restored."""
+
+    def __init__(self, state: State) -> None:
+        self._state, self._values = state, state.values
+        self._latest = survey(state.values)
+        self._is_current = True  # Whether the loop has had no pass since the latest look.
+        self._names: dict[str, StateDigests] | None = None  # With the state at each call.
+        self._variables: LoopVariables | None = None
+
+    def begin_loop(self) -> None:
+        self._variables = LoopVariables(self._values)
+
+    def look(self) -> StateDigests:
+        self._latest, self._is_current = survey(self._values), True
+        return self._latest
+
+    def look_once(self) -> None:
+        """Like `look`, unless there has been one since the last pass."""
+        if not self._is_current:
+            self.look()
+
+    @property
+    def snapshot_size(self) -> int:
+        return self._latest.size
+
+    def require_unchanged(self, who: str, why: str) -> StateDigests:
+        """Compares the state with the last look at it."""
+        old, new = self._latest.digests, self.look().digests
+        if changed := [key for key in old | new if old.get(key) != new.get(key)]:
+            raise StateChanged(
+                f"{who} changed the state's key {changed[-1]!r}. {why}, so change the state only "
+                "before `join` or in the loop, after a commit"
+            )
+        return self._latest
+
+    def due(self, step: int) -> bool:
+        return bool(self._names) or step % self._latest.period == 0
+
+    def begin_pass(self) -> None:
+        self._names = {}
+
+    def end_pass(self) -> None:
+        self._is_current = False
+
+    def skip_pass(self) -> None:
+        self._names = None
+
+    def name_checkpoint(self, name: str) -> None:
+        if not (isinstance(name, str) and name.isprintable() and 0 < len(name) <= _MAX_NAME_LENGTH):
+            raise UsageError(
+                f"a checkpoint's name is 1 to {_MAX_NAME_LENGTH} printable characters, "
+                f"not {name!r:.80}"
+            )
+        assert self._names is not None
+        self._names[name] = self.look()
+        if len(self._names) > _MAX_NAMES:
+            raise UsageError(f"one checkpoint may have at most {_MAX_NAMES} names")
+
+    def findings(
+        self,
+        now: StateDigests | None,
+        work: dict[str, int] | None = None,
+        *,
+        computed: bool = False,
+    ) -> Findings:
+        """`now` is a look at the state as the loop's pass left it, if one was due.
+
+        The body may set train or eval mode, so modes count only where it has `computed` on records.
+        """
+        names = None if self._names is None else tuple(sorted(self._names))
+        if now is None:
+            return Findings(names=names, work=work or {})
+        for name, then in (self._names or {}).items():
+            arrays = sorted(then.arrays & now.arrays)
+            if changed := [key for key in arrays if then.digests.get(key) != now.digests.get(key)]:
+                raise UsageError(
+                    f"the state's key {changed[0]!r} changed after job.checkpoint({name!r}). That "
+                    "saves the state as the loop's pass leaves it, so call it after the update"
+                )
+        modes = self._state.mode_digests() if computed else {}
+        unsaved: tuple[str, ...] = ()
+        if self._variables is not None:
+            self._variables.refuse_copy_of_model()
+            unsaved = self._variables.unsaved()
+        return Findings(now.digests, now.nans, names, work or {}, modes, unsaved)

@@ -1,0 +1,122 @@
+"""Modules that the template loads sooner than the program would, so that no worker waits for them.
+
+An optimizer imports `torch._dynamo`, and a model of `transformers` imports most of that library.
+Every worker gets them from the template, first workers and replacements alike. They read variables
+as they load, and a program may set those in time for plain Python but too late for the template.
+So the names are noted, and a program that sets one does without the template's copy.
+
+This module imports only the standard library. See journal/starting-workers.md.
+"""
+
+import ast
+import importlib
+import os
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from importlib.machinery import SourceFileLoader
+from types import CodeType
+from typing import Any, NoReturn
+
+from samestep.system.own_code import is_own_file
+
+_FOR_OPTIMIZERS = "torch._dynamo", "samestep.torch"
+_FOR_TRANSFORMERS = (
+    "transformers.modeling_utils",
+    "transformers.models.auto.modeling_auto",
+    "transformers.models.auto.tokenization_auto",
+)
+_SET_FOR_EACH_WORKER = {"RANK", "LOCAL_RANK", "WORLD_SIZE"}
+_PUTENV, _UNSETENV = os.putenv, os.unsetenv
+
+
+class TooEarly(BaseException):
+    """What was loaded might differ from what the program would have loaded itself."""
+
+
+def groups_for(script: list[ast.stmt], libraries: Sequence[str]) -> list[Sequence[str]]:
+    """What the script is going to need, to judge by the `libraries` that open it and its words."""
+    if "torch" in libraries and "transformers" in libraries:
+        return [_FOR_OPTIMIZERS, _FOR_TRANSFORMERS]
+    optimizes = any("optim" in word.lower() for word in _words(script))
+    return [_FOR_OPTIMIZERS] if "torch" in libraries and optimizes else []
+
+
+def load(modules: Sequence[str], script: list[ast.stmt]) -> set[str]:
+    """Returns the names of the variables that they read. Raises `TooEarly`."""
+    with _variables_read() as names, _no_own_code():
+        try:
+            for module in modules:
+                importlib.import_module(module)
+        except (Exception, SystemExit) as error:
+            raise TooEarly from error
+    if names & (_SET_FOR_EACH_WORKER | _words(script)):
+        raise TooEarly
+    return names
+
+
+def watch(names: set[str], on_change: Callable[[str], None]) -> None:
+    """Calls `on_change` before this process changes one of these variables."""
+    values, pid = {name: os.environ.get(name) for name in names}, os.getpid()
+
+    def check(key: Any, value: Any) -> None:
+        name, text = os.fsdecode(key), value if value is None else os.fsdecode(value)
+        if values.get(name, text) != text and os.getpid() == pid and os.putenv is putenv:
+            on_change(name)
+
+    def putenv(key: Any, value: Any, /) -> None:
+        check(key, value)
+        _PUTENV(key, value)
+
+    def unsetenv(key: Any, /) -> None:
+        check(key, None)
+        _UNSETENV(key)
+
+    os.putenv, os.unsetenv = putenv, unsetenv  # `os.environ` makes each change through these.
+
+
+def stop_watching() -> None:
+    """Call at `join`. The program has made its model and optimizer, and so its imports, by then."""
+    os.putenv, os.unsetenv = _PUTENV, _UNSETENV
+
+
+def _words(script: list[ast.stmt]) -> set[str]:
+    """Its names, attributes, keywords and strings."""
+    fields = (value for node in ast.walk(ast.Module(script, [])) for value in vars(node).values())
+    return {value for value in fields if isinstance(value, str)}
+
+
+@contextmanager
+def _variables_read() -> Iterator[set[str]]:
+    names: set[str] = set()
+    plain: Any = type(os.environ)
+
+    class Noting(plain):  # type: ignore[misc]
+        def __getitem__(self, key: Any) -> Any:
+            names.add(os.fsdecode(key))
+            return super().__getitem__(key)
+
+        def __iter__(self) -> NoReturn:
+            raise TooEarly  # It would have seen the rank, and whatever else the program sets.
+
+    os.environ.__class__ = os.environb.__class__ = Noting
+    try:
+        yield names
+    finally:
+        os.environ.__class__ = os.environb.__class__ = plain
+
+
+@contextmanager
+def _no_own_code() -> Iterator[None]:
+    """A file beside the script may have the name of a module that a library imports."""
+    from_disk = SourceFileLoader.get_code
+
+    def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
+        if is_own_file(os.fspath(loader.path)):
+            raise TooEarly
+        return from_disk(loader, name)
+
+    SourceFileLoader.get_code = get_code  # type: ignore[method-assign, assignment]
+    try:
+        yield
+    finally:
+        SourceFileLoader.get_code = from_disk  # type: ignore[method-assign]

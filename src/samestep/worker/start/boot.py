@@ -1,0 +1,154 @@
+"""What an agent runs: a template, which loads NumPy and PyTorch once and forks every worker.
+
+A fork becomes the agent's own child, waits for a rank, and runs the user's program as `__main__`.
+It must not be able to tell that it was forked: the template itself runs none of the program, and
+if an import has left it with a thread or an open file, each fork starts a new interpreter.
+"""
+
+import faulthandler
+import gc
+import json
+import os
+import signal
+import socket
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn
+
+from samestep.storage import sources
+from samestep.system.linux import die_with
+from samestep.worker.start import ahead, imports
+from samestep.worker.start.program import Program
+
+# A process tells these to the new interpreter with which it replaces itself.
+_NEW_INTERPRETER = "SAMESTEP_RESTARTED"
+_GROUPS_AHEAD = "SAMESTEP_GROUPS_AHEAD"
+
+
+def main() -> None:
+    _, agent, *sys.argv = sys.argv
+    die_with(int(agent))
+    # A scheduler sends SIGTERM to every process. The agent answers it, with a checkpoint.
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    faulthandler.enable()
+    faulthandler.register(signal.SIGUSR2)
+    log = int(os.environ[sources.VARIABLE])
+    program = Program(sys.argv, sources.Sources(log))
+    if not os.environ.pop(_NEW_INTERPRETER, None):
+        _serve(program, int(agent), log)
+    del os.environ[sources.VARIABLE]  # What the program starts is no part of this job.
+    os.set_inheritable(log, False)
+    os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+    try:
+        program.run()
+    except BaseException as error:
+        _end(error)
+    else:
+        _end(None)
+
+
+def _end(error: BaseException | None) -> None:
+    from samestep.worker.ending import end_program  # Not earlier, since it imports NumPy.
+
+    end_program(error)
+
+
+def _serve(program: Program, agent: int, log: int) -> None:
+    """Returns only in a fork, once it has its rank."""
+    groups = int(os.environ.pop(_GROUPS_AHEAD, sys.maxsize))
+    first_variables, at_start = dict(os.environ), _holdings()
+    libraries = imports.opening_libraries(program.statements)
+    imports.load_shared(libraries)
+    forkable, watched = _holdings() == at_start, set()
+    wanted = ahead.groups_for(program.statements, libraries)[:groups] if forkable else []
+    for count, modules in enumerate(wanted):
+        try:
+            watched |= ahead.load(modules, program.statements)
+            if _holdings() != at_start:
+                raise ahead.TooEarly
+        except ahead.TooEarly:  # No import can be undone.
+            os.execve(sys.executable, sys.orig_argv, first_variables | {_GROUPS_AHEAD: str(count)})
+    gc.freeze()  # Or each fork's first collection would write to, and so copy, every object.
+    own_variables = {"SAMESTEP_AGENT_FD": str(_fork_on_request(agent))}
+    own_variables |= json.loads(sys.stdin.read() or "{}")  # Empty if the agent has gone.
+    os.environ.update(own_variables)
+
+    def start_again() -> NoReturn:
+        os.chdir(program.directory)
+        os.set_inheritable(log, True)
+        variables = first_variables | own_variables | {_NEW_INTERPRETER: "1"}
+        os.execve(sys.executable, sys.orig_argv, variables)
+
+    def on_change(name: str) -> None:
+        print(
+            f"samestep: {name} is read by a module that is loaded already, so this worker starts "
+            "again without it. Set it before `import torch` to start sooner.",
+            file=sys.stderr,
+        )
+        _end_children()
+        start_again()
+
+    if not forkable:
+        start_again()
+    if watched:
+        ahead.watch(watched, on_change)
+    # Each process would have seeded these from the system. Python reseeds its own.
+    if numpy_random := sys.modules.get("numpy.random"):
+        numpy_random.seed()
+    if torch := sys.modules.get("torch"):
+        torch.default_generator.seed()
+
+
+def _fork_on_request(agent: int) -> int:
+    """Returns only in a fork, with the descriptor of its link to the agent."""
+    with socket.socket(fileno=os.dup(0)) as requests:
+        while True:
+            request, descriptors, _, _ = socket.recv_fds(requests, 100, 4)
+            if not request:
+                os._exit(0)
+            if _fork_for(agent):
+                break
+            for descriptor in descriptors:
+                os.close(descriptor)
+    *streams, link = descriptors
+    for number, stream in enumerate(streams):
+        os.dup2(stream, number)
+        os.close(stream)
+    os.write(0, b"%d" % os.getpid())
+    return link
+
+
+def _end_children() -> None:
+    """Those that the program has started so far, since it is going to start them again."""
+    for listing in Path("/proc/self/task").glob("*/children"):
+        with suppress(OSError):
+            for child in map(int, listing.read_text().split()):
+                os.kill(child, signal.SIGKILL)
+                os.waitpid(child, 0)
+
+
+def _holdings() -> int:
+    """Open files and threads, less those that a library stops for a fork, as OpenBLAS does."""
+    os.waitpid(os.fork() or os._exit(0), 0)
+    return len(os.listdir("/proc/self/fd")) + len(os.listdir("/proc/self/task"))
+
+
+def _fork_for(agent: int) -> bool:
+    """Makes an orphan for the agent to adopt, and returns True in it."""
+    if parent := os.fork():
+        os.waitpid(parent, 0)
+        return False
+    parent = os.getpid()
+    if os.fork():
+        os._exit(0)
+    while os.getppid() == parent:
+        time.sleep(0.0005)
+    die_with(agent)
+    os.setsid()
+    return True
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,39 @@
+"""What decides the bits of a user's compute. The ledger keeps it, to explain a mismatch."""
+
+import os
+import platform
+import sys
+
+import numpy as np
+
+from samestep.worker.start.program import Program
+
+
+def own_code() -> dict[str, int]:
+    """A digest of the script, and of each of the program's own modules that it has imported.
+
+    The names, such as `train.py` and `models/gpt.py`, are the same on every machine.
+    """
+    return dict(Program.running.digests) if Program.running else {}
+
+
+def started_as() -> tuple[tuple[str, ...], str]:
+    """The command and the working folder as they were before the program could change them."""
+    program = Program.running
+    return (program.command, program.directory) if program else (tuple(sys.argv), os.getcwd())
+
+
+def describe() -> dict[str, str]:
+    extensions = np.show_config(mode="dicts")["SIMD Extensions"]
+    levels = extensions.get("found") or extensions.get("baseline") or ["no vector extensions"]
+    facts = {
+        "python": platform.python_version(),
+        "numpy": np.__version__,
+        "threads": os.environ.get("OMP_NUM_THREADS", "unset"),
+        "cpu": f"{platform.machine()} {levels[-1]}",
+    }
+    if (torch := sys.modules.get("torch")) is not None:
+        facts["torch"] = str(torch.__version__)
+        facts["torch threads"] = str(torch.get_num_threads())
+        facts["torch cpu"] = torch.backends.cpu.get_cpu_capability()
+    return facts

@@ -1,0 +1,53 @@
+"""The libraries that the template loads, and so that every worker has before its program begins.
+
+Nothing is ever loaded for some workers only: a library that a replacement got by another way than
+the first workers did could compute other bits. This module imports only the standard library.
+"""
+
+import ast
+import importlib.util
+import sys
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import takewhile
+
+from samestep.system.own_code import is_own_file
+
+SHARED = "numpy", "torch"
+"""With samestep itself. Any other library might keep a file, a random name or its rank from the
+time of its import, so each worker imports its own, but for those that `ahead` checks."""
+
+
+def opening_libraries(script: list[ast.stmt]) -> list[str]:
+    """The packages that the script imports before any code could configure them."""
+    known = {*sys.stdlib_module_names, *SHARED, "samestep", "transformers"}
+    early = takewhile(
+        lambda name: name.partition(".")[0] in known and _is_library(name), _leading(script)
+    )
+    return [name.removeprefix("samestep.").partition(".")[0] for name in early]
+
+
+def load_shared(libraries: list[str]) -> None:
+    if shared := [name for name in libraries if name in SHARED]:
+        for name in *shared, "numpy.random", "samestep.worker.job":
+            with suppress(Exception, SystemExit):  # The program will meet it too, and report it.
+                importlib.import_module(name)
+
+
+def _leading(script: list[ast.stmt]) -> Iterator[str]:
+    """The modules that the script imports before any other statement."""
+    has_docstring = ast.get_docstring(ast.Module(script, [])) is not None
+    for node in script[has_docstring:]:
+        if isinstance(node, ast.Import):
+            yield from (alias.name for alias in node.names)
+        elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
+            yield node.module
+        else:
+            return
+
+
+def _is_library(name: str) -> bool:
+    spec = None if name.endswith("__main__") else importlib.util.find_spec(name.partition(".")[0])
+    if spec is None or spec.origin is None:
+        return False
+    return not (spec.has_location and is_own_file(spec.origin))

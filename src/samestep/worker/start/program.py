@@ -1,0 +1,109 @@
+"""Runs the user's program as it was when the job started, whatever is on disk by now.
+
+The script and each of the program's own modules come from `Sources`. They are compiled afresh,
+since a .pyc file may be of another version. This module imports only the standard library.
+"""
+
+import ast
+import builtins
+import linecache
+import os
+import sys
+from collections.abc import Sequence
+from hashlib import blake2b
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from importlib.util import decode_source, spec_from_file_location
+from pathlib import Path
+from types import CodeType, ModuleType
+from typing import ClassVar
+
+from samestep.storage.sources import Sources
+from samestep.system.own_code import is_own_file, name_script
+
+
+class Program:
+    running: ClassVar["Program | None"] = None
+
+    def __init__(self, command: list[str], sources: Sources) -> None:
+        """Prepares this process for the program, and runs none of it."""
+        self.command, self.directory, script = tuple(command), os.getcwd(), command[0]
+        self.digests: dict[str, int] = {}  # Of each file that has been run so far.
+        self._script, self._sources = script, sources
+        self._path = os.path.abspath(script)
+        self._loaded: set[tuple[str, str]] = set()
+        name_script(script)
+        try:
+            self.statements = ast.parse(sources.read("__main__", self._path)).body
+        except (OSError, SyntaxError, ValueError):  # `run` will meet it again, and report it.
+            self.statements = []
+        self._package = _set_search_path(Path(script).resolve().parent, self.statements)
+
+    def run(self) -> None:
+        Program.running = self
+        self._take_over_imports()
+        main = sys.modules["__main__"] = ModuleType("__main__")
+        vars(main).update(
+            __file__=self._path, __package__=self._package or None, __builtins__=builtins
+        )
+        if self._package:  # `multiprocessing` imports it by this name in the processes it spawns.
+            main.__spec__ = ModuleSpec(f"{self._package}.{Path(self._path).stem}", None)
+        exec(self._compile("__main__", self._script), vars(main))
+
+    def find_spec(
+        self, name: str, folders: Sequence[str] | None, target: ModuleType | None = None
+    ) -> ModuleSpec | None:
+        """Finds a module where it was first read, though it may since have been moved."""
+        for path in self._sources.paths(name):
+            file = Path(path)
+            place = file.parent if file.name == "__init__.py" else file.with_suffix("")
+            searched = [os.path.abspath(each) for each in folders or sys.path]
+            if place.name == name.rpartition(".")[2] and str(place.parent) in searched:
+                earlier = PathFinder.find_spec(name, searched[: searched.index(str(place.parent))])
+                if earlier is None or earlier.origin is None:
+                    return spec_from_file_location(name, path)
+        return None
+
+    def _take_over_imports(self) -> None:
+        """Changing the loader's class also reaches the modules that a program loads by path."""
+        from_disk = SourceFileLoader.get_code
+
+        def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
+            path = os.fspath(loader.path)
+            return self._compile(name, path) if is_own_file(path) else from_disk(loader, name)
+
+        SourceFileLoader.get_code = get_code  # type: ignore[method-assign, assignment]
+        sys.meta_path.insert(sys.meta_path.index(PathFinder), self)
+
+    def _compile(self, name: str, file: str) -> CodeType:
+        path = os.path.abspath(file)
+        if (name, path) in self._loaded:  # A reload asks for what is on disk now.
+            source = Path(path).read_bytes()
+        else:
+            source = self._sources.read(name, path)
+            depth = name.count(".") + 1 + path.endswith("/__init__.py")
+            digest = int.from_bytes(blake2b(source, digest_size=8).digest())
+            short_name = os.fsencode("/".join(Path(path).parts[-depth:])).decode(errors="replace")
+            self.digests[short_name] = digest
+        self._loaded.add((name, path))
+        code = compile(source, file, "exec", dont_inherit=True)
+        # Tracebacks, and compilers such as TorchScript that call `inspect`, read these lines.
+        lines = [f"{line}\n" for line in decode_source(source).removesuffix("\n").split("\n")]
+        linecache.cache[file] = linecache.cache[path] = len(source), None, lines, path
+        return code
+
+
+def _set_search_path(folder: Path, script: list[ast.stmt]) -> str:
+    """Returns the script's package, if a relative import shows that it must run as part of one."""
+    levels = max((each.level for each in script if isinstance(each, ast.ImportFrom)), default=0)
+    root = folder
+    while root != root.parent and (
+        len(folder.relative_to(root).parts) < levels or os.path.exists(root / "__init__.py")
+    ):
+        root = root.parent
+    if levels:
+        sys.path.insert(0, str(root))  # As `python -m` would there.
+        return ".".join(folder.relative_to(root).parts)
+    sys.path.insert(0, str(folder))
+    if root != folder:
+        sys.path.append(str(root))  # It may import its package by name. Last, this hides nothing.
+    return ""
