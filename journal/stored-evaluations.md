@@ -99,6 +99,6 @@ with it the promise that a timing replays.
 
 ## Tests
 
-`tests/postmortem/test_farm.py` simulates the protocol with lost messages, dying workers and new
+`tests/protocol/test_evaluation_scheduler.py` simulates the protocol with lost messages, dying workers and new
 leaders. We planted four bugs, one at a time, and it found each: answering before the ledger has the
 sums, ignoring the bitmap of ranks, ignoring the launch, and not looking up named sums.

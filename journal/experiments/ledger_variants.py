@@ -1,6 +1,7 @@
 """Commit latency of the real ledger with one thing changed at a time.
 
-Run: PYTHONPATH=tests/ledger python journal/experiments/ledger_variants.py --entries 0 --dir FOLDER
+Run with PYTHONPATH=tests/coordinator:
+    python journal/experiments/ledger_variants.py --entries 0 --dir FOLDER
 """
 
 from contextlib import nullcontext

@@ -9,8 +9,8 @@ from collections.abc import Collection, Iterator
 
 from samestep.core.entries import Machine, Settings, Start, StateSource
 from samestep.core.errors import Exit
+from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History, edited_files
-from samestep.protocol.tally import MustHalt
 
 _MAX_NAMED = 5
 

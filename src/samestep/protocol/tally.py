@@ -4,16 +4,9 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Timing
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import ExitOrder, Findings, ResultDigest, Vote
+from samestep.core.messages.agents import Findings, ResultDigest, Vote
 from samestep.core.reduce.spec import Spec, label
-
-
-class MustHalt(Exception):
-    """The job must stop."""
-
-    def __init__(self, code: Exit, reason: str) -> None:
-        super().__init__(reason)
-        self.exit_order = ExitOrder(code, reason)
+from samestep.protocol.halt import MustHalt
 
 
 class Tally:

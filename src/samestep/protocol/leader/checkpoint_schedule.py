@@ -10,9 +10,9 @@ from collections.abc import Mapping
 from samestep.core.entries import Checkpoint, Commit, Entry, Policy, StateCheck, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat
+from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.layout import checkpoint_writers
-from samestep.protocol.tally import MustHalt
 
 
 class CheckpointSchedule:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from samestep.core.entries import Entry, Finish, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
+from samestep.protocol.halt import MustHalt
 from samestep.protocol.leader import proofs
 from samestep.protocol.leader.commits import (
     make_commit,
@@ -17,7 +18,7 @@ from samestep.protocol.leader.commits import (
 )
 from samestep.protocol.leader.roll_call import EndOfView
 from samestep.protocol.leader.term import Term
-from samestep.protocol.tally import MustHalt, Tally
+from samestep.protocol.tally import Tally
 
 
 class Closed(Enum):

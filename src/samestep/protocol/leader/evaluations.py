@@ -11,15 +11,11 @@ Only calls with a name are shared out. Any other is one task, which the rank tha
 from dataclasses import dataclass
 from typing import Protocol
 
-from msgspec.structs import replace
-
 from samestep.core.entries import Commit, Entry, Evaluation, Halt, View
 from samestep.core.errors import UsageError
 from samestep.core.messages.evaluation import Answer, Ask, Grant, TreeSum, Wanted
 from samestep.protocol.history import History
 from samestep.protocol.leader.stored_sums import LedgerPort, StoredSums
-from samestep.protocol.member.local_workers import LocalWorkers, Worker
-from samestep.protocol.ports import MemberPort
 
 _PATIENCE_S = 2.0  # For a task, or three times the longest so far if that is more.
 _ABANDONED_S = 60.0
@@ -180,43 +176,3 @@ class EvaluationScheduler:
             self._port.send(ask.agent, Grant(call.reply_key, ask.seat, None, 0))
         elif ask.quiet_s > deadline_s and self._stored.durable(call):
             self._port.send(ask.agent, Grant(call.reply_key, ask.seat, None, None, overdue=True))
-
-
-class EvaluationRelay:
-    """The agent's side. A seat is unhurried while it has an `ask`.
-
-    The answer ends that even if the worker has not read it, so one that hangs is blamed as usual.
-    """
-
-    def __init__(self, port: MemberPort, local_workers: LocalWorkers, agent: int) -> None:
-        self._port, self._local_workers, self._agent = port, local_workers, agent
-        self._heard_at: dict[int, float] = {}  # By seat.
-
-    def want(self, seat: Worker, wanted: Wanted) -> None:
-        seat.ask = Ask(self._agent, seat.index, wanted, free=not wanted.working)
-        self._heard_at[seat.index] = self._port.now()
-        if seat.ask.free:
-            self._port.network.to_leader(seat.ask)
-
-    def repeat(self) -> None:
-        for seat in self._local_workers.seats:
-            if seat.ask is not None and not seat.exited:
-                quiet_s = self._port.now() - self._heard_at[seat.index]
-                self._port.network.to_leader(replace(seat.ask, quiet_s=quiet_s))
-
-    def hear(self, reply: Grant | Answer) -> None:
-        for seat in self._local_workers.seats:
-            ask = seat.ask
-            if ask is None or ask.wanted.call.reply_key != reply.key:
-                continue
-            if isinstance(reply, Answer):
-                seat.ask = None
-                self._port.workers.send(seat.index, reply)
-            elif reply.overdue:
-                if not ask.free:
-                    seat.ask = None  # Until the worker next speaks.
-            elif ask.free and (reply.seat, reply.done) == (seat.index, ask.wanted.done):
-                wanted = replace(ask.wanted, sums=None)
-                seat.ask = replace(ask, wanted=wanted, free=reply.task is None)
-                if reply.task is not None:
-                    self._port.workers.send(seat.index, reply)

@@ -29,6 +29,7 @@ from samestep.core.entries import (
     View,
 )
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Vote
+from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.leader import proofs
 from samestep.protocol.leader.arrivals import Arrivals
@@ -37,7 +38,6 @@ from samestep.protocol.leader.roll_call import EndOfView, RollCall
 from samestep.protocol.leader.running import Running
 from samestep.protocol.leader.term import Term
 from samestep.protocol.ports import LeaderPort
-from samestep.protocol.tally import MustHalt
 
 
 class Leader:

@@ -5,12 +5,12 @@ from msgspec.structs import replace
 from samestep.core.entries import Break, Checkpoint, StateSource, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action, Evict, Heartbeat
+from samestep.protocol.halt import MustHalt
 from samestep.protocol.leader import proofs
 from samestep.protocol.leader.notices import closing_words
 from samestep.protocol.leader.recovery import latest_restore, newest_checkpoint, slow_donor
 from samestep.protocol.leader.stalls import diagnose
 from samestep.protocol.leader.term import Term
-from samestep.protocol.tally import MustHalt
 
 
 class Monitor:

@@ -17,9 +17,9 @@ from samestep.core.entries import Commit, Policy, Restart, StateSource, Trial, V
 from samestep.core.errors import Exit, without_traceback
 from samestep.core.messages.agents import ExitOrder, Heartbeat
 from samestep.protocol.agreement import changes
+from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import SELF_TEST_AFTER, History
 from samestep.protocol.layout import ranks_by_place
-from samestep.protocol.tally import MustHalt
 
 
 def vouched(history: History, step: int) -> bool:

@@ -6,8 +6,8 @@ from typing import NamedTuple
 from samestep.core.entries import Checkpoint, Machine, Policy, Restart, StateSource, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat
+from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
-from samestep.protocol.tally import MustHalt
 
 _MAX_DONORS = 16
 _YOUNG_STEPS, _YOUNG_S = 1000, 600.0  # A job within either is worth running again from its start.

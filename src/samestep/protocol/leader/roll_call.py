@@ -11,12 +11,12 @@ from msgspec.structs import replace
 from samestep.core.entries import StateSource, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action, Heartbeat, Vote
+from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import first_job_id
 from samestep.protocol.layout import ranks_by_place
 from samestep.protocol.leader.proofs import rank_to_restart
 from samestep.protocol.leader.recovery import plan_recovery
 from samestep.protocol.leader.term import Term
-from samestep.protocol.tally import MustHalt
 
 
 class EndOfView(NamedTuple):

@@ -11,7 +11,7 @@ from collections.abc import Collection, Sequence
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Stall
 from samestep.core.reduce.spec import KEY_LIST, Name, Spec, label, spell
-from samestep.protocol.tally import MustHalt
+from samestep.protocol.halt import MustHalt
 
 _MAX_NAMED = 5
 

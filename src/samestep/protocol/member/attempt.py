@@ -15,13 +15,14 @@ from samestep.core.messages.workers import Contribution, Done, Result, Waiting
 from samestep.core.reduce import arithmetic, packing, tree
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.spec import Name, Spec, label, spell
+from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import vote_team
 from samestep.protocol.member.exchange import Exchange
 from samestep.protocol.member.local_workers import LocalWorkers, Worker
 from samestep.protocol.member.packs import Packs
 from samestep.protocol.member.plans import Plans
 from samestep.protocol.ports import MemberPort
-from samestep.protocol.tally import MustHalt, Tally
+from samestep.protocol.tally import Tally
 
 
 class _Result(NamedTuple):

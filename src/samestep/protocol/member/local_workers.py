@@ -29,10 +29,10 @@ from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.spec import Name
 from samestep.core.reduce.tree import Spans, joined
 from samestep.protocol.agreement import require_same
+from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import Layout
 from samestep.protocol.member.dealer import Dealer
 from samestep.protocol.ports import Workers
-from samestep.protocol.tally import MustHalt
 
 MAX_CRASHES = 3  # Of one rank at one step,
 MAX_KILLS = 20  # or this many if it was killed from outside, which says little about the step.

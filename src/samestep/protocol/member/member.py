@@ -43,16 +43,16 @@ from samestep.core.messages.workers import (
 )
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.spec import Name
+from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import Layout, checkpoint_writers, ranks_by_place, vote_team
-from samestep.protocol.leader.evaluations import EvaluationRelay
 from samestep.protocol.member.attempt import Attempt
+from samestep.protocol.member.evaluations import EvaluationRelay
 from samestep.protocol.member.local_workers import LocalWorkers, Worker
 from samestep.protocol.member.meeting import Meetings
 from samestep.protocol.member.plans import Plans
 from samestep.protocol.member.reduction import Garbled
 from samestep.protocol.member.state_transfer import StateTransfer
 from samestep.protocol.ports import MemberPort
-from samestep.protocol.tally import MustHalt
 
 IDLE_S = 0.5
 FULLY_CHECKED_STEPS = 3  # After each view's start, since a restore may have missed something.

@@ -14,9 +14,9 @@ from samestep.core.messages.workers import Admit, Donate
 from samestep.core.reduce.arithmetic import checksum
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.tree import cut
+from samestep.protocol.halt import MustHalt
 from samestep.protocol.member.local_workers import LocalWorkers, Worker
 from samestep.protocol.ports import MemberPort
-from samestep.protocol.tally import MustHalt
 
 PIECE_BYTES = 1 << 20
 _DONORS_AT_ONCE = 4

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Runs a command beside a real Slurm cluster of six nodes, n1 to n6, made of namespaces.
 #
-#     tests/cli/with_slurm.sh sbatch --wait --nodes 4 deploy/slurm.sh ...
+#     tests/launcher/with_slurm.sh sbatch --wait --nodes 4 deploy/slurm.sh ...
 #
 # It needs root, iproute2, and Debian's slurmctld, slurmd and slurm-client. Each node has its own
 # /dev/shm and local disk (/run/local), and, as on Debian, finds its own name at 127.0.1.1.

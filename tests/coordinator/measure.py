@@ -1,6 +1,6 @@
 """Times the ledger on three coordinator processes: commits, catching up, and failover.
 
-Run: python tests/ledger/measure.py [--entries 1200000] [--dir FOLDER]
+Run: python tests/coordinator/measure.py [--entries 1200000] [--dir FOLDER]
 """
 
 import argparse

@@ -14,8 +14,9 @@ from samestep.core import entries
 from samestep.core.entries import Commit, Evaluation, Fork, Machine, StateSource, Timing, View
 from samestep.core.messages.evaluation import Answer, Ask, Call, Value, Wanted
 from samestep.protocol.history import History
-from samestep.protocol.leader.evaluations import EvaluationRelay, EvaluationScheduler
+from samestep.protocol.leader.evaluations import EvaluationScheduler
 from samestep.protocol.leader.stored_sums import MAX_RESULTS
+from samestep.protocol.member.evaluations import EvaluationRelay
 from samestep.protocol.member.local_workers import Worker
 
 DEADLINE_S = 60.0

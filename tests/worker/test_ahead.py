@@ -7,7 +7,7 @@ import textwrap
 
 import pytest
 
-from tests.cli.test_forks import RUN, said, stand_in_for_torch, write
+from tests.worker.test_forks import RUN, said, stand_in_for_torch, write
 
 DYNAMO = "import os\nimporter, seen = os.getpid(), os.getenv('FAST_MATH')\n"
 REPORT = """
