@@ -12,9 +12,9 @@ from pathlib import Path
 
 import pytest
 
-from samestep.cli.client import Target
-from samestep.cli.run import reserve_port
+from samestep.client import Target
 from samestep.core.errors import SamestepError
+from samestep.launcher.local import reserve_port
 
 PATIENCE_S = 120  # Only a hang takes this long.
 

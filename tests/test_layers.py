@@ -19,12 +19,11 @@ LAYERS = {
     "coordinator": 5,
     "agent": 5,
     "worker": 5,
-    "launcher": 6,
-    "postmortem": 7,
-    "cli": 8,
+    "client": 6,
+    "launcher": 7,
+    "postmortem": 8,
+    "cli": 9,
 }
-# These two still take their options and their client from the commands that call them.
-UPWARD = {"launcher": ["samestep.cli"], "postmortem": ["samestep.cli"]}
 IMPURE = (
     *("asyncio", "concurrent", "multiprocessing", "select", "selectors", "socket", "uvloop"),
     *("datetime", "time", "threading", "queue", "signal", "subprocess", "os", "sqlite3"),
@@ -57,13 +56,17 @@ def within(name, packages):
     return any(f"{name}.".startswith(f"{package}.") for package in packages)
 
 
+def layer_of(path):
+    return path.relative_to(SOURCE).parts[0].removesuffix(".py")
+
+
 def breaches(layer, text):
     banned = PICKLES + (IMPURE if layer in ("core", "protocol") else ())
+    banned += () if layer == "cli" else ("typer",)
     names = set(names_used(text)) - HARMLESS
     found = {name for name in names if within(name, banned)}
     if layer in LAYERS:
         below = [f"samestep.{other}" for other in LAYERS if LAYERS[other] < LAYERS[layer]]
-        below += UPWARD.get(layer, [])
         own = {name for name in names if name.startswith("samestep.")}
         found |= {name for name in own if not within(name, [*below, f"samestep.{layer}"])}
     return found
@@ -71,7 +74,7 @@ def breaches(layer, text):
 
 def test_every_module_keeps_the_rules():
     found = {
-        str(path.relative_to(SOURCE)): breaches(path.relative_to(SOURCE).parts[0], path.read_text())
+        str(path.relative_to(SOURCE)): breaches(layer_of(path), path.read_text())
         for path in SOURCE.rglob("*.py")
     }
     assert "core/entries.py" in found
@@ -79,7 +82,8 @@ def test_every_module_keeps_the_rules():
 
 
 def test_every_package_is_a_layer():
-    assert {path.parent.name for path in SOURCE.glob("*/__init__.py")} == {*LAYERS, "torch"}
+    found = {layer_of(path) for path in SOURCE.rglob("*.py")}
+    assert found == {*LAYERS, "torch", "__init__", "__main__"}
 
 
 @pytest.mark.parametrize(
@@ -88,6 +92,8 @@ def test_every_package_is_a_layer():
         ("core", "from samestep.protocol import history"),
         ("agent", "def late():\n    import samestep.worker.job"),
         ("data", "from samestep import join"),
+        ("launcher", "from samestep.cli.options import Json"),
+        ("postmortem", "import typer"),
         ("protocol", "import time"),
         ("protocol", "from random import random"),
         ("core", "import numpy as np\nnp.random.rand()"),

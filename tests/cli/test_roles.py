@@ -9,7 +9,7 @@ from urllib.request import ProxyHandler, build_opener
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from samestep.cli.client import Target
+from samestep.client import Target
 from samestep.transport import frames
 from samestep.transport.handshake import Handshake
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from samestep.cli.client import Target
+from samestep.client import Target
 
 
 class Launch:

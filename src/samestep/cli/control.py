@@ -1,15 +1,15 @@
 """`samestep stop` and `samestep resize`: requests to a running job's leader."""
 
-import time
 from typing import Annotated
 
 from typer import Option
 
-from samestep.cli.client import TIMEOUT_S, Target
-from samestep.cli.options import MAX_MACHINES, ByCoordinators, ByFolder, Json, SecretFile, Timeout
+from samestep.cli.options import ByCoordinators, ByFolder, Json, SecretFile, Timeout
 from samestep.cli.status import print_status
-from samestep.core.errors import Unavailable, UsageError
-from samestep.core.messages.agents import ResizeRequest, StopRequest
+from samestep.client import TIMEOUT_S, Target
+from samestep.core.errors import UsageError
+from samestep.core.messages.agents import ResizeRequest
+from samestep.launcher.options import MAX_MACHINES
 
 
 def stop(
@@ -21,15 +21,7 @@ def stop(
 ) -> None:
     """Checkpoint at the next step and stop. Returns when the job has."""
     target = Target.of_options(folder, coordinators, secret_file)
-    staffed_at = time.monotonic()
-    while not target.ended(status := target.status(timeout)):
-        if status.agents or status.over:
-            staffed_at = time.monotonic()
-        elif time.monotonic() - staffed_at > timeout:
-            raise Unavailable(f"no agent has run for {timeout:g} s, so there is nothing to stop")
-        target.request(StopRequest(), timeout)  # Repeated, since a new leader would not know.
-        time.sleep(0.1)
-    print_status(status, json=json)
+    print_status(target.stop(timeout), json=json)
 
 
 def resize(

@@ -10,8 +10,8 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 from typer import Option
 
-from samestep.cli.client import NoLeader, Target
 from samestep.cli.options import ByCoordinators, ByFolder, SecretFile
+from samestep.client import NoLeader, Target
 from samestep.core.errors import UsageError
 from samestep.core.messages.status import State, Status
 from samestep.transport.tcp import split_address

@@ -4,9 +4,9 @@ from typing import Annotated
 
 from typer import Option
 
-from samestep.cli.options import Folder
+from samestep.cli.options import Folder, Script, Workers
 from samestep.postmortem.ledger_reader import LedgerReader
-from samestep.postmortem.rerun import Script, Workers, refuse_parents_steps, rerun_to
+from samestep.postmortem.rerun import refuse_parents_steps, rerun_to
 from samestep.storage.run_files import RunFiles
 
 
@@ -18,11 +18,11 @@ def replay(
 ) -> None:
     """Rerun a step on this machine, from the checkpoint before it, and check it."""
     files = RunFiles(folder)
-    past = LedgerReader.decode(files.payloads())
-    commit = past.commit(step)
-    refuse_parents_steps(past, step)
-    with rerun_to(step + 1, files, past, script, workers):
-        if past.history.skips(step):
+    ledger = LedgerReader.decode(files.payloads())
+    commit = ledger.commit(step)
+    refuse_parents_steps(ledger, step)
+    with rerun_to(step + 1, files, ledger, script, workers):
+        if ledger.history.skips(step):
             print(f"step {step} was skipped, and the state passes through it as the ledger says")
         else:
             print(f"step {step} gave the bits that the ledger holds, digest {commit.digest:016x}")

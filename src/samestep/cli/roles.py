@@ -7,20 +7,12 @@ from typing import Annotated
 from typer import Exit, Option
 
 from samestep.cli import BEGAN_AT
-from samestep.cli.agent_options import AgentOptions, takes_agent_options
-from samestep.cli.options import (
-    MAX_MACHINES,
-    SECRET_VARIABLE,
-    CheckpointDir,
-    Coordinators,
-    SecretFile,
-    Verbose,
-    check_coordinator_count,
-    log_as,
-    read_secret,
-    split_addresses,
-)
+from samestep.cli.agent_options import takes_agent_options
+from samestep.cli.options import CheckpointDir, Coordinators, SecretFile, Verbose
 from samestep.core.errors import UsageError
+from samestep.launcher.logs import log_as
+from samestep.launcher.options import MAX_MACHINES, AgentOptions, check_coordinator_count
+from samestep.transport.access import SECRET_VARIABLE, read_secret, split_addresses
 from samestep.transport.tcp import split_address
 
 

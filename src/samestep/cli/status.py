@@ -10,8 +10,8 @@ from rich.live import Live
 from rich.text import Text
 from typer import Option
 
-from samestep.cli.client import TIMEOUT_S, NoLeader, Target
 from samestep.cli.options import ByCoordinators, ByFolder, Json, SecretFile, Timeout
+from samestep.client import TIMEOUT_S, NoLeader, Target
 from samestep.core.messages.status import CoordinatorStatus, Fault, Status
 from samestep.launcher.progress import headline
 

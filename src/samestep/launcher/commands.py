@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from samestep.cli.agent_options import AgentOptions
+from samestep.launcher.options import AgentOptions
 
 
 @dataclass(frozen=True, kw_only=True)

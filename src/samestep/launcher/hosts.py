@@ -9,8 +9,8 @@ from collections.abc import Iterator
 from contextlib import suppress
 from itertools import islice
 
-from samestep.cli.options import MAX_MACHINES
 from samestep.core.errors import UsageError
+from samestep.launcher.options import MAX_MACHINES
 
 log = logging.getLogger(__name__)
 

@@ -11,24 +11,16 @@ import msgspec
 from samestep.core.errors import UsageError
 from samestep.storage.run_files import Note, RunFiles
 from samestep.system.atomic import replacing
-from samestep.system.lock import is_locked, lock_folder
+from samestep.system.lock import lock_folder
 
 _LOCK_PATIENCE_S = 3.0  # A killed run takes a moment to go.
 
 
 class RunFolder(RunFiles):
-    def __init__(self, path: Path) -> None:
-        super().__init__(path)
-        self.secret_file = self.path / "secret"
-
     def lock(self) -> int:
         """Returns a descriptor that holds the lock. The run's processes inherit it."""
         refusal = f"a job is already running in {self.path}: stop it first"
         return lock_folder(self.path, refusal, patience_s=_LOCK_PATIENCE_S)
-
-    @property
-    def live(self) -> bool:
-        return is_locked(self.path) or self.note().launched
 
     def make_secret(self) -> None:
         if not self.secret_file.exists():

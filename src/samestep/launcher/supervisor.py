@@ -17,8 +17,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple, NoReturn
 
-from samestep.cli.client import Client, NoLeader
-from samestep.cli.options import read_secret
+from samestep.client import Client, NoLeader
 from samestep.core.errors import Exit, without_traceback
 from samestep.core.messages.agents import StopRequest
 from samestep.core.messages.status import Status
@@ -26,6 +25,7 @@ from samestep.launcher.commands import Commands
 from samestep.launcher.processes import Processes
 from samestep.launcher.progress import Progress
 from samestep.launcher.run_folder import RunFolder
+from samestep.transport.access import read_secret
 
 log = logging.getLogger(__name__)
 

@@ -30,10 +30,10 @@ _ENUMERATED_EPOCHS = 100
 _SAMPLED_STEPS = 64
 
 
-def check_chain(past: LedgerReader) -> str:
+def check_chain(ledger: LedgerReader) -> str:
     """Folds the entries once more, and asks of each whether a leader could have appended it."""
     history = History()
-    for index, entry in enumerate(past.entries):
+    for index, entry in enumerate(ledger.entries):
         if flaw := _flaw(history, entry):
             raise DataError(f"entry {index}, at step {history.cursor}: {flaw}")
         history.apply(index, entry)
@@ -106,9 +106,9 @@ def _promised(history: History) -> Iterator[tuple[int, str]]:
     yield from ((step, f"the one named {name!r}") for name, step in history.named.items())
 
 
-def check_coverage(past: LedgerReader, order: Order) -> str:
+def check_coverage(ledger: LedgerReader, order: Order) -> str:
     """The ledger stores no ids. A step's ids follow from its number, so they are worked out."""
-    cursor, records = past.history.cursor, order.records
+    cursor, records = ledger.history.cursor, order.records
     epochs: list[range] = []
     taken = 0
     for epoch, group in groupby(range(cursor), order.epoch):
@@ -121,14 +121,14 @@ def check_coverage(past: LedgerReader, order: Order) -> str:
     told = f"an epoch has {records:,} records; whole epochs: {whole:,}"
     told += f"; records of the next: {taken:,}" if whole < len(epochs) else ""
     # A mixture draws records as often as its weights say, so only its inverse can be checked.
-    fit = 0 if len(past.start.sources) > 1 else ENUMERATED_RECORDS // records
+    fit = 0 if len(ledger.start.sources) > 1 else ENUMERATED_RECORDS // records
     listed = epochs[::-1][: min(fit, _ENUMERATED_EPOCHS)]
     for steps_of_epoch in listed:
         _check_distinct(order, steps_of_epoch)
     told += f"; epochs listed id by id, with no repeat: {len(listed)}" if listed else ""
     sampled = range(cursor - 1, -1, -max(1, -(-cursor // _SAMPLED_STEPS)))
     for step in sampled:
-        _check_inverse(past, order, step)
+        _check_inverse(ledger, order, step)
     return f"{told}; steps sampled, whose ids lead back to them: {len(sampled)}"
 
 
@@ -143,9 +143,9 @@ def _check_distinct(order: Order, steps: range) -> None:
         raise DataError(f"epoch {order.epoch(steps.start)} holds a record twice")
 
 
-def _check_inverse(past: LedgerReader, order: Order, step: int) -> None:
-    slots = past.slots(step)
+def _check_inverse(ledger: LedgerReader, order: Order, step: int) -> None:
+    slots = ledger.slots(step)
     slot = step % min(slots, order.size(step))
     for record in order.slot_ids(step, slot, slots)[[0, -1]].tolist():
-        if (step, slot) not in order.occurrences(record, order.epoch(step), past.slots):
+        if (step, slot) not in order.occurrences(record, order.epoch(step), ledger.slots):
             raise DataError(f"record {record} does not lead back to step {step}, slot {slot}")

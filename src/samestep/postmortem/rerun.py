@@ -10,13 +10,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import chdir, contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Annotated
 
-from typer import Argument, Option
-
-from samestep.cli.agent_options import AgentOptions
-from samestep.cli.options import MAX_WORKERS
-from samestep.cli.run import run_job
 from samestep.core import entries
 from samestep.core.entries import (
     Break,
@@ -30,6 +24,8 @@ from samestep.core.entries import (
     View,
 )
 from samestep.core.errors import Exit, UsageError
+from samestep.launcher.local import run_job
+from samestep.launcher.options import AgentOptions
 from samestep.launcher.supervisor import RunResult
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.storage.archive import Archive
@@ -38,15 +34,6 @@ from samestep.storage.run_files import RunFiles
 _DEFAULT_WORKERS = 8  # At most, since each holds a whole model.
 _PATIENCE_S = 1e6  # Nobody else waits, and the program may be sitting in a debugger.
 _NEVER_S = 1e12  # Longer than any checkpoint is old.
-
-Script = Annotated[
-    list[str] | None,
-    Argument(metavar="[SCRIPT]", help="A program and its arguments, in place of the recorded one."),
-]
-Workers = Annotated[
-    int | None,
-    Option(min=1, max=MAX_WORKERS, help="Workers that rerun steps.", show_default="up to 8"),
-]
 
 
 def write_history(folder: Path, kept: Iterable[Entry], added: Iterable[Entry], why: str) -> None:
@@ -59,9 +46,9 @@ def write_history(folder: Path, kept: Iterable[Entry], added: Iterable[Entry], w
     Archive(folder).create([entries.encode(entry) for entry in (*steps, *added, halt)])
 
 
-def refuse_parents_steps(past: LedgerReader, step: int) -> None:
-    if step < past.history.origin:
-        fork = past.history.forks[-1]
+def refuse_parents_steps(ledger: LedgerReader, step: int) -> None:
+    if step < ledger.history.origin:
+        fork = ledger.history.forks[-1]
         raise UsageError(
             f"this job was forked at step {fork.step}, so step {step} is its parent's: "
             f"give {fork.parent} instead"
@@ -70,24 +57,24 @@ def refuse_parents_steps(past: LedgerReader, step: int) -> None:
 
 @contextmanager
 def rerun_to(
-    stop: int, files: RunFiles, past: LedgerReader, script: list[str] | None, workers: int | None
+    stop: int, files: RunFiles, ledger: LedgerReader, script: list[str] | None, workers: int | None
 ) -> Iterator[RunFiles]:
     """Reruns step `stop - 1`, and all that leads to it. Yields a job with a checkpoint of `stop`.
 
     If that fails, it says why and exits as `samestep run` would.
     """
     step = max(stop - 1, 0)
-    start, view = past.in_force(Start, step), past.in_force(View, step)
+    start, view = ledger.in_force(Start, step), ledger.in_force(View, step)
     if not script and not Path(start.directory, start.command[0]).is_file():
         raise UsageError(
             f"the job ran {start.command[0]} in {start.directory}, where it no longer is: "
             "name the script and its arguments at the end of this command"
         )
     # The next commit and a checkpoint of `stop` both tell whether the last update came out right.
-    added: list[Entry] = [past.commit(stop)] if 0 < stop < _last(past, start) else []
-    added += (each for at, each in past.history.checkpoints.items() if at <= stop)
-    kept = [*past.before(step), past.commit(step)] if past.history.cursor else past.entries
-    later = past.entries[len(kept) :]
+    added: list[Entry] = [ledger.commit(stop)] if 0 < stop < _last(ledger, start) else []
+    added += (each for at, each in ledger.history.checkpoints.items() if at <= stop)
+    kept = [*ledger.before(step), ledger.commit(step)] if ledger.history.cursor else ledger.entries
+    later = ledger.entries[len(kept) :]
     added += (each for each in later if isinstance(each, Evaluation) and each.step <= stop)
     threads = start.environment.get("threads", "")
     with TemporaryDirectory(prefix="samestep-") as name:
@@ -114,8 +101,8 @@ def rerun_to(
         yield done
 
 
-def _last(past: LedgerReader, start: Start) -> int:
-    return min(past.history.cursor, start.limit)
+def _last(ledger: LedgerReader, start: Start) -> int:
+    return min(ledger.history.cursor, start.limit)
 
 
 def _cores() -> int:

@@ -1,6 +1,7 @@
 """What a job has left in a folder, read without changing it, even while the job runs.
 
 run.json         how to reach the coordinators, and where the shared checkpoint folder is
+secret           the job's secret, if `samestep run` made the folder
 coordinator-N/   a ledger
 agent-N/         checkpoints
 
@@ -19,6 +20,7 @@ from samestep.protocol.history import History
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.ledger import DATABASE, most_advanced_log
+from samestep.system.lock import is_locked
 from samestep.system.paths import refuse_url
 
 
@@ -33,8 +35,15 @@ class Note(msgspec.Struct):
 class RunFiles:
     def __init__(self, path: Path) -> None:
         refuse_url(path)
+        self.given = path  # As the user spelled it.
         self.path = path.absolute()
+        self.secret_file = self.path / "secret"
         self._note = self.path / "run.json"
+
+    @property
+    def live(self) -> bool:
+        """Whether the job is running, as far as this folder shows."""
+        return is_locked(self.path) or self.note().launched
 
     def note(self) -> Note:
         try:

@@ -1,0 +1,201 @@
+"""Asking a job how it is, from the command line or from Python.
+
+    from samestep.client import Target
+
+    Target.of_run("runs/demo").status().committed_steps
+
+Any coordinator may be down or deposed, so a question goes to all of them until a leader answers.
+"""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import closing, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+from samestep.coordinator.status import recorded
+from samestep.core.errors import Unavailable, UsageError
+from samestep.core.messages.agents import Accepted, ResizeRequest, StopRequest
+from samestep.core.messages.status import CoordinatorStatus, Presence, Report, Status, StatusRequest
+from samestep.storage.run_files import RunFiles
+from samestep.transport.access import read_secret, split_addresses
+from samestep.transport.tcp import RedialingLink
+
+T = TypeVar("T")
+TIMEOUT_S = 10.0
+_REPEAT_S = 0.2
+
+
+class NoLeader(Unavailable):
+    def __init__(self, coordinators: list[CoordinatorStatus]) -> None:
+        told = "; ".join(f"{it.address}: {it.waiting_for or 'up'}" for it in coordinators)
+        super().__init__(f"no leader answered ({told or 'the run is still starting'})")
+        self.coordinators = coordinators
+
+
+class Client:
+    """Connections to every coordinator, on the running event loop. One question at a time."""
+
+    def __init__(self, addresses: list[str], secret: bytes) -> None:
+        loop, answers = asyncio.get_running_loop(), Presence | Report | Accepted
+        self._lines = [
+            RedialingLink(loop, address, secret, answers, self._hear) for address in addresses
+        ]
+        self._news = asyncio.Event()
+        self._serial = 0
+        self._present: dict[str | None, CoordinatorStatus] = {}
+        self._report: Report | None = None
+        self._accepted: Accepted | None = None
+
+    @property
+    def connected(self) -> bool:
+        return any(line.connected for line in self._lines)
+
+    async def status(self, timeout_s: float, *, full: bool = True) -> Status:
+        """The job as it was at some moment during this call. `full` adds the lists of processes."""
+        self._serial += 1
+        self._present, self._report = {}, None
+        await self._ask(StatusRequest(self._serial, full), lambda: self._report, timeout_s)
+        assert self._report is not None
+        if full:  # A paused follower costs this wait, and a dead one nothing.
+            await self._until(self._all_present, _REPEAT_S)
+        self._report.status.coordinators = self._coordinators()
+        return self._report.status
+
+    async def request(self, request: StopRequest | ResizeRequest, timeout_s: float) -> None:
+        self._accepted = None
+        await self._ask(request, lambda: self._accepted, timeout_s)
+
+    def send(self, request: object) -> None:
+        for line in self._lines:
+            if line.link.queued_bytes < 1024:  # Nothing piles up for a paused coordinator.
+                line.send(request)
+
+    def close(self) -> None:
+        for line in self._lines:
+            line.close()
+
+    async def _ask(self, request: object, answered: Callable[[], object], timeout_s: float) -> None:
+        give_up, pause_s = time.monotonic() + timeout_s, _REPEAT_S / 4
+        while not answered():
+            if time.monotonic() >= give_up:
+                raise NoLeader(self._coordinators())
+            self.send(request)
+            await self._until(answered, pause_s)
+            pause_s = min(pause_s * 1.5, _REPEAT_S)
+
+    async def _until(self, done: Callable[[], object], timeout_s: float) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while not done():
+                    self._news.clear()
+                    await self._news.wait()
+
+    def _hear(self, message: Presence | Report | Accepted) -> None:
+        if isinstance(message, Accepted):
+            self._accepted = message
+        elif message.serial != self._serial:
+            return
+        elif isinstance(message, Report):
+            self._report = message
+        else:
+            self._present[message.coordinator.address] = message.coordinator
+        self._news.set()
+
+    def _all_present(self) -> bool:
+        return all(line.address in self._present or line.link.closed for line in self._lines)
+
+    def _coordinators(self) -> list[CoordinatorStatus]:
+        found = []
+        for line in self._lines:
+            problem = "no answer" if line.connected else line.problem
+            one = self._present.get(line.address) or CoordinatorStatus(
+                line.address, waiting_for=problem
+            )
+            one.leader = self._report is not None and self._report.leader == line.address
+            found.append(one)
+        return found
+
+
+@dataclass(frozen=True)
+class Target:
+    """A job, named by the folder of `samestep run` or by its coordinators and secret."""
+
+    folder: RunFiles | None = None
+    addresses: tuple[str, ...] = ()
+    secret: bytes = b""
+
+    @classmethod
+    def of_run(cls, folder: Path | str) -> "Target":
+        return cls(RunFiles(Path(folder)))
+
+    @classmethod
+    def of_options(
+        cls, folder: Path | None, coordinators: str | None, secret_file: Path | None
+    ) -> "Target":
+        if folder is not None and coordinators is None:
+            return cls.of_run(folder)
+        if folder is None and coordinators is not None:
+            return cls(None, tuple(split_addresses(coordinators)), read_secret(secret_file))
+        raise UsageError("name the job with either --dir or --coordinators")
+
+    def status(self, timeout_s: float = TIMEOUT_S) -> Status:
+        """Asks the leader, or reads the ledgers of a run that is over. Raises `NoLeader`."""
+        status = asyncio.run(self._call(Client.status, timeout_s))
+        if status is None:
+            assert self.folder is not None
+            status = recorded(self.folder.history())
+            status.coordinators = [
+                CoordinatorStatus(None, dir=str(d)) for d in self.folder.ledgers()
+            ]
+        return status
+
+    def ended(self, status: Status) -> bool:
+        """A run that is resuming shows its last halt until its agents arrive."""
+        return status.over and not (self.folder and self.folder.live)
+
+    def request(self, request: StopRequest | ResizeRequest, timeout_s: float = TIMEOUT_S) -> bool:
+        """Returns once the leader has accepted it, or False if the run is over."""
+
+        async def ask(client: Client, left_s: float) -> bool:
+            await client.request(request, left_s)
+            return True
+
+        return bool(asyncio.run(self._call(ask, timeout_s)))
+
+    def stop(self, timeout_s: float = TIMEOUT_S) -> Status:
+        """Asks the job to save a checkpoint and stop, and returns its status once it has."""
+        agents_seen_at = time.monotonic()
+        while not self.ended(status := self.status(timeout_s)):
+            if status.agents or status.over:
+                agents_seen_at = time.monotonic()
+            elif time.monotonic() - agents_seen_at > timeout_s:
+                raise Unavailable(
+                    f"no agent has run for {timeout_s:g} s, so there is nothing to stop"
+                )
+            # The request is repeated, because a newly elected leader would not know of it.
+            self.request(StopRequest(), timeout_s)
+            time.sleep(0.1)
+        return status
+
+    async def _call(
+        self, ask: Callable[[Client, float], Awaitable[T]], timeout_s: float
+    ) -> T | None:
+        if self.folder is None:
+            with closing(Client(list(self.addresses), self.secret)) as client:
+                return await ask(client, timeout_s)
+        give_up = time.monotonic() + timeout_s
+        while self.folder.live:
+            note = self.folder.note()
+            file = Path(note.secret_file) if note.secret_file else None
+            secret = read_secret(file) if note.coordinators else b""
+            with closing(Client(note.coordinators, secret)) as client:
+                asking = asyncio.ensure_future(ask(client, give_up - time.monotonic()))
+                # Meanwhile the run may end, or the next one may begin on other ports.
+                while self.folder.live and self.folder.note() == note:
+                    if (await asyncio.wait([asking], timeout=_REPEAT_S / 4))[0]:
+                        return asking.result()
+                asking.cancel()
+        return None

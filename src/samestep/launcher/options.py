@@ -1,0 +1,76 @@
+"""The options that an agent runs with, and the limits on the size of a job."""
+
+import math
+from dataclasses import dataclass, fields
+from pathlib import Path
+
+from samestep.core.entries import Policy
+from samestep.core.errors import UsageError
+
+MAX_MACHINES = 10_000
+MAX_LOCAL_MACHINES = 1024  # Agents that `samestep run` starts on one machine.
+MAX_WORKERS = 1024
+_DEFAULT = Policy(machines=1)
+
+
+@dataclass(frozen=True)
+class AgentOptions:
+    """The program to run, and then one field for each command-line option of the same name."""
+
+    command: list[str]
+    workers: int = 1
+    threads: int = 1
+    min_machines: int | None = None
+    deadline: float = _DEFAULT.deadline_s
+    machine_timeout: float = _DEFAULT.machine_timeout_s
+    checkpoint_every: float = _DEFAULT.checkpoint_every_s
+    keep_checkpoints: int = _DEFAULT.keep_checkpoints
+    keep_every: int | None = None
+    no_self_test: bool = False
+    checkpoint_dir: Path | None = None
+    until: int | None = None
+    replay_from: int | None = None  # Set only by a rerun, as in `samestep replay`.
+    verbose: bool = False
+
+    def __post_init__(self) -> None:
+        if not Path(self.command[0]).is_file():
+            raise UsageError(f"there is no script {self.command[0]}: name a Python file")
+        for name in "deadline", "machine_timeout":
+            if not 0 < getattr(self, name) < math.inf:
+                raise UsageError(f"{_flag(name)} must be a positive number of seconds")
+        if not 0 <= self.checkpoint_every < math.inf:
+            raise UsageError("--checkpoint-every must be a number of seconds, 0 or more")
+
+    def policy(self, machines: int) -> Policy:
+        if self.min_machines is not None and self.min_machines > machines:
+            raise UsageError(f"--min-machines is above the job's {machines} machines")
+        return Policy(
+            machines=machines,
+            min_machines=self.min_machines,
+            deadline_s=self.deadline,
+            machine_timeout_s=self.machine_timeout,
+            checkpoint_every_s=self.checkpoint_every,
+            keep_checkpoints=self.keep_checkpoints,
+            until=self.until,
+            replay_from=self.replay_from,
+            keep_every=self.keep_every,
+            self_test=not self.no_self_test,
+        )
+
+    def flags(self, *names: str) -> list[str]:
+        """These options, or all of them, as they would be typed."""
+        values = {name: getattr(self, name) for name in names or [f.name for f in fields(self)[1:]]}
+        return [
+            _flag(name) if value is True else f"{_flag(name)}={value}"
+            for name, value in values.items()
+            if value is not None and value is not False
+        ]
+
+
+def check_coordinator_count(count: int) -> None:
+    if count not in (1, 3, 5):
+        raise UsageError(f"a job has 1, 3 or 5 coordinators, not {count}")
+
+
+def _flag(name: str) -> str:
+    return f"--{name.replace('_', '-')}"

@@ -1,0 +1,68 @@
+"""Makes the folder of a fork, which is a new job that begins with another job's steps.
+
+A fork gets a checkpoint of its own at the step where it begins, and no earlier one. So it never
+has to replay its parent's steps: its program may differ, and its parent may be deleted.
+"""
+
+import time
+from pathlib import Path
+
+import numpy as np
+from msgspec.structs import replace
+
+from samestep.core.entries import Checkpoint, Entry, Evaluation, Fork
+from samestep.core.errors import UsageError
+from samestep.postmortem.ledger_reader import LedgerReader
+from samestep.postmortem.rerun import refuse_parents_steps, rerun_to, write_history
+from samestep.storage.checkpoints import Checkpoints
+from samestep.storage.claims import FolderClaim
+from samestep.storage.run_files import RunFiles
+
+
+def create_fork(
+    files: RunFiles,
+    ledger: LedgerReader,
+    folder: Path,
+    *,
+    at: int,
+    skips: tuple[tuple[int, int], ...],
+    script: list[str] | None,
+    workers: int | None,
+) -> None:
+    """Writes to `folder` a stopped job that has the steps before `at` of the job in `files`.
+
+    `skips` are half-open ranges of steps to leave out. If the parent has no checkpoint of step
+    `at`, one is rebuilt by running steps again, for which `script` and `workers` are used.
+    """
+    if at > ledger.history.cursor:
+        raise UsageError(f"--at is at most {ledger.history.cursor}, the number of committed steps")
+    if folder.exists() and any(folder.iterdir()):
+        raise UsageError(f"{folder} is not empty: give the fork a new folder")
+    refuse_parents_steps(ledger, at)
+    entry = Fork(str(files.path), at, skips, time.time())
+    added: list[Entry] = [entry]
+    # From its first step on, the fork's program may evaluate something else.
+    kept = [e for e in ledger.before(at) if not (isinstance(e, Evaluation) and e.step >= at)]
+    job = LedgerReader([*kept, entry]).history.job
+    if not ledger.start.settings.stateless:
+        checkpoint = _copy_checkpoint(files, at, folder, job)
+        if checkpoint is None:
+            if at == ledger.history.origin > 0:
+                raise UsageError(
+                    f"{files.given} has lost its first checkpoint: fork its parent instead"
+                )
+            with rerun_to(at, files, ledger, script, workers) as rebuilt:
+                checkpoint = _copy_checkpoint(rebuilt, at, folder, job)
+        assert checkpoint is not None
+        added.append(checkpoint)
+    write_history(folder, kept, added, f"forked from {files.path} at step {at}")
+    FolderClaim(folder).make(job)
+
+
+def _copy_checkpoint(source: RunFiles, step: int, folder: Path, job: int) -> Checkpoint | None:
+    named, store = source.history().checkpoints.get(step), source.checkpoints()
+    if named is None or store.sound_copy(step, named.digest) is None:
+        return None
+    state = store.load(step, named.digest, lambda size: np.empty(size, np.uint8))
+    Checkpoints([folder]).save(step, state, job=job)
+    return replace(named, time=time.time())

@@ -1,0 +1,107 @@
+"""Gathers every copy of a job's ledger, runs the checks of `audit` on it, and lists the results."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from samestep.client import Target
+from samestep.core.entries import Fork
+from samestep.core.errors import DataError, UsageError
+from samestep.core.reduce.spec import runs
+from samestep.postmortem.audit import check_chain, check_checkpoints, check_coverage
+from samestep.postmortem.copies import Copies
+from samestep.postmortem.ledger_reader import LedgerReader
+from samestep.storage.checkpoints import Checkpoints
+from samestep.storage.run_files import RunFiles
+
+
+class Check(msgspec.Struct):
+    result: Literal["ok", "failed", "unchecked"]
+    detail: str
+
+
+class ForkSummary(msgspec.Struct):
+    parent: str
+    step: int
+    skips: tuple[tuple[int, int], ...]
+
+
+class Verification(msgspec.Struct):
+    """What `--json` prints."""
+
+    ok: bool
+    committed_steps: int
+    digest: str
+    checks: dict[str, Check]
+    forks: list[ForkSummary]
+    skipped_steps: tuple[tuple[int, int], ...]  # Half-open runs of those committed so far.
+
+
+def verify_job(
+    target: Target, checkpoint_dir: Path | None, manifest: Path | None, timeout_s: float
+) -> Verification:
+    """A check that fails, or that cannot be made, is part of the result and raises nothing."""
+    home, copies = target.folder, Copies()
+    moving = home is None or home.live  # Asked first, since the job may end while this reads.
+    if home is None:
+        copies.add_coordinators(target.addresses, target.secret, timeout_s)
+    else:
+        copies.add_folders(_ledgers(home))
+    if shared := checkpoint_dir or (home and home.shared()):
+        copies.add_archive(shared)
+    if not copies.sound and not copies.damaged:
+        raise UsageError(
+            f"{home and home.given} holds no run: give the --dir or the --checkpoint-dir of a job"
+        )
+    ledger = LedgerReader.decode(copies.longest())
+    history = ledger.history
+
+    def checkpoints() -> str:
+        if checkpoint_dir is not None:
+            return check_checkpoints(history, Checkpoints([checkpoint_dir]), complete=not moving)
+        if home is None:
+            raise UsageError("they are on the job's machines; give --checkpoint-dir if it has one")
+        complete = not moving and (shared is not None or home.secret_file.exists())
+        private = complete and shared is None
+        return check_checkpoints(history, home.checkpoints(), complete=complete, private=private)
+
+    checks = {
+        "copies": _outcome(copies.check_agreement),
+        "chain": _outcome(lambda: check_chain(ledger)),
+        "checkpoints": _outcome(checkpoints),
+    }
+    checks["coverage"] = (
+        _outcome(lambda: check_coverage(ledger, ledger.order(ledger.manifest(manifest))))
+        if checks["chain"].result == "ok"
+        else Check("unchecked", "it rests on the chain")
+    )
+    return Verification(
+        ok=all(check.result != "failed" for check in checks.values()),
+        committed_steps=history.cursor,
+        digest=f"{history.chain:016x}",
+        checks=checks,
+        forks=[ForkSummary(fork.parent, fork.step, fork.skips) for fork in history.forks],
+        skipped_steps=_skipped(history.forks, history.cursor),
+    )
+
+
+def _ledgers(home: RunFiles) -> list[Path]:
+    """`run` keeps its secret and all its coordinators here, so none of them may be absent."""
+    expected = len(home.note().coordinators) if home.secret_file.exists() else 0
+    return sorted({*home.ledgers(), *(home.path / f"coordinator-{n}" for n in range(expected))})
+
+
+def _outcome(check: Callable[[], str]) -> Check:
+    try:
+        return Check("ok", check())
+    except DataError as error:
+        return Check("failed", str(error))
+    except UsageError as error:
+        return Check("unchecked", str(error))
+
+
+def _skipped(forks: list[Fork], cursor: int) -> tuple[tuple[int, int], ...]:
+    skips = (range(start, min(stop, cursor)) for fork in forks for start, stop in fork.skips)
+    return runs(step for skip in skips for step in skip)
