@@ -10,8 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from samestep.core.reduce import arithmetic, tree
-from samestep.system.cores import CORES, confine
+from samestep.agent.cores import CORES, confine
+from samestep.core import arithmetic, tree
 from samestep.transport import memory
 
 WORKERS, LENGTH, HELPERS = 8, 16 << 20, len(CORES) // 2

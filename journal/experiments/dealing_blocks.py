@@ -8,7 +8,7 @@ from unittest.mock import patch
 
 import numpy as np
 
-from samestep.protocol.member import dealer
+from samestep.protocol import dealer
 
 WORKERS, STEPS = 8, 400
 

@@ -29,14 +29,14 @@ def everything(costs):
         time.sleep(cost)
 
 
-def evaluations(costs):
+def farm(costs):
     job.evaluate(held_out, lambda part: everything(costs[part.ids]) or {"count": 1}, batch=1)
 
 
 with samestep.join(held_out, seed=0, global_batch=PARTS, state=None) as job:
     list(job.map_reduce(lambda part: {"count": 1}))
     for name, costs in COSTS.items():
-        shared_s = timed(evaluations, costs)
+        shared_s = timed(farm, costs)
         # A collective lasts as long as its slowest rank's fixed share, which is the last one.
         fixed_s = timed(everything, np.array_split(costs, job.world_size)[-1])
         alone_s = timed(everything, costs)

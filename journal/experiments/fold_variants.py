@@ -19,7 +19,7 @@ from pathlib import Path
 import numpy as np
 import xxhash
 
-from samestep.core.reduce import arithmetic, tree
+from samestep.core import arithmetic, tree
 
 MIB = 2**20
 LENGTH = 16 * MIB

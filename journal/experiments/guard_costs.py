@@ -9,8 +9,8 @@ import numpy as np
 import torch
 from transformers import GPT2Config, GPT2LMHeadModel
 
-from samestep.state.guard import Guard
-from samestep.state.state import State
+from samestep.worker.state import State
+from samestep.worker.state_guard import Guard
 
 if "--frozen" in sys.argv:  # As in a worker, whose opening imports are loaded before it forks.
     gc.freeze()

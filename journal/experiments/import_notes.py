@@ -18,7 +18,7 @@ from functools import cache
 from itertools import count, takewhile
 from pathlib import Path
 
-from samestep.worker.start.imports import _is_library
+from samestep.worker.imports import _is_library
 
 Variables = dict[str, str | None]  # How they differ from the agent's. None for one that is unset.
 Notes = dict[str, Variables]  # By module, as their imports began.

@@ -1,7 +1,6 @@
 """Commit latency of the real ledger with one thing changed at a time.
 
-Run with PYTHONPATH=tests/coordinator:
-    python journal/experiments/ledger_variants.py --entries 0 --dir FOLDER
+Run: PYTHONPATH=tests/ledger python journal/experiments/ledger_variants.py --entries 0 --dir FOLDER
 """
 
 from contextlib import nullcontext

@@ -6,7 +6,7 @@ from math import isqrt
 
 import numpy as np
 
-from samestep.core.order.shuffle import permute as native
+from samestep.core.order_shuffle import permute as native
 
 
 def _mix(z):

@@ -11,7 +11,7 @@ import traceback
 from collections.abc import Callable
 from typing import Any, NoReturn
 
-from samestep.system.own_code import is_own
+from samestep.worker.own_code import is_own
 
 IDENTITY = "RANK", "LOCAL_RANK", "WORLD_SIZE", "SAMESTEP_AGENT_FD"  # `join` reads the last.
 _EFFECTS = (  # How the names of Python's audit events begin.

@@ -18,7 +18,7 @@ from itertools import accumulate
 import numpy as np
 
 import samestep
-from samestep.core.reduce import schedule
+from samestep.core import schedule
 from samestep.protocol.layout import Layout
 
 LENGTH = 1 << 24

@@ -6,7 +6,7 @@ import time
 import numpy as np
 
 from samestep.transport.memory import Pool
-from samestep.worker.body.sorter import Sorter
+from samestep.worker.sorter import Sorter
 
 KIND = ("", (), 8), "sum", "float32"
 NAMES = random.Random(0).sample([f"layer{key}" for key in range(3000)], 3000)

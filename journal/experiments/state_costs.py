@@ -10,8 +10,8 @@ import numpy as np
 import safetensors.torch
 import torch
 
-from samestep.state.state import State
-from samestep.state.tensors import tensor_copy
+from samestep.worker.state import State
+from samestep.worker.tensors import tensor_copy
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "examples"))
 from gpt import GPT

@@ -4,7 +4,7 @@ import timeit
 
 import numpy as np
 
-from samestep.core.reduce import tree
+from samestep.core import tree
 
 
 def left_to_right(rows):
