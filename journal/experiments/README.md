@@ -31,7 +31,7 @@ An experiment that is not listed runs at the commit that added it.
 | `packing_ways.py` | 2d3a1c2 |
 | `parquet_dictionaries.py` | 7f7363f |
 | `proof_costs.py` | 04d7daf |
-| `python_threads.patch` | aa845fe |
+| `python_threads.patch` | None: it has only the threads and their sockets, and is for reading |
 | `reader_ways.py` | 84daeaa |
 | `rehearsal.py` | c2fd80f |
 | `restart_phases.py` | e14abf7 |
