@@ -9,6 +9,7 @@ from samestep.core.errors import DataError, Unavailable
 from samestep.core.messages.status import Page, PageRequest
 from samestep.storage.archive import Archive
 from samestep.storage.ledger import DATABASE, read_log
+from samestep.storage.run_files import first_difference
 from samestep.transport.tcp import RedialingLink
 
 _REPEAT_S = 0.25
@@ -55,18 +56,18 @@ class Copies:
             raise Unavailable(f"no majority answered: nothing came from {', '.join(self.unread)}")
 
     def longest(self) -> list[bytes]:
+        """The copy to check further. `check_agreement` fails unless it continues every other."""
         return max(self.sound.values(), key=len, default=[])
 
     def check_agreement(self) -> str:
         if self.damaged:
             raise DataError("; ".join(self.damaged))
         longest = self.longest()
-        leader = next(place for place, payloads in self.sound.items() if payloads is longest)
+        source = next(place for place, payloads in self.sound.items() if payloads is longest)
         told = [f"{len(self.sound)} read, in agreement on up to {len(longest):,} entries"]
         for place, payloads in self.sound.items():
-            if payloads != longest[: len(payloads)]:
-                at = next(i for i, payload in enumerate(payloads) if payload != longest[i])
-                raise DataError(f"{place} and {leader} differ at entry {at}")
+            if (at := first_difference(payloads, longest)) is not None:
+                raise DataError(f"{place} and {source} differ at entry {at}")
             if len(payloads) < len(longest):
                 told.append(f"{place} lacks the last {len(longest) - len(payloads):,}")
         return "; ".join(told + [f"{place} was not reached" for place in self.unread])
@@ -78,13 +79,13 @@ async def _download(address: str, secret: bytes, timeout_s: float) -> list[bytes
     payloads: list[bytes] = []
     length = None
     loop = asyncio.get_running_loop()
-    with closing(RedialingLink(loop, address, secret, Page, pages.put_nowait)) as line:
+    with closing(RedialingLink(loop, address, secret, Page, pages.put_nowait)) as link:
         give_up, ask = loop.time() + timeout_s, True
         while length is None or len(payloads) < length:
             if loop.time() > give_up:
                 return None
             if ask:
-                line.send(PageRequest(len(payloads)))
+                link.send(PageRequest(len(payloads)))
             try:
                 page = await asyncio.wait_for(pages.get(), _REPEAT_S)
             except TimeoutError:

@@ -71,7 +71,11 @@ class RunFiles:
         return Checkpoints([shared, *own] if (shared := self.shared()) else own)
 
     def payloads(self) -> Iterable[bytes]:
-        """The ledger, or its shared copy if the job has since gone on elsewhere."""
+        """The entries of the ledger that an election among the coordinators here would adopt.
+
+        The shared folder's copy wins if it continues that ledger, as it does when the job has
+        since gone on elsewhere.
+        """
         folders, shared = self.ledgers(), self.shared()
         copied = Archive(shared).length() if shared else 0
         if not folders and not copied:
@@ -83,10 +87,18 @@ class RunFiles:
             return log.payloads
         assert shared is not None
         own, copy = list(log.payloads if log else ()), Archive(shared).read()
-        return copy if copy[: len(own)] == own else own
+        return copy if first_difference(own, copy) is None else own
 
     def history(self) -> History:
         history = History()
         for index, payload in enumerate(self.payloads()):
             history.apply(index, entries.decode(payload))
         return history
+
+
+def first_difference(shorter: list[bytes], longer: list[bytes]) -> int | None:
+    """The first entry of one copy of a ledger that a longer copy does not repeat, if any.
+
+    A longer copy may stand in for a shorter one only if there is none.
+    """
+    return next((at for at, entry in enumerate(shorter) if longer[at : at + 1] != [entry]), None)
