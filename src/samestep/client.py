@@ -1,4 +1,4 @@
-"""Asking a job how it is, from the command line or from Python.
+"""Asks a job for its status, or to stop or resize, from the command line or from Python.
 
     from samestep.client import Target
 
@@ -36,12 +36,12 @@ class NoLeader(Unavailable):
 
 
 class Client:
-    """Connections to every coordinator, on the running event loop. One question at a time."""
+    """Connections to every coordinator, on the running event loop. Ask one question at a time."""
 
     def __init__(self, addresses: list[str], secret: bytes) -> None:
         loop, answers = asyncio.get_running_loop(), Presence | Report | Accepted
-        self._lines = [
-            RedialingLink(loop, address, secret, answers, self._hear) for address in addresses
+        self._peers = [
+            RedialingLink(loop, address, secret, answers, self._receive) for address in addresses
         ]
         self._news = asyncio.Event()
         self._serial = 0
@@ -51,7 +51,7 @@ class Client:
 
     @property
     def connected(self) -> bool:
-        return any(line.connected for line in self._lines)
+        return any(peer.connected for peer in self._peers)
 
     async def status(self, timeout_s: float, *, full: bool = True) -> Status:
         """The job as it was at some moment during this call. `full` adds the lists of processes."""
@@ -59,7 +59,9 @@ class Client:
         self._present, self._report = {}, None
         await self._ask(StatusRequest(self._serial, full), lambda: self._report, timeout_s)
         assert self._report is not None
-        if full:  # A paused follower costs this wait, and a dead one nothing.
+        # Wait briefly for the other coordinators. Only a paused one uses up this time, since a dead
+        # one's connection is closed.
+        if full:
             await self._until(self._all_present, _REPEAT_S)
         self._report.status.coordinators = self._coordinators()
         return self._report.status
@@ -69,13 +71,13 @@ class Client:
         await self._ask(request, lambda: self._accepted, timeout_s)
 
     def send(self, request: object) -> None:
-        for line in self._lines:
-            if line.link.queued_bytes < 1024:  # Nothing piles up for a paused coordinator.
-                line.send(request)
+        for peer in self._peers:
+            if peer.link.queued_bytes < 1024:  # Requests must not pile up for a paused coordinator.
+                peer.send(request)
 
     def close(self) -> None:
-        for line in self._lines:
-            line.close()
+        for peer in self._peers:
+            peer.close()
 
     async def _ask(self, request: object, answered: Callable[[], object], timeout_s: float) -> None:
         give_up, pause_s = time.monotonic() + timeout_s, _REPEAT_S / 4
@@ -93,7 +95,7 @@ class Client:
                     self._news.clear()
                     await self._news.wait()
 
-    def _hear(self, message: Presence | Report | Accepted) -> None:
+    def _receive(self, message: Presence | Report | Accepted) -> None:
         if isinstance(message, Accepted):
             self._accepted = message
         elif message.serial != self._serial:
@@ -105,16 +107,16 @@ class Client:
         self._news.set()
 
     def _all_present(self) -> bool:
-        return all(line.address in self._present or line.link.closed for line in self._lines)
+        return all(peer.address in self._present or peer.link.closed for peer in self._peers)
 
     def _coordinators(self) -> list[CoordinatorStatus]:
         found = []
-        for line in self._lines:
-            problem = "no answer" if line.connected else line.problem
-            one = self._present.get(line.address) or CoordinatorStatus(
-                line.address, waiting_for=problem
+        for peer in self._peers:
+            problem = "no answer" if peer.connected else peer.problem
+            one = self._present.get(peer.address) or CoordinatorStatus(
+                peer.address, waiting_for=problem
             )
-            one.leader = self._report is not None and self._report.leader == line.address
+            one.leader = self._report is not None and self._report.leader == peer.address
             found.append(one)
         return found
 
@@ -153,7 +155,11 @@ class Target:
         return status
 
     def ended(self, status: Status) -> bool:
-        """A run that is resuming shows its last halt until its agents arrive."""
+        """Whether the job is over, and not merely being resumed.
+
+        A resumed job goes on reporting its last halt until its agents arrive, so the folder is
+        checked too.
+        """
         return status.over and not (self.folder and self.folder.live)
 
     def request(self, request: StopRequest | ResizeRequest, timeout_s: float = TIMEOUT_S) -> bool:
@@ -193,7 +199,7 @@ class Target:
             secret = read_secret(file) if note.coordinators else b""
             with closing(Client(note.coordinators, secret)) as client:
                 asking = asyncio.ensure_future(ask(client, give_up - time.monotonic()))
-                # Meanwhile the run may end, or the next one may begin on other ports.
+                # During the wait the run may end, or a new run may begin on other ports.
                 while self.folder.live and self.folder.note() == note:
                     if (await asyncio.wait([asking], timeout=_REPEAT_S / 4))[0]:
                         return asking.result()

@@ -1,11 +1,11 @@
-"""The `samestep` command."""
+"""The `samestep` command. It parses arguments and prints, and the layers below do the work."""
 
 import os
 import time
 
 BEGAN_AT = time.monotonic()
-"""Taken before any slow import."""
+"""When the process began. It is read here, before any slow import."""
 
-# No role multiplies matrices, and NumPy's import would start a spinning thread for every core.
-# Workers get their own value, from --threads.
+# Coordinators and agents multiply no matrices, but importing NumPy would start a spinning thread
+# for every core. Workers get their own value of this variable, from --threads.
 os.environ["OPENBLAS_NUM_THREADS"] = "1"

@@ -1,4 +1,4 @@
-"""`samestep diff`: the first step, and the keys, at which two jobs part."""
+"""`samestep diff`: the first step at which two jobs differ, and the keys that differ there."""
 
 from pathlib import Path
 from typing import Annotated
@@ -10,7 +10,7 @@ from samestep.cli.options import Json
 from samestep.postmortem.comparison import Comparison, compare
 from samestep.postmortem.ledger_reader import LedgerReader
 
-_DIFFERENT = 1  # As diff(1) exits.
+_DIFFERENT = 1  # The exit code with which diff(1) reports a difference.
 
 
 def diff(

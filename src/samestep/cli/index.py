@@ -118,7 +118,8 @@ class _Display(Watcher):
             DownloadColumn(),
             TimeRemainingColumn(),
             console=self._console,
-            auto_refresh=False,  # It would take a thread, and indexing forks.
+            # Refreshing by itself would need a thread, which is unsafe since indexing forks.
+            auto_refresh=False,
             transient=True,
             disable=not self._console.is_terminal,
         )

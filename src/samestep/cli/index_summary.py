@@ -59,14 +59,19 @@ def _contents(source: Source, files: Files) -> Iterator[str]:
         yield f"  columns: {', '.join(layout.columns)}"
     elif keys := {key for path in files.paths for key in PARTITION.findall(path)}:
         yield f"  not in the records: the folders' partition columns ({', '.join(sorted(keys))})"
-    # A window that runs across files is counted in the first of them, so none is without use.
+    # Token files, which have `headers`, are exempt. A window that runs across files is counted in
+    # the first of them, so a file with no records of its own may still be in use.
     if 0 in source.counts and not files.headers:
         example = files.paths[source.counts.index(0)]
         yield f"  no records in {count(source.counts.count(0), 'file')}, such as {example}"
 
 
 def _folders(source: Source, files: Files) -> Iterator[str]:
-    """No rule can tell that `v1/` and `v2/` are two versions, but the user can at a glance."""
+    """The number of records in each subfolder.
+
+    No rule can tell that `v1/` and `v2/` are two versions of one corpus, but the user can see it at
+    a glance.
+    """
     top = os.path.commonpath(list({os.path.dirname(path) for path in files.paths}))
     records = Counter[str]()
     for path, number in zip(files.paths, source.counts, strict=True):
@@ -108,7 +113,7 @@ def _shares(manifest: Manifest) -> Iterator[str]:
 
 
 def _size(source: Source) -> tuple[int, str]:
-    """How much all the records hold, and of what."""
+    """The total size of the source's records, and its unit, which is tokens or bytes."""
     if source.files and (dtype := source.files.layout.dtype):
         return _bytes(source) // np.dtype(dtype).itemsize, "token"
     return _bytes(source), "byte"

@@ -35,6 +35,7 @@ COMMANDS = {
     "fork": "fork",
     "timeline": "timeline",
 }
+# For these commands, everything after the script's name is the script's own argument.
 _TAKE_A_SCRIPT = {"run", "launch", "agent", "replay"}
 
 
@@ -76,7 +77,8 @@ def _common(
 
 def main() -> None:
     logging.basicConfig(format="samestep: %(message)s")
-    signal.signal(signal.SIGINT, signal.default_int_handler)  # A script's `&` ignores it.
+    # A shell script starts a background command with SIGINT ignored, so this turns it back on.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     try:
         build(COMMANDS.keys() & sys.argv[1:2] or COMMANDS)(prog_name="samestep")
     except UsageError as error:

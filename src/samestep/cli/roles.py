@@ -1,4 +1,7 @@
-"""`samestep coordinator` and `samestep agent`: one process each, which nothing here restarts."""
+"""`samestep coordinator` and `samestep agent`: run one such process in the foreground.
+
+Nothing here restarts it if it dies. `run` and `launch` call these commands, and do that.
+"""
 
 import os
 from pathlib import Path
@@ -33,7 +36,8 @@ def coordinator(
         raise UsageError(f"--listen {listen} must be one of --coordinators, spelled the same")
     secret = read_secret(secret_file)
     log_as(_name("coordinator", folder), verbose=verbose)
-    from samestep.coordinator.main import serve  # Neither role pays for the other's imports.
+    # Each role is imported only when it is run, so that neither waits for the other's imports.
+    from samestep.coordinator.main import serve
     from samestep.storage.shared_folder import occupy_shared
 
     if checkpoint_dir:
@@ -92,5 +96,9 @@ def agent(
 
 
 def _name(role: str, folder: Path) -> str:
-    """Under `run` and `launch` many share one log, and their folders tell them apart."""
+    """The label of this process's log lines.
+
+    Under `run` and `launch` many processes share one log, so each goes by the name of its folder,
+    such as `agent-3`.
+    """
     return folder.name if folder.name.startswith(role) else role

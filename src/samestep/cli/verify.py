@@ -1,4 +1,4 @@
-"""`samestep verify`: is the job's record sound? It says what it checked, and what it could not."""
+"""`samestep verify`: check what a job has stored, and say which checks could not be made."""
 
 import msgspec
 import typer

@@ -1,4 +1,8 @@
-"""Fits the block order to a corpus. It depends on the data alone, never on a job or a machine."""
+"""Chooses the settings of the block order, in which Parquet and Arrow rows are shuffled.
+
+That order reads the corpus along many lanes at once, and each lane shuffles a window of a few
+blocks at a time. The settings depend on the data alone, never on a job or a machine.
+"""
 
 from collections.abc import Sequence
 
@@ -10,14 +14,17 @@ from samestep.core.order.steps import whole_number
 from samestep.data.manifest import starts
 
 POOL_BYTES, POOL_SHARE = 4 << 30, 256
-"""All lanes' windows together may take this much, or one part in this many of the corpus."""
+"""The memory for all lanes' windows: this many bytes, or 1/POOL_SHARE of the corpus if more."""
 FEWEST_LANES, MOST_LANES = 128, 4096
 
 
 def choose_blocks(
     rows: NDArray[np.uint32], blocks_per_file: Sequence[int], decoded_bytes: int, lanes: int | None
 ) -> tuple[list[int], Blocks]:
-    """Each file's records and the order's settings, given the rows of every stored block."""
+    """The number of records in each file, and the order's settings.
+
+    `rows` has the number of rows in every stored block, file after file.
+    """
     firsts, first_blocks = starts(rows), starts(blocks_per_file)
     records = int(firsts[-1])
     sizes, repeats = np.unique(rows, return_counts=True)
@@ -27,7 +34,8 @@ def choose_blocks(
     if aligned >= 0.75 * records:
         block, window = usual, 2
     else:
-        # Even cuts miss the real bounds, so each wastes about one stored block. Make them rare.
+        # The stored blocks vary in size, so the order's equal blocks cut through them. Each cut has
+        # about one stored block decoded twice, so longer blocks are used, which make cuts rare.
         block, window = 4 * round(np.average(rows, weights=rows)), 1
     if lanes is None:
         pool = max(POOL_BYTES, decoded_bytes // POOL_SHARE)

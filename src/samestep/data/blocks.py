@@ -1,4 +1,8 @@
-"""Reads records that are rows of blocks, and keeps the blocks that the lanes are working on."""
+"""Reads Parquet and Arrow rows, and caches the decoded blocks that are still being read.
+
+The block order reads along several lanes at once, and each lane takes its rows from a window of a
+few blocks. The cache is sized to hold every lane's window.
+"""
 
 import math
 import os
@@ -17,7 +21,7 @@ from samestep.data.manifest import Files, holding, starts
 from samestep.data.partitions import Values
 
 FOOTERS, BOUNDS = 16, 8192
-"""Files whose parsed footer, and whose far smaller list of block bounds, are remembered."""
+"""How many files' parsed footers are cached, and how many files' far smaller lists of blocks."""
 SPARE_BYTES = 32 << 20
 """Blocks are kept up to this size even if no lane needs them."""
 
@@ -31,7 +35,7 @@ class _Kept:
 
 
 class BlockStore:
-    """For one thread at a time. No file stays open."""
+    """The rows of one source. Only one thread may use it at a time, and no file stays open."""
 
     def __init__(self, files: Files, counts: Sequence[int], blocks: Blocks) -> None:
         self._files, self._columnar = files, cast(Columnar, formats.load(files.layout))
@@ -40,7 +44,8 @@ class BlockStore:
         self._bounds = lru_cache(BOUNDS)(self._read_bounds)
         self._kept: OrderedDict[int, _Kept] = OrderedDict()
         self._kept_bytes = 0
-        # A window lies in this many stored blocks, and the next one starts before it is dropped.
+        # A window covers about this many stored blocks. A lane gets room for two more, since its
+        # next window begins before the last is dropped.
         window = blocks.rows * blocks.window * self._first_blocks[-1] / self._first_ids[-1]
         self._per_lane, self._capacity = math.ceil(window) + 2, 1
         self.decoded_bytes = 0
@@ -75,14 +80,15 @@ class BlockStore:
         return kept.columns, kept.partitions, row - bounds[index]
 
     def _keep(self, file: int, number: int) -> _Kept:
-        # Blocks that were shared with another rank, or left by a jump, never get read to the end.
+        # A block is normally dropped once all its rows are read. That never happens if another rank
+        # reads some of them, or if the job jumps to another step, so the oldest are dropped here.
         while len(self._kept) >= self._capacity and self._kept_bytes > SPARE_BYTES:
             self._kept_bytes -= self._kept.popitem(last=False)[1].size
         block = self._decode(file, number)
         columns, decoded = self._columnar.columns(block), block.get_total_buffer_size()
         given = self._files.partitions[file] if self._files.partitions else {}
         partitions = {name: given[name] for name in given if name not in block.column_names}
-        size = decoded + 1024 * len(columns)  # With Python's objects around the data.
+        size = decoded + 1024 * len(columns)  # This allows for the Python objects around the data.
         self._kept[number] = _Kept(columns, partitions, size, block.num_rows)
         self._kept_bytes += size
         self.decoded_bytes += decoded

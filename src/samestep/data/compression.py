@@ -97,6 +97,7 @@ def _unpacking(path: str) -> Iterator[tuple[BinaryIO, BinaryIO]]:
                 raise EOFError("it has no bytes at all")
             yield packed, plain
     except (EOFError, OSError, zlib.error, lzma.LZMAError, zstd.ZstdError) as error:
-        if getattr(error, "errno", None):  # The system's complaint, not the decoder's.
+        # An error with an errno comes from the system, not the decoder.
+        if getattr(error, "errno", None):
             raise
         raise Unsound(f"it is truncated, damaged or not {suffix(path)} data ({error})") from None

@@ -1,7 +1,8 @@
-"""A table while it is being written, with a log of its pieces, so that indexing can resume.
+"""A table of records (see table.py) while it is being written, so that indexing can resume.
 
-Pieces are appended in order. A later run keeps those at the start that were made from the same
-inputs and whose entries still match their hash, so nothing needs syncing before the end.
+A piece is the table's entries for one file, or for a part of a big one. Pieces are appended in
+order, and each gets a line in a log. A later run keeps the first pieces, as far as they were made
+from the same inputs and still match their hash. So nothing needs syncing before the end.
 """
 
 import fcntl
@@ -20,7 +21,7 @@ from samestep.data.table import ENTRY, HEADER, seal_table
 
 class DraftPiece(msgspec.Struct, array_like=True):
     key: str
-    """Stands for the file, its time stamps, the layout and the piece's number."""
+    """It changes with the file, its time stamps, the layout and the piece's number."""
     hash: int
     entries: int
     decoded_bytes: int
@@ -48,7 +49,7 @@ class Draft:
         self.pieces: list[DraftPiece] = []
 
     def resume(self, keys: Iterable[str]) -> None:
-        """Keep the longest sound start of an earlier run that agrees with `keys`."""
+        """Keep an earlier run's first pieces, as far as they are sound and have these `keys`."""
         self._log.seek(0)
         self._table.seek(0)
         log_end = table_end = 0
@@ -99,4 +100,5 @@ class Draft:
     def _count(self, piece: DraftPiece, entries: bytes) -> None:
         self.pieces.append(piece)
         self._all.update(entries)
-        self._content.update(np.frombuffer(entries, "<u8")[1::2].tobytes())  # All but offsets.
+        # The digest of the content covers lengths and checksums, but not offsets.
+        self._content.update(np.frombuffer(entries, "<u8")[1::2].tobytes())

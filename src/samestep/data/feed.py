@@ -1,8 +1,11 @@
 """What a worker reads: the ids and records of its slots, worked out ahead of the steps.
 
-Every answer is the one that the order and the files give for that step and slot. Working ahead
-changes only when the work is done: a fault that is met early is reported by the step that it
-belongs to. No file is touched until the program first asks for records.
+The work is done a stretch at a time. A stretch is this rank's share of some consecutive steps, and
+a thread reads the next one while the program uses the current one.
+
+Working ahead never changes an answer, which is always what the order and the files give for that
+step and slot. A read error that is met early is raised only in the step that it belongs to. No file
+is touched until the program first asks for records.
 """
 
 from collections.abc import Sequence
@@ -23,7 +26,7 @@ from samestep.data.reader import Reader
 
 STRETCH_IDS = 16384
 STRETCH_RECORDS, STRETCH_BYTES = 2048, 512 << 10
-"""Limits on a stretch, unless one step is more. Two of them should fit the core's own cache."""
+"""Limits on a stretch of several steps. Two stretches should fit in a CPU core's own cache."""
 
 
 @dataclass(slots=True)
@@ -39,7 +42,7 @@ class _Stretch:
 
 
 class Feed:
-    """For one thread."""
+    """Only one thread may use it."""
 
     def __init__(self, manifest: Manifest, order: Order) -> None:
         self._manifest, self._order = manifest, order
@@ -79,7 +82,9 @@ class Feed:
         ids = self._now.ids[span]
         try:
             stored = self._read_ahead(self._now).result()[span]
-        except DataError:  # It may have passed, or belong to another step or slot of the stretch.
+        # The error may have gone away, or may concern another step or slot of the stretch. So this
+        # slot is read again by itself.
+        except DataError:
             stored = self.reader.fetch(ids, self._lanes(self._now))
         return self.reader.decode(ids, stored)
 
@@ -100,7 +105,7 @@ class Feed:
             self.reader.close()
 
     def _span(self, step: int, slot: int, slots: int) -> slice | None:
-        """Where the slot lies in the current stretch, unless it is not one that we expect."""
+        """Where the slot lies in the current stretch, or None if `expect` did not announce it."""
         if slots != self._slots or slot not in self._held:
             return None
         self.expect(step, self._held, slots)
@@ -119,7 +124,7 @@ class Feed:
 
     @cached_property
     def _records_ahead(self) -> int:
-        """As many records as fit in a stretch, were they all of the bulkiest source."""
+        """How many records fit in a stretch, if all came from the source with the largest ones."""
         most = STRETCH_RECORDS
         for source in self._manifest.sources:
             if source.files:
@@ -138,7 +143,7 @@ class Feed:
         return stretch.stored
 
     def _lanes(self, stretch: _Stretch) -> int:
-        """At most how many lanes the stretch reads from."""
+        """At most how many of the block order's lanes the stretch reads from."""
         width = stretch.bounds[-1]
         return min(width, width * self._order.lanes // stretch.size + 2)
 

@@ -36,7 +36,7 @@ OWN_FILES = re.compile(r"[0-9a-f]+\.(table|copy|copy\.\d+)|draft\.log")
 
 
 class Watcher:
-    """Hears how indexing goes. Sizes are in bytes."""
+    """Is told how indexing goes, so that a subclass can show it. Sizes are in bytes."""
 
     def found(self, found: Found) -> None: ...
     def will_copy(self, files: int, size: int, folder: Path) -> None: ...
@@ -49,7 +49,10 @@ class _Task(NamedTuple):
     piece: int
 
     def key(self, folder: Path) -> str:
-        """It changes when a copy is lost, so that a piece of that copy is not resumed."""
+        """Names this piece in the draft's log. It changes if the file's copy has been deleted.
+
+        So the copy is made and scanned again, and an earlier run's piece is not kept without it.
+        """
         copied = os.path.exists(self.file.copy_in(folder))
         return f"{self.file.key} {self.piece}/{self.file.survey.pieces} {copied}"
 
@@ -145,7 +148,8 @@ def _scan_all(
     jobs: int,
     watcher: Watcher,
 ) -> None:
-    if inputs[0].survey.header_bytes is not None:  # Then a file's records depend on the others.
+    # Token windows run across files, so a change in any file must change every file's key.
+    if inputs[0].survey.header_bytes is not None:
         facts = [(file.key, file.survey.header_bytes) for file in inputs]
         together = xxhash.xxh3_128_hexdigest(msgspec.json.encode(facts))
         for file in inputs:

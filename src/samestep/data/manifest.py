@@ -26,7 +26,7 @@ from samestep.data.retry import ReadFailed, retrying
 from samestep.system.atomic import replacing
 
 MANIFEST_VERSION = 2
-"""Version 1 is read too. Its tables are not sealed, and its windows stay within their files."""
+"""Version 1 is read too. Its tables are not sealed (seal.py), and no token window spans files."""
 MAX_RECORDS = 2**48
 ROOT_VARIABLE = "SAMESTEP_DATA_ROOT"
 
@@ -42,28 +42,28 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     window: int | None = None
     stride: int | None = None
     header_bytes: int | None = None
-    """As the user gave it. A manifest has the size of each file's header in `Files.headers`."""
+    """The value of --header-bytes. The size of each file's actual header is in `Files.headers`."""
     columns: tuple[str, ...] | None = None
     partitions: tuple[str, ...] | None = None
     """The columns that folders such as `lang=en/` give to the files in them."""
     revision: int | None = None
-    """Of the rules by which Parquet and Arrow blocks are checksummed and turned into records."""
+    """The version of the rules by which Parquet and Arrow blocks are checksummed and decoded."""
 
 
 class Files(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """Where a source's records are. The lists have one item a file."""
+    """Where a source's records are. Each list has one item for each file."""
 
     root: str
     table: str
     """The file of offsets and checksums. Seekable copies lie beside it."""
     layout: Layout
     digest: str
-    """Of every record's checksum, so of the content."""
+    """A digest of all the records' checksums, which therefore identifies their content."""
     paths: list[str]
     sizes: list[Count]
-    """Of the file that is read, which is the copy if there is one."""
+    """The size of each file that is read, which is the seekable copy if there is one."""
     entries: list[Count]
-    """In the table: one a record, or one a block."""
+    """How many table entries each file has. There is one for each record, or for each block."""
     copies: dict[int, str] = {}
     headers: list[Count] = []
     """The bytes before each file's tokens. Empty unless records run on from file to file."""
@@ -98,7 +98,7 @@ class _Version(msgspec.Struct):
 
 class _Stored(_Version):
     folder: str
-    """Where it was saved. Paths that did not move along with it are found from there."""
+    """The folder in which it was saved. A file that did not move with it is sought from there."""
     sources: list[Source]
 
 
@@ -111,13 +111,13 @@ class Place:
     path: str | None
     """None if records are just their ids."""
     index: int
-    """Among the records of its file, from 0."""
+    """The record's position among those of its file, from 0."""
 
 
 class Manifest:
     def __init__(self, sources: Iterable[Source]) -> None:
         self.sources = tuple(sources)
-        self.path = ""  # Of the file that it was loaded from, if any.
+        self.path = ""  # The file that it was loaded from, if any.
         self.records = sum(sum(source.counts) for source in self.sources)
         if self.records > MAX_RECORDS:
             raise UsageError(f"a manifest holds at most 2**48 records, not {self.records}")
@@ -272,9 +272,12 @@ def _join(folder: str, relative: str) -> str:
     return os.path.normpath(os.path.join(folder, relative))
 
 
-def _follow(relative: str, witness: str, here: str, saved_in: str) -> str:
-    """The path as seen from the manifest's folder, or else from where it was saved."""
+def _follow(relative: str, inside: str, here: str, saved_in: str) -> str:
+    """Resolves a relative path from the manifest's folder, or else from where it was saved.
+
+    The first of the two is taken in which the path exists and holds the file `inside`.
+    """
     for folder in (here, saved_in):
-        if os.path.exists(_join(_join(folder, relative), witness)):
+        if os.path.exists(_join(_join(folder, relative), inside)):
             return _join(folder, relative)
     return _join(here, relative)

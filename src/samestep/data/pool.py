@@ -1,7 +1,8 @@
 """Runs numbered tasks in forked processes and gives their results in order.
 
-The standard pools pickle, and can hang if a process dies in mid-task or outlive a killed parent.
-Here each process has one socket to the parent, so either sees the other's death as its end.
+The standard library's pools use pickle, can hang if a process dies in the middle of a task, and can
+outlive a parent that is killed. Here each process has one socket to the parent, so when either dies
+the other sees the socket close.
 """
 
 import os
@@ -20,7 +21,7 @@ from samestep.core.errors import DataError, UsageError
 
 T = TypeVar("T")
 BACKLOG = 16
-"""Results for each process that may wait behind a slow task."""
+"""How many finished results, for each process, may wait for an earlier task that is slow."""
 BATCH_FILES = 128
 _ERRORS = (DataError, UsageError)
 
@@ -33,9 +34,11 @@ def in_order(
     name: Callable[[int], str],
     may_crash: bool = False,
 ) -> Generator[T, None, None]:
-    """`task(0)`, `task(1)`, ... A task's error is raised in its turn. Close this to stop them.
+    """Yields `task(0)`, `task(1)` and so on. Closing the generator kills the processes.
 
-    A task that `may_crash` never runs in the caller's process, which must live to report it.
+    A task's error is raised when its result is due. `name` says which file a task reads, for the
+    message if its process dies. A task that `may_crash` never runs in the caller's process, which
+    must live to report it.
     """
     if min(jobs, count) <= 1 and not may_crash:
         yield from map(task, range(count))
@@ -71,7 +74,11 @@ def for_files(
     jobs: int,
     may_crash: bool = False,
 ) -> list[T]:
-    """A quick task's result for each file. If it may crash, files go singly so as to be named."""
+    """Runs a quick task on each file, and returns the results in order.
+
+    Files are sent in batches. If the task `may_crash` they go one at a time, so that the error can
+    name the file.
+    """
     most = 1 if may_crash else BATCH_FILES
     batches = [paths[at : at + most] for at in range(0, len(paths), most)]
     results = in_order(
@@ -86,7 +93,11 @@ def for_files(
 
 
 class _Pipe:
-    """Carries one message at a time, so none can hide in the buffer from a selector."""
+    """A socket that carries messages, each after its length.
+
+    Only one message is under way at a time. So none can be left in the read buffer, where a
+    selector would not see it.
+    """
 
     def __init__(self, end: socket.socket) -> None:
         self.end = end
@@ -143,7 +154,7 @@ def _serve(task: Callable[[int], object], pipe: _Pipe, parents: list[_Pipe]) -> 
     except Exception:
         traceback.print_exc()
     finally:
-        os._exit(1)  # The callers' clean-up belongs to the parent.
+        os._exit(1)  # Exit at once, since the clean-up code up the stack is the parent's to run.
 
 
 def _attempt(task: Callable[[int], object], number: int) -> bytes:

@@ -16,13 +16,16 @@ from samestep.data._records import checksum, read_ranges
 from samestep.data.manifest import Files, holding, starts
 from samestep.data.windows import JoinedFiles
 
+# These match _records.c. A file that is not open has KEEP or BORROW in place of a descriptor, which
+# says whether it stays open after its next read. OTHER_SIZE and OTHER_BYTES are the faults of a
+# file whose size or content has changed.
 FILE = np.dtype([("descriptor", "i8"), ("size", "i8"), ("name", "i8")])
 KEEP, BORROW = -1, -2
 OTHER_SIZE, OTHER_BYTES = -1, -2
 
 
 class RangeStore:
-    """For one thread at a time."""
+    """The records of one source. Only one thread may use it at a time."""
 
     def __init__(self, files: Files, descriptors: int, table_bytes: int) -> None:
         self._files = files
@@ -49,7 +52,8 @@ class RangeStore:
         if not self._files.headers:
             raise table.bad_table(self._files, "it is damaged")
         joined = self._read_across_files(which[beyond], entries[beyond])
-        entries[beyond] = 0  # This asks for no bytes, and the joined records fill the gaps.
+        # A zeroed entry reads no bytes. The joined records fill those gaps below.
+        entries[beyond] = 0
         records = self._read(which, entries, verify=True)
         for place, record in zip(np.flatnonzero(beyond).tolist(), joined, strict=True):
             records[place] = record

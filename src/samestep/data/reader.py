@@ -1,8 +1,8 @@
-"""Records by id, from any mix of sources.
+"""Reads records by their ids, from any mix of sources.
 
-Reading has two halves. `fetch` does the waiting, and gives values that nothing can change, so
-they may be read ahead and kept. `decode` makes fresh records from them for each call, so what a
-program does to its records never reaches a retry.
+Reading has two halves. `fetch` waits for the disk and returns immutable values, which may be read
+ahead and kept. `decode` makes fresh records from them on each call. So if a program changes its
+records, a retry of the step still gets the original ones.
 """
 
 import resource
@@ -19,7 +19,7 @@ from samestep.data.ranges import RangeStore
 from samestep.data.retry import ReadFailed, retrying
 
 MAX_DESCRIPTORS, MAX_TABLE_BYTES = 4096, 32 << 20
-"""For all sources together."""
+"""Limits on open files and on the tables held in memory, for all sources together."""
 
 
 class Store(Protocol):
@@ -44,9 +44,10 @@ class Reader:
         return self.decode(ids, self.fetch(ids))
 
     def fetch(self, ids: Ids, lanes: int = 1) -> Sequence[Any]:
-        """`lanes` says how many the caller reads from, and so how many blocks are worth keeping.
+        """The stored form of these records. If a file cannot be read, it retries for a while.
 
-        It waits for a while if a file cannot be read.
+        `lanes` is how many of the block order's lanes the caller reads from, which decides how many
+        decoded blocks are worth keeping.
         """
         return retrying(lambda: self.fetch_once(ids, lanes), worked_before=self._has_read)
 

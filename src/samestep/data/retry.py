@@ -13,7 +13,7 @@ from typing import TypeVar
 from samestep.core.errors import DataError
 
 PATIENCE_S = 15.0
-"""Well below the default deadline, so that a rank reports the file before it is taken for hung."""
+"""Well below the job's default deadline, so that a rank reports the file before it seems hung."""
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 1.0
 WRONG_PATH = {errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.EACCES, errno.EPERM, errno.ELOOP}
 

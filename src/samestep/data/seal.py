@@ -1,8 +1,8 @@
-"""Ties each entry of a table to its position, its own fields and its table, in no extra space.
+"""Makes a damaged or misplaced entry of a record table (table.py) detectable, in no extra space.
 
-A sealed entry stores its offset mixed with a hash of all those. If it is zeroed, changed, moved or
-taken from another table, unsealing gives a random 64-bit offset, which lies far outside any file.
-The arithmetic is part of the table's format.
+A sealed entry stores its offset mixed with a hash of its position, its other fields and the table's
+digest. If it is zeroed, changed, moved or taken from another table, unsealing gives a random 64-bit
+offset, which lies far outside any file. The arithmetic is part of the table's format.
 """
 
 import numpy as np
@@ -22,7 +22,7 @@ def seal(entries: NDArray[np.void], positions: Ids, digest: str) -> None:
     """Seal the entries in place. `digest` is that of the table's records."""
     offsets, rest = entries.view(np.uint64).reshape(-1, 2).T
     offsets ^= _hash(rest, positions, digest)
-    offsets *= ODD  # So that a change of any stored bit reaches the offset's highest bits.
+    offsets *= ODD  # This carries a change of any stored bit into the offset's highest bits.
 
 
 def unseal(entries: NDArray[np.void], positions: Ids, digest: str) -> None:

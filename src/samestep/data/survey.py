@@ -21,12 +21,13 @@ class Input(msgspec.Struct):
     survey: Survey
 
     def copy_in(self, folder: Path) -> str:
-        """If a file has a copy, which its survey or its scan may call for, that is what is read."""
+        """Where this file's seekable copy is, if it needs one. The copy is then read instead."""
         return f"{folder}/{self.key}.copy"
 
 
 @contextmanager
 def naming(path: str) -> Iterator[None]:
+    """Turns an error in reading a file into a `DataError` that names the file."""
     try:
         yield
     except Unsound as error:

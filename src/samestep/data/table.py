@@ -4,7 +4,8 @@ An entry holds a checksum as well as a place. Every read is checked against it, 
 noticed whatever the file's size and time stamp say, and a faithful copy always passes.
 
 That checksum cannot tell whether the entry itself is the right one. So a finished table is sealed
-(see seal.py). One that is not, as manifests of version 1 have it, is hashed whole before its use.
+(see seal.py). The tables of version 1 manifests are not sealed, so they are hashed whole before
+they are used.
 """
 
 import os
@@ -28,7 +29,7 @@ ENTRY = np.dtype([("offset", "<u8"), ("length", "<u4"), ("checksum", "<u4")])
 """A record's length is in bytes and a block's in rows."""
 MAX_RECORD_BYTES, MAX_OFFSET = 2**30, 2**48
 CHUNK_ENTRIES = 1 << 14
-"""A long run of entries is handled this many at a time, which fit the core's cache."""
+"""A long run of entries is handled in chunks of this many, which fit in a CPU core's cache."""
 
 Entries = NDArray[np.void]
 
@@ -83,7 +84,8 @@ def _matches_its_name(path: str, descriptor: int, entries: Entries) -> bool:
     """Whether an unsealed table still has the hash that it is named for."""
     status = os.fstat(descriptor)
     stamp = path, status.st_ino, status.st_ctime_ns
-    # A failing disk can return zeros and leave the time stamp, and zeros read as an empty record.
+    # A failing disk can return zeros without changing the time stamp, and a zeroed entry looks like
+    # an empty record. So such an entry has the table hashed again.
     zeros = not entries["offset"][entries["length"] == 0].all()
     if stamp in _hashed and not zeros:
         return True

@@ -21,6 +21,7 @@ from samestep.launcher.supervisor import RunResult, Supervisor
 from samestep.storage.run_files import Note
 
 _POLL_S = 0.5
+# A machine gives up when it has reached no coordinator for this long.
 _ALONE_S = 600.0
 
 
@@ -39,68 +40,81 @@ def run_one_machine(
     check_coordinator_count(coordinators)
     if spares >= len(names):
         raise UsageError(f"{spares} spares leave none of the {len(names)} hosts to do the work")
-    options.policy(len(names) - spares)  # Refuses here what every agent would refuse.
+    options.policy(len(names) - spares)  # This refuses bad options before anything starts.
     log_as(names[place], verbose=options.verbose)
-    # With fewer hosts than coordinators, some share one, so the ledger suits any number of hosts.
-    homes = [number % len(names) for number in range(coordinators)]
+    # With fewer hosts than coordinators, some coordinators share a host. So their number, which a
+    # job cannot change, does not depend on the number of hosts.
+    host_of = [number % len(names) for number in range(coordinators)]
     home = RunFolder(folder)
     options = replace(options, checkpoint_dir=home.choose_shared(options.checkpoint_dir))
-    plan = Commands(
+    commands = Commands(
         options=options,
         folder=home.path,
         secret_file=secret_file and secret_file.absolute(),
-        addresses=[f"{names[at]}:{port + number}" for number, at in enumerate(homes)],
-        coordinators=[number for number, at in enumerate(homes) if at == place],
+        addresses=[f"{names[at]}:{port + number}" for number, at in enumerate(host_of)],
+        coordinators=[number for number, at in enumerate(host_of) if at == place],
         machines=len(names) - spares,
     )
-    supervisor = _OneMachine(plan, place)
-    note = Note(plan.addresses, str(plan.secret_file) if plan.secret_file else None, launched=True)
-    if plan.coordinators:
+    supervisor = _OneMachine(commands, place)
+    note = Note(
+        commands.addresses,
+        str(commands.secret_file) if commands.secret_file else None,
+        launched=True,
+    )
+    if commands.coordinators:
         await_own_name(names[place])
-    renumber(home, names, place=place, coordinators=plan.coordinators)
-    if plan.coordinators:
+    renumber(home, names, place=place, coordinators=commands.coordinators)
+    if commands.coordinators:
         home.publish(note)
     end = supervisor.supervise()
-    if plan.coordinators and end.status is not None:
-        home.publish(Note(plan.addresses))
+    if commands.coordinators and end.status is not None:
+        home.publish(Note(commands.addresses))
     return end
 
 
 class _OneMachine(Supervisor):
-    def __init__(self, plan: Commands, place: int) -> None:
-        super().__init__(plan, fresh=False)
-        self._place = place
-        self._staffed = False
-        self._heard = time.monotonic()
+    """Runs one agent, and whichever coordinators belong on this machine."""
 
-    def staff(self, machines: int) -> None:
-        if not self._staffed:
-            self._staffed = True
+    def __init__(self, commands: Commands, place: int) -> None:
+        super().__init__(commands, fresh=False)
+        self._place = place
+        self._agent_started = False
+        self._connected_at = time.monotonic()
+
+    def ensure_agents(self, machines: int) -> None:
+        if not self._agent_started:
+            self._agent_started = True
             self.start_agent(self._place)
-        elif not self.agents and not self.plan.coordinators:
+        elif not self.agents and not self.commands.coordinators:
             self.finish(RunResult(Exit.FINISHED, "the job was resized, and this machine left it"))
 
     async def pause(self) -> None:
         while True:
             await asyncio.sleep(_POLL_S)
-            self._heard = time.monotonic() if self.client.connected else self._heard
+            self._connected_at = time.monotonic() if self.client.connected else self._connected_at
+            # A machine without a coordinator asks the leader only when it has a reason to: it is
+            # stopping, it has lost its connections, or its agent is down or has yet to be seen.
             settled = all(agent.pid and agent.agent_id for agent in self.agents.values())
-            if self.plan.coordinators or self.stopping or not (settled and self.client.connected):
+            quiet = settled and self.client.connected and not self.stopping
+            if self.commands.coordinators or not quiet:
                 return
 
     def leaderless(self) -> None:
         for agent in self.agents.values():
-            if agent.unexplained in list(Exit):  # It had the leader's last word.
+            # An agent exits with such a code when the leader has told it how the job ended.
+            if agent.unexplained in list(Exit):
                 self.finish(
                     RunResult(Exit(agent.unexplained), f"{agent} has ended, and so has the job")
                 )
-        if time.monotonic() - self._heard > _ALONE_S:
+        if time.monotonic() - self._connected_at > _ALONE_S:
             self.finish(RunResult(Exit.UNAVAILABLE, f"no leader has answered for {_ALONE_S:.0f} s"))
 
     def open_progress(self) -> Progress:
         return Progress.open() if self._place == 0 else Progress(silent=True)
 
     async def wind_down(self, end: RunResult) -> None:
-        if self.plan.coordinators and end.status is not None:
-            await asyncio.sleep(3 * _POLL_S)  # The other machines may yet ask how it ended.
+        if self.commands.coordinators and end.status is not None:
+            # The coordinators stay a little longer, since other machines may still ask them how the
+            # job ended.
+            await asyncio.sleep(3 * _POLL_S)
         await super().wind_down(end)

@@ -13,10 +13,10 @@ class Commands:
     folder: Path
     secret_file: Path | None
     addresses: list[str]  # Of all the job's coordinators.
-    coordinators: Sequence[int]  # The places in that list of the ones on this machine.
+    coordinators: Sequence[int]  # The indexes in `addresses` of those on this machine.
     machines: int
     agent_listen: str | None = None
-    locks: Sequence[int] = ()  # Descriptors for every child to hold open.
+    locks: Sequence[int] = ()  # Descriptors of folder locks, which every child holds open.
 
     def coordinator(self, place: int) -> list[str]:
         own = [f"--listen={self.addresses[place]}", *self._common(f"coordinator-{place}")]
@@ -25,7 +25,9 @@ class Commands:
     def agent(self, number: int) -> list[str]:
         own = [f"--machines={self.machines}", *self._common(f"agent-{number}")]
         own += [f"--listen={self.agent_listen}"] if self.agent_listen else []
-        own += ["--quiet-end"] if 0 in self.coordinators else []  # This machine reports the end.
+        # The launcher on the first coordinator's machine prints why the job ended, so its agents
+        # need not.
+        own += ["--quiet-end"] if 0 in self.coordinators else []
         return ["agent", *own, *self.options.flags(), "--", *self.options.command]
 
     def _common(self, name: str) -> list[str]:

@@ -52,7 +52,11 @@ def _expand(item: str) -> Iterator[str]:
 
 
 def own_place(hosts: list[str], name: str | None) -> int:
-    """By `name` if given, else by Slurm's name for this node, its host name or its addresses."""
+    """The index of this machine in `hosts`.
+
+    It is found by `name` if that is given. Otherwise Slurm's name for this node is tried, then the
+    host name, and then the machine's addresses.
+    """
     for own in [name] if name else [os.environ.get("SLURMD_NODENAME"), socket.gethostname()]:
         if own in hosts:
             return hosts.index(own)
@@ -71,7 +75,11 @@ def own_place(hosts: list[str], name: str | None) -> int:
 
 
 def await_own_name(host: str) -> None:
-    """A new pod's name is unknown to DNS at first, or still means the pod that it replaces."""
+    """Waits until `host` resolves to an address of this machine.
+
+    In Kubernetes, DNS does not know a new pod's name at first, or still gives the address of the
+    pod that it replaces.
+    """
     for waited_s in range(_NAME_PATIENCE_S):
         if _is_local(host):
             return

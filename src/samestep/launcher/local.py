@@ -20,13 +20,16 @@ from samestep.launcher.supervisor import RunResult, Supervisor
 from samestep.storage.rollback_guard import remove_mark
 from samestep.storage.run_files import Note
 
-_POLL_S = 0.1  # Less than an agent takes to start, so none resumes a job that has just halted.
+# How often the leader is asked for the job's status. This is less than an agent takes to start, so
+# a halt is noticed before a restarted agent could arrive and resume the job.
+_POLL_S = 0.1
 
 
 def run_job(
     options: AgentOptions, folder: Path, machines: int, spares: int, coordinators: int | None
 ) -> RunResult:
-    options.policy(machines)  # Refuses here what every agent would refuse.
+    """Starts or resumes the job in `folder`, and returns when it has ended."""
+    options.policy(machines)  # This refuses bad options once, before any agent starts.
     if coordinators is not None:
         check_coordinator_count(coordinators)
     log_as("samestep", verbose=options.verbose)
@@ -40,10 +43,12 @@ def run_job(
     with ExitStack() as stack:
         addresses = [reserve_port(stack) for _ in range(coordinators or before or 3)]
         for address in addresses:
-            stack.callback(remove_mark, address)  # The next run has other ports.
+            # A coordinator's rollback guard is named for its address. The next run has other ports,
+            # so it would never be used again.
+            stack.callback(remove_mark, address)
         home.make_secret()
         home.publish(Note(addresses, str(home.secret_file)))
-        plan = Commands(
+        commands = Commands(
             options=options,
             folder=home.path,
             secret_file=home.secret_file,
@@ -53,15 +58,17 @@ def run_job(
             agent_listen="127.0.0.1:0",
             locks=[lock],
         )
-        return _WholeJob(plan, fresh=fresh, spares=spares).supervise()
+        return _WholeJob(commands, fresh=fresh, spares=spares).supervise()
 
 
 class _WholeJob(Supervisor):
-    def __init__(self, plan: Commands, *, fresh: bool, spares: int) -> None:
-        super().__init__(plan, fresh=fresh)
+    """Runs all of a job's coordinators and agents, and adds agents when the job is resized."""
+
+    def __init__(self, commands: Commands, *, fresh: bool, spares: int) -> None:
+        super().__init__(commands, fresh=fresh)
         self._spares = spares
 
-    def staff(self, machines: int) -> None:
+    def ensure_agents(self, machines: int) -> None:
         free = (number for number in count() if number not in self.agents)
         while len(self.agents) < min(machines, MAX_LOCAL_MACHINES) + self._spares:
             self.start_agent(next(free))
@@ -70,16 +77,17 @@ class _WholeJob(Supervisor):
         await asyncio.sleep(_POLL_S)
 
     def leaderless(self) -> None:
-        """Every coordinator is restarted here, so a leader will come."""
+        """There is nothing to do: all coordinators are restarted from here, so one will lead."""
 
     def open_progress(self) -> Progress:
         return Progress.open()
 
 
 def reserve_port(stack: ExitStack) -> str:
-    """A socket that is bound but not listening keeps its port from every automatic choice.
+    """Returns a loopback address whose port stays reserved until `stack` is closed.
 
-    The coordinator can still listen there, as often as it is restarted.
+    The kernel never picks a bound socket's port for anyone else. Since that socket does not listen,
+    a coordinator can still listen on the port, as often as it is restarted.
     """
     holder = stack.enter_context(socket.socket())
     holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)

@@ -19,12 +19,14 @@ from samestep.system.linux import adopt_orphans, die_with
 
 
 class Processes:
-    """Takes over SIGCHLD on the running event loop, so a program has one of these."""
+    """Starts and reaps children. It takes over SIGCHLD, so a program can have only one of these."""
 
     def __init__(self, stdout: int | None, stderr: int | None, inherit: Sequence[int]) -> None:
         self._stdout, self._stderr, self._inherit = stdout, stderr, inherit
         self._children: dict[int, tuple[subprocess.Popen[bytes], Callable[[int], None]]] = {}
-        self._source_log = sources.new_log()  # So that a restarted agent runs the same program.
+        # All children share one record of the program's source files as they were first read. So a
+        # restarted agent runs the same program, even if the files have since been edited.
+        self._source_log = sources.new_log()
         adopt_orphans()
         asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._reap)
 

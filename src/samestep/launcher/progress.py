@@ -37,9 +37,13 @@ def headline(status: Status) -> str:
 
 
 class Progress:
-    """For logs: a line now and then. Children write to their parent's own streams."""
+    """Writes a line of progress now and then, which suits a log file.
 
-    streams: tuple[int | None, int | None] = None, None  # For the children's output and errors.
+    Child processes write straight to this process's own output and error streams.
+    """
+
+    # The descriptors for the children's output and errors. None means that they inherit ours.
+    streams: tuple[int | None, int | None] = None, None
 
     def __init__(self, *, silent: bool = False) -> None:
         self._due = math.inf if silent else time.monotonic() + _LINE_EVERY_S / 2
@@ -63,7 +67,11 @@ class Progress:
 
 
 class _Bar(Progress):
-    """All that is bound for the terminal passes through one pipe, to be printed above the bar."""
+    """A live progress bar, for a terminal.
+
+    Whatever the children would write to the terminal comes through one pipe instead, so that it can
+    be printed above the bar.
+    """
 
     def __init__(self, console: Console) -> None:
         self._pipe, inlet = os.pipe()
@@ -73,7 +81,7 @@ class _Bar(Progress):
         self._live.start()
         for handler in logging.getLogger().handlers:
             if isinstance(handler, logging.StreamHandler):
-                handler.setStream(sys.stderr)  # Which `Live` has just replaced.
+                handler.setStream(sys.stderr)  # `Live` has just replaced sys.stderr.
         os.set_blocking(self._pipe, False)
         asyncio.get_running_loop().add_reader(self._pipe, self._relay)
 

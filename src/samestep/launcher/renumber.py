@@ -1,7 +1,8 @@
-"""Folders under `launch` are numbered by their machine's place, which a new --hosts may change.
+"""Renames a machine's folders when its place in the host list has changed.
 
-A machine's folders then take its new numbers, so that the job resumes. Several machines may share
-one --dir, so a folder is only ever moved by the host that last used it.
+`samestep launch` names its folders `agent-N` and `coordinator-N` after the machine's place in
+--hosts. If a job is resumed with another list, each machine gives its folders their new numbers.
+Several machines may share one --dir, so a folder is only ever moved by the host that last used it.
 """
 
 from collections.abc import Sequence
@@ -19,7 +20,7 @@ _HOST_FILE = "samestep.host"
 
 
 def renumber(home: RunFiles, hosts: list[str], *, place: int, coordinators: Sequence[int]) -> None:
-    """Call before the note in `home` is given the new coordinators."""
+    """Call this while the note in `home` still lists the coordinators of the run before."""
     host, elsewhere = hosts[place], {*hosts[:place], *hosts[place + 1 :]}
     former = [split_address(address)[0] for address in home.note().coordinators]
     unused: list[Path] = []
@@ -33,15 +34,20 @@ def renumber(home: RunFiles, hosts: list[str], *, place: int, coordinators: Sequ
             if _host_of(folder, []) != host:
                 write_durably(folder / _HOST_FILE, host.encode())
         unused += (e for e in others if e.exists() and _host_of(e, former) not in elsewhere)
-    # What could not be taken over still shows that a job was here. With that in the agent's
-    # claim, coordinators that know nothing of the job refuse to begin it afresh.
+    # A folder that no machine takes over still shows that a job was here. That job's id is written
+    # into the agent's claim, so that coordinators which know nothing of the job refuse to begin it
+    # afresh.
     claim = FolderClaim(home.path / f"agent-{place}")
     if not claim.owner() and (job := next(filter(None, map(_job_of, unused)), 0)):
         claim.make(job)
 
 
 def _host_of(folder: Path, coordinators_hosts: list[str]) -> str | None:
-    """Version 0.2 left no such file, but coordinator N and agent N ran on the same host."""
+    """The host that last used a folder, if that is known.
+
+    Version 0.2 wrote no host file. But it ran coordinator N and agent N on the same host, so the
+    addresses of its coordinators tell.
+    """
     with suppress(OSError):
         return (folder / _HOST_FILE).read_text(errors="replace")
     by_number = {str(number): host for number, host in enumerate(coordinators_hosts)}

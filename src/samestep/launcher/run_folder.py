@@ -1,6 +1,7 @@
-"""The folder of `run` or `launch`. A run's is locked for as long as any of its processes lives.
+"""The --dir of `samestep run` or `samestep launch`, as the launcher writes to it.
 
-It holds what `storage.run_files` lists, and `secret`, which only its owner can read.
+`storage.run_files` lists what the folder holds. Only its owner can read `secret` and `run.json`.
+Under `run`, the folder is locked for as long as any process of the job lives.
 """
 
 import secrets
@@ -13,7 +14,7 @@ from samestep.storage.run_files import Note, RunFiles
 from samestep.system.atomic import replacing
 from samestep.system.lock import lock_folder
 
-_LOCK_PATIENCE_S = 3.0  # A killed run takes a moment to go.
+_LOCK_PATIENCE_S = 3.0  # The processes of a run that was killed take a moment to exit.
 
 
 class RunFolder(RunFiles):
@@ -37,12 +38,16 @@ class RunFolder(RunFiles):
         return before if given is None else given.absolute()
 
     def remember_shared(self, shared: Path) -> None:
-        """Call once a leader has accepted the folder, so that a mistaken one is not kept."""
+        """Records the --checkpoint-dir for later runs.
+
+        Call this only once a leader has accepted the folder, so that a mistaken one is not kept.
+        """
         note, inside = self.note(), shared.is_relative_to(self.path)
         note.checkpoint_dir = str(shared.relative_to(self.path) if inside else shared)
         self.publish(note)
 
     def publish(self, note: Note) -> None:
+        """Writes `run.json`. If `note` names no checkpoint folder, the earlier one is kept."""
         note.checkpoint_dir = note.checkpoint_dir or self.note().checkpoint_dir
         if note != self.note():
             _write_private(self._note, msgspec.json.encode(note))

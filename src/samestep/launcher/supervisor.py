@@ -1,7 +1,8 @@
 """Keeps a job's coordinators and agents running on this machine until the job ends.
 
-A halt in the ledger ends a job, not an agent's exit, which may be a crash or a dismissal. A halt
-that an earlier run left is told apart by asking for it before any agent starts.
+A job ends when its ledger records a halt. An agent's exit does not end it, since the agent may have
+crashed, or have been dismissed by a resize. A resumed job's ledger still holds the halt of its last
+run, so the supervisor asks for that halt before it starts any agent, and then ignores it.
 """
 
 import asyncio
@@ -29,17 +30,23 @@ from samestep.transport.access import read_secret
 
 log = logging.getLogger(__name__)
 
-_PATIENCE_S = 2.0  # An election takes less, so a longer wait for a leader is worth showing.
-_SETTLED_S = 30.0  # A process that lived this long was able to start.
+# An election takes less than this, so a longer wait for a leader is worth showing.
+_PATIENCE_S = 2.0
+_SETTLED_S = 30.0  # A process that dies after living this long has its counts of failures reset.
+# The run fails when a process has died this often while the job made no progress.
 _MOST_CRASHES = 5
-_MOST_KILLS = 25  # SIGKILL mostly comes from outside, but it may be the kernel, short of memory.
-_EXIT_S = 35.0  # Workers finish their programs, and a coordinator waits for others' agents.
+# The limit is higher for SIGKILL, which mostly comes from outside. There still is one, because the
+# kernel also sends it when memory runs out.
+_MOST_KILLS = 25
+# How long processes get to exit after the job's end. Workers run the rest of their programs, and a
+# coordinator waits for the agents of other machines.
+_EXIT_S = 35.0
 
 
 class RunResult(NamedTuple):
     code: Exit
     reason: str
-    status: Status | None = None  # If the ledger ended the job.
+    status: Status | None = None  # None unless a halt in the ledger ended the run.
 
     def report(self) -> None:
         if self.reason != "finished":
@@ -62,9 +69,12 @@ class Service:
     pid: int | None = None
     started: float = 0.0
     agent_id: str | None = None
-    crashes: int = 0  # In a row, each soon after starting. They slow the restarts down.
-    vain_starts: int = 0  # Since the job last moved. Too many end it.
-    unexplained: int | None = None  # An exit code that the ledger has yet to explain.
+    # Crashes in a row, each soon after a start. Each makes the pause before a restart longer.
+    crashes: int = 0
+    futile_starts: int = 0  # Restarts since the job last made progress. Too many end the run.
+    # The exit code of an agent that left by its own choice. The leader's next status shows whether
+    # the job has halted, the agent was dismissed, or it must be restarted.
+    unexplained: int | None = None
 
     def __str__(self) -> str:
         return f"{self.role}-{self.number}"
@@ -75,14 +85,19 @@ class Service:
 
 
 class Supervisor(ABC):
-    def __init__(self, plan: Commands, *, fresh: bool) -> None:
+    """Starts processes, restarts those that die, and follows the job's status to its end.
+
+    Its subclasses decide which agents run here, and how often to ask the leader.
+    """
+
+    def __init__(self, commands: Commands, *, fresh: bool) -> None:
         """`fresh` promises that the ledger is empty, which saves waiting for the first leader."""
-        self.plan, self._fresh = plan, fresh
+        self.commands, self._fresh = commands, fresh
         self.agents: dict[int, Service] = {}
         self.stopping = False
-        self._secret = read_secret(plan.secret_file)
-        self._coordinators = [Service("coordinator", place) for place in plan.coordinators]
-        self._led = False
+        self._secret = read_secret(commands.secret_file)
+        self._coordinators = [Service("coordinator", place) for place in commands.coordinators]
+        self._saw_leader = False
         self._committed = 0
 
     def supervise(self) -> RunResult:
@@ -93,7 +108,7 @@ class Supervisor(ABC):
             return RunResult(Exit.INTERRUPTED, "interrupted; the same command resumes the job")
 
     @abstractmethod
-    def staff(self, machines: int) -> None:
+    def ensure_agents(self, machines: int) -> None:
         """Calls `start_agent` as needed, given how many machines the job wants."""
 
     @abstractmethod
@@ -116,9 +131,11 @@ class Supervisor(ABC):
             self._end.set_result(end)
 
     async def wind_down(self, end: RunResult) -> None:
+        """Waits for the agents to exit, and then stops the coordinators."""
         halt = end.status.last_halt if end.status else None
         for agent in self.agents.values():
-            # One that the halt does not name would be taken for a request to resume.
+            # The leader could take an agent that the halt does not name for a request to resume the
+            # job, so such an agent is killed.
             if halt is None or agent.agent_id not in halt.agents:
                 agent.signal(signal.SIGKILL)
         await _gone(self.agents.values())
@@ -132,11 +149,11 @@ class Supervisor(ABC):
         self._end: asyncio.Future[RunResult] = loop.create_future()
         with (
             closing(self.open_progress()) as self._progress,
-            closing(Processes(*self._progress.streams, self.plan.locks)) as self._processes,
+            closing(Processes(*self._progress.streams, self.commands.locks)) as self._processes,
         ):
             for service in self._coordinators:
                 self._start(service)
-            with closing(Client(self.plan.addresses, self._secret)) as self.client:
+            with closing(Client(self.commands.addresses, self._secret)) as self.client:
                 follower = asyncio.create_task(self._follow())
                 self._end.add_done_callback(lambda _: follower.cancel())
                 await asyncio.wait([follower])
@@ -146,10 +163,11 @@ class Supervisor(ABC):
         return self._end.result()
 
     async def _follow(self) -> None:
+        """Polls the leader until the job halts. Meanwhile it replaces agents and shows progress."""
         earlier = None if self._fresh else (await self._status()).last_halt
-        if self.plan.coordinators and (shared := self.plan.options.checkpoint_dir):
-            RunFolder(self.plan.folder).remember_shared(shared)
-        self.staff(self.plan.machines)
+        if self.commands.coordinators and (shared := self.commands.options.checkpoint_dir):
+            RunFolder(self.commands.folder).remember_shared(shared)
+        self.ensure_agents(self.commands.machines)
         while True:
             exited = [agent for agent in self.agents.values() if agent.unexplained is not None]
             status = await self._status()
@@ -165,7 +183,7 @@ class Supervisor(ABC):
             if self.stopping:
                 self.client.send(StopRequest())
             else:
-                self.staff(status.wanted_machines)
+                self.ensure_agents(status.wanted_machines)
             self._progress.show(status)
             await self.pause()
 
@@ -178,18 +196,19 @@ class Supervisor(ABC):
                 self.leaderless()
 
     def _note(self, status: Status) -> None:
-        # Pids repeat across machines, but the name of an agent's folder does not.
+        """Learns the agents' ids, and resets the counts of restarts that the job has outlived."""
+        # Two machines may have the same pid, but each agent's folder has a name of its own.
         ids = {(agent.pid, agent.home.rpartition("/")[2]): agent.id for agent in status.agents}
         for agent in self.agents.values():
             agent.agent_id = ids.get((agent.pid or 0, str(agent)), agent.agent_id)
         moved = self.agents.values() if status.committed_steps != self._committed else ()
         for service in (*self._coordinators, *moved):
-            service.vain_starts = 0
-        self._led, self._committed = True, status.committed_steps
+            service.futile_starts = 0
+        self._saw_leader, self._committed = True, status.committed_steps
 
     def _start(self, service: Service) -> None:
         if not self._end.done():
-            command = self.plan.agent if service.role == "agent" else self.plan.coordinator
+            command = self.commands.agent if service.role == "agent" else self.commands.coordinator
             on_exit = partial(self._exited, service)
             service.pid = self._processes.start(command(service.number), on_exit)
             service.started, service.agent_id = time.monotonic(), None
@@ -203,13 +222,13 @@ class Supervisor(ABC):
 
     def _restart(self, service: Service, code: int) -> None:
         if time.monotonic() - service.started > _SETTLED_S:
-            service.crashes = service.vain_starts = 0
+            service.crashes = service.futile_starts = 0
         service.crashes = 0 if code == -signal.SIGKILL else service.crashes + 1
-        service.vain_starts += 1
+        service.futile_starts += 1
         how = f"exited with code {code}" if code >= 0 else f"died of signal {-code}"
-        if code == Exit.USAGE and (service.role == "agent" or not self._led):
+        if code == Exit.USAGE and (service.role == "agent" or not self._saw_leader):
             self.finish(RunResult(Exit.USAGE, f"{service} cannot start, as it says above"))
-        elif service.vain_starts >= (_MOST_CRASHES if service.crashes > 1 else _MOST_KILLS):
+        elif service.futile_starts >= (_MOST_CRASHES if service.crashes > 1 else _MOST_KILLS):
             self.finish(RunResult(Exit.FAILED, f"{service} keeps dying: it last {how}"))
         else:
             if code or not self.stopping:  # Slurm's SIGTERM ends the coordinators too.
@@ -219,7 +238,7 @@ class Supervisor(ABC):
 
     def _stop(self) -> None:
         self.stopping = True
-        if self.agents or self._led:
+        if self.agents or self._saw_leader:
             log.warning("saving a checkpoint and stopping")
         else:
             self.finish(RunResult(Exit.STOPPED, "stopped before any worker started"))

@@ -25,13 +25,13 @@ from samestep.protocol.history import History
 from samestep.storage.checkpoints import Checkpoints, file_digest
 
 ENUMERATED_RECORDS = 1 << 24
-"""Every id of an epoch is worked out, for as many of the latest epochs as fit in this."""
+"""The latest epochs are checked record by record, for up to this many records in all."""
 _ENUMERATED_EPOCHS = 100
 _SAMPLED_STEPS = 64
 
 
 def check_chain(ledger: LedgerReader) -> str:
-    """Folds the entries once more, and asks of each whether a leader could have appended it."""
+    """Applies the entries in order, and checks that a correct leader could have appended each."""
     history = History()
     for index, entry in enumerate(ledger.entries):
         if flaw := _flaw(history, entry):
@@ -73,9 +73,11 @@ def _flaw(history: History, entry: object) -> str:
 def check_checkpoints(
     history: History, store: Checkpoints, *, complete: bool, private: bool = False
 ) -> str:
-    """`complete` if the store is all that the job has, so that an absent file is a lost one.
+    """Checks each checkpoint file against the digest that the ledger names.
 
-    `private` if no other ledger can have added to it, so that none of it may lie ahead.
+    `complete` says that the store holds all that the job has, so that an absent file is a lost one.
+    `private` says that no other ledger can have added to the store, so that a checkpoint of a step
+    beyond the ledger's end means that the ledger has lost steps.
     """
     sound: list[int] = []
     for (step, digest), paths in sorted(store.paths().items()):
@@ -107,7 +109,11 @@ def _promised(history: History) -> Iterator[tuple[int, str]]:
 
 
 def check_coverage(ledger: LedgerReader, order: Order) -> str:
-    """The ledger stores no ids. A step's ids follow from its number, so they are worked out."""
+    """Checks that the committed steps take each record once in an epoch.
+
+    The ledger stores no record ids. A step's ids follow from its number, so they are worked out
+    again here.
+    """
     cursor, records = ledger.history.cursor, order.records
     epochs: list[range] = []
     taken = 0
@@ -120,7 +126,8 @@ def check_coverage(ledger: LedgerReader, order: Order) -> str:
     whole = len(epochs) - (0 < taken < records)
     told = f"an epoch has {records:,} records; whole epochs: {whole:,}"
     told += f"; records of the next: {taken:,}" if whole < len(epochs) else ""
-    # A mixture draws records as often as its weights say, so only its inverse can be checked.
+    # A mixture draws a record as often as the weights say, so repeats are no fault there. It gets
+    # only the check further down, that a record's id leads back to its step.
     fit = 0 if len(ledger.start.sources) > 1 else ENUMERATED_RECORDS // records
     listed = epochs[::-1][: min(fit, _ENUMERATED_EPOCHS)]
     for steps_of_epoch in listed:

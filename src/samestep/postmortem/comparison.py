@@ -8,11 +8,12 @@ from samestep.protocol.leader.commits import differing_keys
 
 
 class Comparison(msgspec.Struct):
-    """What `--json` prints. Each pair holds the first job's value, then the second's."""
+    """What `samestep diff --json` prints. A pair has the first job's value, then the second's."""
 
     committed_steps: tuple[int, int]
     step: int | None = None  # None if they agree on every step that both have.
-    state_differs: bool = False  # On entering that step, as far as both jobs checked it.
+    # Whether their states differ on entering that step, as far as both jobs checked them.
+    state_differs: bool = False
     keys: list[str] = []
     differences: dict[str, tuple[str, str]] = {}
 
@@ -39,7 +40,7 @@ def _states_differ(ours: Commit, theirs: Commit) -> bool:
 
 
 def _facts(ledger: LedgerReader, step: int) -> dict[str, str]:
-    """The step's scalar results, and all that the ledger knows which could explain them."""
+    """The step's scalar results, and everything in the ledger that could explain a difference."""
     start = ledger.in_force(Start, step)
     facts = {f"result {key}": value for key, value in ledger.scalars(step).items()} | {
         **{name: getattr(start.settings, name) for name in Settings.__struct_fields__},

@@ -17,7 +17,8 @@ _REPEAT_S = 0.25
 
 @dataclass
 class Copies:
-    sound: dict[str, list[bytes]] = field(default_factory=dict)  # By where each one is.
+    # The entries of each readable copy, by its folder or address.
+    sound: dict[str, list[bytes]] = field(default_factory=dict)
     damaged: list[str] = field(default_factory=list)
     unread: list[str] = field(default_factory=list)
 
@@ -33,7 +34,9 @@ class Copies:
                 self.damaged.append(str(error))
         for place, term in terms.items():
             if term < max(terms.values()):
-                del self.sound[place][-1:]  # A deposed leader's last entry may have lost its race.
+                # A copy from an earlier term may end in an entry that was never committed, and that
+                # a later leader has replaced. So that entry is not compared.
+                del self.sound[place][-1:]
 
     def add_archive(self, checkpoint_dir: Path) -> None:
         archive = Archive(checkpoint_dir)
@@ -74,7 +77,7 @@ class Copies:
 
 
 async def _download(address: str, secret: bytes, timeout_s: float) -> list[bytes] | None:
-    """All that one coordinator had learned when it first answered, or None if it falls silent."""
+    """The entries that one coordinator had when it first answered, or None if it falls silent."""
     pages: asyncio.Queue[Page] = asyncio.Queue()
     payloads: list[bytes] = []
     length = None

@@ -53,6 +53,7 @@ class LedgerReader:
         return self.entries[: history.commit_index(step) if step < history.cursor else None]
 
     def in_force(self, kind: type[Kind], step: int) -> Kind:
+        """The latest `Start` or `View` entry before this step's commit."""
         return next(each for each in reversed(self.before(step)) if isinstance(each, kind))
 
     def slots(self, step: int) -> int:
@@ -66,7 +67,11 @@ class LedgerReader:
         return {keys[place]: value for place, value in self.commit(step).scalars.items()}
 
     def manifest(self, given: Path | None) -> Manifest:
-        """The job's manifest, or else a stand-in that has the same order and knows no files."""
+        """The job's manifest, from `given` or from the path in the ledger.
+
+        If it cannot be loaded, a manifest without files stands in for it where that gives the same
+        order of record ids.
+        """
         start, problem = self.start, "the program built its manifest in memory"
         if path := given or start.manifest_path:
             try:
@@ -100,5 +105,5 @@ class LedgerReader:
 
 
 def spell_runs(runs: Iterable[tuple[int, int]]) -> str:
-    """As `fork --skip` takes them."""
+    """Spells half-open ranges of steps as `A:B`, which is how `fork --skip` takes them."""
     return ", ".join(f"{start}:{stop}" for start, stop in runs)

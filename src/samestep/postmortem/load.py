@@ -28,7 +28,7 @@ def load_state(run: str | os.PathLike[str], step: int | str | None = None) -> di
         raise DataError(f"{files.path} has no checkpoint yet")
     step = _step_meant(history, step, files.path)
     kept = {at for at, digest in store.paths() if at in known and known[at].digest == digest}
-    if step not in kept:  # An older model is never passed off as the newest.
+    if step not in kept:  # It is an error, so that an older model never passes for the newest.
         raise DataError(
             f"{files.path} holds no checkpoint of step {step}. Its checkpoints are of steps "
             f"[{spell(kept)}]; `samestep fork RUN --at {step} --dir NEW` rebuilds a committed step"

@@ -41,7 +41,8 @@ def record_facts(
 
 def _step(ledger: LedgerReader, order: Order, step: int) -> Facts:
     facts: Facts = {"step": step, "epoch": order.epoch(step), "state": _fate(ledger, step)}
-    if step == ledger.history.cursor < ledger.start.limit:  # It may be the one that keeps crashing.
+    # The next step has no commit, but it is shown because it may be the one that keeps crashing.
+    if step == ledger.history.cursor < ledger.start.limit:
         return facts | {"slots": ledger.slots(step)}
     commit, view = ledger.commit(step), ledger.in_force(View, step)
     return facts | {
@@ -58,7 +59,7 @@ def _step(ledger: LedgerReader, order: Order, step: int) -> Facts:
 
 
 def _spelled(value: int | float) -> int | float | str:
-    """JSON has no NaN, which is the very value that a post-mortem looks for."""
+    """Spells NaN and infinities as strings. JSON lacks them, and they are what a user looks for."""
     return value if np.isfinite(value) else str(value)
 
 

@@ -1,7 +1,8 @@
 """Runs some committed steps again, as a job of its own in a scratch folder.
 
-The scratch job takes up a cut of the ledger the way that new machines take up a shared folder, so
-the ordinary replay checks every step. It reaches the real job's checkpoints only through links.
+The first part of the ledger is written there as a shared checkpoint folder's history. The scratch
+job resumes from it like any other job, so the ordinary replay checks every step against the ledger.
+It reaches the real job's checkpoints only through symbolic links.
 """
 
 import os
@@ -31,15 +32,17 @@ from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.storage.archive import Archive
 from samestep.storage.run_files import RunFiles
 
-_DEFAULT_WORKERS = 8  # At most, since each holds a whole model.
-_PATIENCE_S = 1e6  # Nobody else waits, and the program may be sitting in a debugger.
-_NEVER_S = 1e12  # Longer than any checkpoint is old.
+_DEFAULT_WORKERS = 8  # The default is never more than this, since each worker holds a whole model.
+_PATIENCE_S = 1e6  # In effect there is no deadline, since the program may be sitting in a debugger.
+# This is more than the age of any checkpoint, so the timer never asks for a new one.
+_NEVER_S = 1e12
 
 
 def write_history(folder: Path, kept: Iterable[Entry], added: Iterable[Entry], why: str) -> None:
-    """Makes `folder` that of a stopped job, whose loop has not ended and which is on no trial.
+    """Writes to `folder` the history of a stopped job that can be resumed.
 
-    It has no checkpoints but those that `added` names.
+    Entries of `kept` that end the loop or hold back a step's results are left out. So are its
+    checkpoints: the new job has only those in `added`.
     """
     steps = (entry for entry in kept if not isinstance(entry, Checkpoint | Finish | Break | Trial))
     halt = Halt(Exit.STOPPED, why, (), time.time())
@@ -110,7 +113,11 @@ def _cores() -> int:
 
 
 def _link_checkpoints(files: RunFiles, scratch: Path, *, below: int) -> None:
-    """Copies of one checkpoint have one name, so a sound one is chosen here."""
+    """Links the checkpoints of steps before `below` into `scratch`.
+
+    All copies of a checkpoint have the same file name, so only one can be linked. It is one whose
+    digest is right.
+    """
     store = files.checkpoints()
     for step, digest in sorted(store.paths(), reverse=True):
         if step < below and (path := store.sound_copy(step, digest)):

@@ -82,7 +82,8 @@ def _step(ledger: LedgerReader, commit: Commit, began_us: int, end_us: int) -> I
     facts = {"step": commit.step, "digest": f"{commit.digest:016x}"}
     step = _event("X", "step", began_us, **facts, **msgspec.structs.asdict(timing))
     yield step | {"dur": end_us - began_us}
-    # `commit_us` is the time that the entry before took, so it opens this step.
+    # `commit_us` is how long the entry before this one took to commit, so it is drawn at the start
+    # of this step.
     ready_us = min(began_us + timing.commit_us, end_us)
     yield _event("X", "commit", began_us) | {"dur": ready_us - began_us}
     phases = {"read": timing.read_us, "compute": timing.compute_us, "reduce": timing.reduce_us}

@@ -29,14 +29,15 @@ class ForkSummary(msgspec.Struct):
 
 
 class Verification(msgspec.Struct):
-    """What `--json` prints."""
+    """What `samestep verify --json` prints."""
 
     ok: bool
     committed_steps: int
     digest: str
     checks: dict[str, Check]
     forks: list[ForkSummary]
-    skipped_steps: tuple[tuple[int, int], ...]  # Half-open runs of those committed so far.
+    # The skipped steps among those committed so far, as half-open ranges.
+    skipped_steps: tuple[tuple[int, int], ...]
 
 
 def verify_job(
@@ -44,7 +45,8 @@ def verify_job(
 ) -> Verification:
     """A check that fails, or that cannot be made, is part of the result and raises nothing."""
     home, copies = target.folder, Copies()
-    moving = home is None or home.live  # Asked first, since the job may end while this reads.
+    # This is asked before anything is read, since the job may end in the meantime.
+    moving = home is None or home.live
     if home is None:
         copies.add_coordinators(target.addresses, target.secret, timeout_s)
     else:
@@ -88,7 +90,10 @@ def verify_job(
 
 
 def _ledgers(home: RunFiles) -> list[Path]:
-    """`run` keeps its secret and all its coordinators here, so none of them may be absent."""
+    """The coordinators' folders, including those that should exist and do not.
+
+    A folder with a secret was made by `samestep run`, which keeps all its coordinators in it.
+    """
     expected = len(home.note().coordinators) if home.secret_file.exists() else 0
     return sorted({*home.ledgers(), *(home.path / f"coordinator-{n}" for n in range(expected))})
 

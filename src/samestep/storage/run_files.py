@@ -25,9 +25,11 @@ from samestep.system.paths import refuse_url
 
 
 class Note(msgspec.Struct):
+    """The content of `run.json`."""
+
     coordinators: list[str] = []
     secret_file: str | None = None  # None: the secret is in the environment.
-    launched: bool = False  # No lock spans machines, so this is set until the job ends.
+    launched: bool = False  # `launch` sets this until the job ends, as no lock spans machines.
     checkpoint_dir: str | None = None  # Relative if it is inside, so that the two can move.
     version: int = 1
 

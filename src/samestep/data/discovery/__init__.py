@@ -1,8 +1,8 @@
-"""Which files are the corpus. What is not recognised as one corpus stops the index.
+"""Decides which files are the corpus, and refuses what it does not recognise as one corpus.
 
-A file that is named is data. In a folder, the patterns come first, then the folder's own metadata,
-and then the files' endings. What is left must be like files, each of them there once. The order
-is that of the paths, folder by folder.
+A file that the user names is data. The files of a folder are narrowed down by --include and
+--exclude, then by the folder's own metadata, and then by their endings. Those that remain must be
+of one kind, and none may be there twice. They are sorted by path, folder by folder.
 """
 
 import os

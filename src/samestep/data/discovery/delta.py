@@ -1,7 +1,7 @@
-"""Delta tables. Their files stay on disk after a delete, and the log says which still count.
+"""Finds the files of a Delta table. Deleted files stay on disk, so only its log can tell.
 
-The log is replayed from its last checkpoint, or from its start. A table is refused if its rows
-are not simply the rows of those files.
+The log is replayed from its last checkpoint, or from its start. A table is refused if its rows are
+not simply the rows of those files.
 """
 
 import re
@@ -20,7 +20,7 @@ from samestep.data.manifest import Layout
 KNOWN_FEATURES = {"deletionVectors", "columnMapping", "timestampNtz", "vacuumProtocolCheck"}
 
 Map = dict[str, str | None] | list[tuple[str, str | None]]
-"""A commit has JSON objects where pyarrow gives a checkpoint's maps as lists of pairs."""
+"""A map in the log. It is a dict in a JSON commit, and a list of pairs in a Parquet checkpoint."""
 
 
 class _File(msgspec.Struct, rename="camel"):

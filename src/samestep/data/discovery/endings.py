@@ -114,7 +114,11 @@ def _is_data(path: str) -> bool:
 
 
 def _descriptions(paths: set[str]) -> set[str]:
-    """Beside other data, a plain `.json` file describes it, unless it holds more such records."""
+    """The plain `.json` files that only describe the data beside them.
+
+    A `.json` file is data itself if it holds records with the same main field as the JSON Lines
+    files.
+    """
     plain = {path for path in paths if path.lower().endswith(".json")}
     if not plain or plain == paths:
         return set()
@@ -124,7 +128,7 @@ def _descriptions(paths: set[str]) -> set[str]:
 
 
 def _of_other_formats(paths: set[str], format: str) -> set[str]:
-    if format == "megatron":  # A .bin that has lost its .idx stays, to be refused.
+    if format == "megatron":  # A .bin file without its .idx is kept, so that it is reported later.
         return {path for path in paths if compression.inner_ending(path) != ".bin"}
     kinds = {path: format_of(path) for path in paths}
     if format == "text" and "text" not in kinds.values():
@@ -133,7 +137,7 @@ def _of_other_formats(paths: set[str], format: str) -> set[str]:
 
 
 def _pair_megatron_indexes(selection: Selection) -> bool:
-    """Returns whether there are any."""
+    """Drops each `.idx` file that belongs to a `.bin` file, and returns whether there were any."""
     seen = selection.files | set(selection.left_out)
     stems = {path[:-4] for path in seen if path.lower().endswith(".bin")}
     indexes = {path for path in seen if path.lower().endswith(".idx")}
@@ -147,7 +151,10 @@ def _pair_megatron_indexes(selection: Selection) -> bool:
 
 
 def _unfinished(selection: Selection) -> set[str]:
-    """Hadoop's unfinished output, and the tables' files that `pyarrow.dataset` and Spark ignore."""
+    """Hadoop's unfinished output, and Parquet or Arrow files under a name that starts with `_`.
+
+    Spark and `pyarrow.dataset` ignore such files too.
+    """
     ignored = set[str]()
     for folder, choice in selection.choices_by_folder:
         below = {path: path.removeprefix(folder) for path in choice}
@@ -160,7 +167,10 @@ def _unfinished(selection: Selection) -> set[str]:
 
 
 def _refuse_notes_as_corpus(selection: Selection, others: set[str]) -> None:
-    """Notes have the endings `.txt` and `.json` too. They are far smaller than their data."""
+    """Refuses `.txt` and `.json` files that seem to be only notes on the `others` beside them.
+
+    The sign of this is that the files which were left out are larger than those which remain.
+    """
     files = selection.listed
     if not files or not all(path.lower().endswith((".txt", ".json")) for path in files):
         return

@@ -1,6 +1,7 @@
-"""The folders of Hugging Face's `datasets` and of its hub.
+"""Reads the metadata in folders that Hugging Face's `datasets` or its hub has written.
 
-Each reader takes the path of the metadata, and gives None if something else has that name.
+Each function takes the path of the metadata. It returns None if the file or folder only happens to
+have that name.
 """
 
 import glob
@@ -35,7 +36,7 @@ class _Card(msgspec.Struct):
 
 
 def saved_dataset(source: Path) -> Description | None:
-    """`Dataset.save_to_disk` lists its files. Caches and the shards of earlier saves lie there."""
+    """`Dataset.save_to_disk` lists its files. Caches and older shards may lie beside them."""
     folder = source.parent
     if "_data_files" not in (state := read_json(source)):
         if (folder / "dataset_info.json").exists() and _arrow_files(folder):

@@ -1,7 +1,7 @@
-"""What the first lines of JSON files say: whether they are records, and of one kind.
+"""Checks, from their first lines, that JSON files hold records and that these are of one kind.
 
-A whole JSON document on one line is valid JSON Lines, and so is a file of scores or other notes
-on the records. Either would pass the scan, so they are told from the data here.
+A whole JSON document on one line is valid JSON Lines, and so is a file of scores or other notes on
+the records. Either would pass the scan of the files, so they are recognised here.
 """
 
 import json
@@ -29,10 +29,10 @@ _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
 class _Shape(msgspec.Struct, array_like=True):
     fields: set[str]
     main_field: str | None
-    """The one that takes the most bytes, apart from `id`. None if the lines are no objects."""
+    """The field that takes the most bytes, apart from `id`. None if the lines are not objects."""
     has_more_lines: bool
     collection: str | None
-    """What the first line is, if the file is just that line and it may hold many records."""
+    """If the file is one line that may hold many records, a description of it for the error."""
 
 
 def main_field(paths: Iterable[str]) -> str | None:
@@ -68,7 +68,11 @@ def check(selection: Selection, jobs: int) -> None:
 
 
 def _check_one_kind(selection: Selection, shapes: dict[str, _Shape]) -> None:
-    """Records may have optional fields. They differ in kind if each lacks the other's main one."""
+    """Asks the user to choose if the files hold records of different kinds.
+
+    Records may have optional fields. So two groups of files differ in kind only if each lacks the
+    other's main field.
+    """
     files, fields = defaultdict(set), defaultdict[str, set[str]](set)
     for path, shape in shapes.items():
         if shape.main_field is not None:

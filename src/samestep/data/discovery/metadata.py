@@ -22,7 +22,7 @@ READERS = {
     "snapshots": huggingface.snapshots,
     "README.md": huggingface.card,
 }
-"""By the name of the metadata that each reads. The first that recognises a folder decides."""
+"""The reader of each name of metadata. The first reader that recognises a folder decides."""
 ICEBERG = "metadata/*.metadata.json*"
 UNSUPPORTED = {
     ".hoodie": "a Hudi table",
@@ -54,7 +54,10 @@ def follow(selection: Selection) -> Described:
 
 
 def choose_part(described: Described, selection: Selection) -> None:
-    """Once only data files remain, each choice must lie within one part of each description."""
+    """Asks the user to choose if one choice of files spans several parts, such as two splits.
+
+    Call this once only data files remain. `selection.py` says what a choice is.
+    """
     for description, files in described:
         if description.files & selection.listed and not selection.has_patterns:
             _leave_out_unlisted(description, files, selection)

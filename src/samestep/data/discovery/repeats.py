@@ -15,7 +15,7 @@ from samestep.data.discovery import endings
 from samestep.data.discovery.selection import Selection, in_order
 
 COPY_BYTES = 1 << 20
-"""Smaller files are equal by chance often enough that their names must suggest a copy too."""
+"""Smaller files may be equal by chance, so they count as copies only if their names are alike."""
 SAMPLE_BYTES = 4096
 
 
@@ -58,7 +58,10 @@ def _stem(path: str) -> str:
 
 
 def _sample(path: str) -> Hashable:
-    """Equal for copies. The same rows in two partitions are other records, and so no copies."""
+    """A cheap key that is equal for copies: the file's partition, and a hash of its middle.
+
+    The same rows in two partitions, such as `lang=en/` and `lang=de/`, are different records.
+    """
     partition = tuple(name for name in os.path.dirname(path).split(os.sep) if "=" in name)
     with open(path, "rb", buffering=0) as stream:
         stream.seek(max(stream.seek(0, os.SEEK_END) - SAMPLE_BYTES, 0) // 2)

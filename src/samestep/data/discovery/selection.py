@@ -1,7 +1,8 @@
 """The files that the user's paths and patterns reach, as discovery narrows them down.
 
-One folder with one `--include` pattern makes one choice. The files of a choice must belong
-together. Several choices may differ, since the user has asked for each of them.
+A choice is the set of files that one `--include` pattern matches in one of the user's folders, or
+all of that folder's files if there is no pattern. The files of one choice must belong together. Two
+choices may differ in kind, since the user has asked for each of them.
 """
 
 import os
@@ -52,7 +53,7 @@ class Selection:
         return [(folder, choice & self.listed) for folder, choice in self._choices]
 
     def leave_out(self, paths: Iterable[str], reason: str) -> None:
-        """Files that the user has named stay."""
+        """Leave these files out of the corpus, apart from any that the user has named."""
         dropped = self.listed.intersection(paths)
         self.listed -= dropped
         self.left_out.update(dict.fromkeys(dropped, reason))

@@ -1,4 +1,4 @@
-"""Names that say that a folder holds more than one corpus, as `train.jsonl` and `test.jsonl` do."""
+"""Refuses a folder whose names show more than one corpus, as `train.jsonl` and `test.jsonl` do."""
 
 import os
 import re
@@ -59,14 +59,17 @@ def _check_splits(selection: Selection, files: set[str]) -> None:
 
 
 def _parse(name: str) -> tuple[frozenset[str], tuple[str, ...]]:
-    """The splits that a name mentions, and its other words. Numbers and hashes are no words."""
+    """The splits that a name mentions, and its other words, without numbers and hashes."""
     words = [word.lower().strip("0123456789") for word in WORD_BREAK.split(name)]
     rest = tuple(word for word in words if word.isalpha() and word not in WORDS and word != "of")
     return frozenset(WORDS[word] for word in words if word in WORDS), rest
 
 
 def _check_series(selection: Selection, files: set[str]) -> None:
-    """Files named `NAME-00000-of-00002` form a series. The hub names each split in this way."""
+    """Refuses shards such as `NAME-00000-of-00002` that come from several splits or versions.
+
+    Hugging Face's hub names the shards of each split in this way.
+    """
     by_name = defaultdict[str, dict[str, set[str]]](dict)
     by_count = defaultdict[tuple[str, str], dict[str, set[str]]](dict)
     for path in files:

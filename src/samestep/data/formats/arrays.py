@@ -14,7 +14,7 @@ from samestep.data.formats.values import LISTS, is_transparent
 Numbers = NDArray[np.int64]
 
 OFFSET_BYTES = 4
-"""What a string or a list counts for beside its content."""
+"""The bytes that a string or a list is counted as, on top of its content."""
 _VIEWS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
 
 
@@ -75,7 +75,8 @@ def _expanded_lists(array: pa.Array) -> pa.Array:
 def _width(kind: pa.DataType) -> int:
     """The size of every value of a type, or 0 if that varies."""
     if pa.types.is_decimal(kind):
-        return 16  # Versions of pyarrow differ in how wide they make a decimal of Parquet's.
+        # This is fixed, since versions of pyarrow read a Parquet decimal into different widths.
+        return 16
     if pa.types.is_primitive(kind) or pa.types.is_fixed_size_binary(kind):
         return max(int(kind.bit_width) // 8, 1)
     return 1 if pa.types.is_null(kind) else 0

@@ -63,7 +63,7 @@ class _File(_Ipc):
     def checksum(self, offset: int, columns: Sequence[str]) -> int:
         digest = xxhash.xxh3_64(self._footer)
         with pa.OSFile(self._path) as stream:
-            # These are read again with every batch, so they are hashed again too.
+            # pyarrow reads the dictionaries again with every batch, so each checksum covers them.
             for each in [*_listed_ranges(self._footer, _DICTIONARIES), self._batches[offset]]:
                 hash_range(digest, stream, *each)
         return low_bits(digest)
@@ -73,7 +73,7 @@ class _File(_Ipc):
 
 
 class _Stream(_Ipc):
-    """A block begins where the one before it ends, and so includes the dictionaries between."""
+    """Arrow's stream form. A block is one batch, with any dictionaries just before it."""
 
     def __init__(self, path: str) -> None:
         self._path = path
@@ -87,7 +87,7 @@ class _Stream(_Ipc):
         return (offset for offset, _, kind in self._messages() if kind == "record batch")
 
     def read(self, offset: int, columns: Sequence[str]) -> pa.Table:
-        if self._swapped:  # Only the reader of a whole stream puts the bytes in order.
+        if self._swapped:  # pyarrow swaps the byte order only when it reads a whole stream.
             raise Unsound("it is big-endian, and so can only be read from a copy")
         with pa.OSFile(self._path) as stream:
             stream.seek(offset)
@@ -106,7 +106,7 @@ class _Stream(_Ipc):
         return low_bits(digest)
 
     def needs_copy(self, columns: Sequence[str], limit: int) -> bool:
-        # Every later batch depends on a dictionary.
+        # A dictionary forces a copy, since the batches after it cannot be read without it.
         unfit = [kind == "dictionary" or size > limit for _, size, kind in self._messages()]
         return self._swapped or any(unfit)
 
@@ -132,7 +132,8 @@ class _Stream(_Ipc):
 def _chosen(batch: pa.RecordBatch, columns: Sequence[str]) -> pa.Table:
     chosen = batch.select(columns)
     chosen.validate()
-    if chosen.num_columns < batch.num_columns:  # All share one buffer, which any would keep alive.
+    # All columns share one buffer. The chosen ones are copied, so that the rest can be freed.
+    if chosen.num_columns < batch.num_columns:
         chosen = chosen.copy_to(pa.default_cpu_memory_manager())
     return pa.Table.from_batches([chosen])
 
@@ -156,10 +157,11 @@ def _listed_ranges(footer: bytes, field: int) -> list[tuple[int, int]]:
 
 
 def _decoded_checksum(block: pa.Table, as_stored: bool) -> int:
-    """The checksum in a manifest that has no revision. It covers the types' names and buffers.
+    """A block's checksum under an old manifest, whose layout has no `revision`.
 
-    A registered extension type has another name than the type that it is stored as, and the
-    manifest does not say whether it was registered in the process that made the index.
+    It covers the names of the types and the decoded buffers. A registered extension type has
+    another name than the type that it is stored as. The manifest does not say whether it was
+    registered in the process that made the index, so the caller tries both names.
     """
     digest = xxhash.xxh3_64()
     for chunked in block.columns:

@@ -38,7 +38,10 @@ def doubt_about(path: str, dtype: np.dtype[Any]) -> str | None:
 
 
 def _are_upper_halves(upper: NDArray[Any], lower: NDArray[Any]) -> bool:
-    """Vocabularies end below 5 * 2**16, so the upper half of a wide token is at most 4."""
+    """Whether pairs of tokens look like the two halves of tokens that are twice as wide.
+
+    Vocabularies end below 5 * 2**16, so the upper half of a wide token is at most 4.
+    """
     return bool(0 <= upper.min() <= upper.max() <= 4 and len(np.unique(lower)) > FEWEST_TOKENS)
 
 
@@ -57,7 +60,7 @@ def _sign_of_a_header(sample: bytes, size: int, dtype: np.dtype[Any]) -> str | N
 
 
 def _may_spell(sample: bytes, dtype: np.dtype[Any]) -> bool:
-    """Whether letters are to be expected: tokens are bytes, or ids close to one another."""
+    """Whether real tokens could look like text: they are bytes, or ids close to one another."""
     return dtype.itemsize == 1 or (dtype.itemsize == 2 and sample[1] == sample[3] == sample[5])
 
 

@@ -1,4 +1,4 @@
-"""What a format provides. Its methods raise `Unsound` with the cause; callers add the file."""
+"""The interface of a format. Methods raise `Unsound` with a cause, and callers add the path."""
 
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Sequence
@@ -12,7 +12,7 @@ from samestep.data.manifest import Layout
 from samestep.data.table import ENTRY, MAX_RECORD_BYTES, Entries
 
 PIECE_BYTES = 64 << 20
-"""A file that can be is scanned in pieces of this size, so that one big file uses all cores."""
+"""A file is scanned in pieces of this size if its format allows, so a big file uses all cores."""
 
 SIGNATURES = {
     b"\x1f\x8b\x08": "gzip data",
@@ -38,12 +38,12 @@ class Survey(msgspec.Struct, kw_only=True):
     """What a file's header says."""
 
     layout: Layout
-    """With all that the header settles filled in. A source's files must agree on it."""
+    """The layout, completed by what the header says. All files of a source must agree on it."""
     pieces: int = 1
     copy_bytes: int | None = None
     """About how big a copy is, if the file cannot be read at random where it is."""
     header_bytes: int | None = None
-    """Set if records run on from one file into the next: the bytes before this file's share."""
+    """The size of the file's header. It is set only if records run on from file to file."""
 
 
 class Surveyed(Protocol):

@@ -2,9 +2,10 @@
 
 A copy is `MAGIC` and then its blocks. Each is a header and a whole Arrow stream of one batch.
 
-The stream's bytes depend on the pyarrow that wrote them, and a fingerprint must not. So the
-checksum that a block gives the index is made from the original's checksums and the block's number,
-and its header holds a second hash that ties the stream's bytes to that checksum.
+The stream's bytes depend on the version of pyarrow that wrote them, but the manifest's fingerprint
+must not. So the checksum that the index stores for a block is made from the original file's
+checksums and the block's number. A second hash, in the block's header, ties the stream's bytes to
+that checksum.
 """
 
 import struct
@@ -23,7 +24,10 @@ COMPRESSION = "zstd"
 _HEADER = struct.Struct("<QQQ")
 """The stream's length, the block's checksum, and the stream's hash with that as its seed."""
 SPREAD, SAMPLE = 4, 8
-"""Blocks may be this many times the size aimed at, which is fitted to this many blocks' rows."""
+"""A block may be SPREAD times larger or smaller than the size that is aimed at.
+
+The number of rows in a block is chosen from the next SAMPLE blocks' worth of data.
+"""
 
 Measured = tuple[pa.RecordBatch, Numbers]
 """Rows, and the size of each."""
@@ -83,7 +87,7 @@ def _header(stream: pa.NativeFile, offset: int) -> tuple[int, ...]:
 
 
 def _blocks(measured: Iterable[Measured], block_bytes: int) -> Iterator[pa.Table]:
-    """Where the cuts fall depends on the rows' sizes, and not on the batches that they came in."""
+    """Cuts the rows into blocks by their sizes alone, whatever batches they came in."""
     source, rows = iter(measured), 0
     waiting: list[pa.RecordBatch] = []
     sizes = np.empty(0, np.int64)
@@ -107,7 +111,11 @@ def _blocks(measured: Iterable[Measured], block_bytes: int) -> Iterator[pa.Table
 
 
 def _rows_in_block(ends: Numbers, before: int, block_bytes: int) -> int:
-    """A power of two, and if it can be the same as `before`, since the order wants like blocks."""
+    """How many rows the next block gets, given the running total of the rows' sizes in `ends`.
+
+    It is a power of two. It stays at `before` if it can, since the block order wastes the least
+    reading when all blocks have as many rows.
+    """
 
     def size(rows: int) -> int:
         return int(ends[min(rows, len(ends)) - 1])

@@ -45,7 +45,7 @@ class BlockFile(ABC):
             yield from self.batches(offset, columns)
 
     def buffer_bytes(self, batch: pa.RecordBatch) -> int:
-        """The memory of a batch, if it is the file that decides that and not pyarrow. Else 0."""
+        """The memory of a batch's buffers, or 0 if that depends on pyarrow and not on the file."""
         return 0
 
 

@@ -23,7 +23,11 @@ from samestep.data.partitions import Values
 from samestep.data.table import ENTRY, MAX_RECORD_BYTES
 
 REVISION = 2
-"""Under a manifest with none, a copy has the original's format and a value is `as_py`'s."""
+"""The version of the rules by which blocks are checksummed and decoded.
+
+An old manifest has none. Its copies are in the original's format, and its values are converted by
+pyarrow's `as_py`.
+"""
 MAX_BLOCK_BYTES = 16 << 20
 COPY_BLOCK_BYTES = 1 << 20
 MEASURED_ROWS = 1 << 16
@@ -44,7 +48,7 @@ class Columnar(Format):
         return block_copy.BlockCopy(path) if block_copy.is_copy(path) else self.open_original(path)
 
     def held_by(self, file: BlockFile) -> list[str]:
-        """The chosen columns, but for those that only the file's folders give."""
+        """The chosen columns that the file itself holds, which leaves out partition columns."""
         held = set(file.schema.names)
         return [name for name in self.layout.columns or () if name in held]
 
@@ -119,7 +123,8 @@ class Columnar(Format):
         except pa.ArrowNotImplementedError as error:
             raise Unsound(f"it uses what pyarrow {pa.__version__} cannot read ({error})") from None
         except (pa.ArrowException, OSError, EOFError, UnicodeError) as error:
-            if getattr(error, "errno", None):  # The system's complaint, not the parser's.
+            # An error with an errno comes from the system, not the parser.
+            if getattr(error, "errno", None):
                 raise
             kind, why = type(self).__name__, str(error).strip()
             raise Unsound(
@@ -137,7 +142,7 @@ def _converter(field: pa.Field) -> values.Converter:
 
 
 def _measure_block(file: BlockFile, offset: int, columns: Sequence[str]) -> tuple[int, int]:
-    """A block's rows and memory. Raises `NeedsCopy` as soon as it is seen to be unfit."""
+    """A block's number of rows and its size in memory. Raises `NeedsCopy` if it is too big."""
     rows = size = buffers = 0
     original = not isinstance(file, block_copy.BlockCopy)
     for batch in file.batches(offset, columns):
@@ -146,7 +151,8 @@ def _measure_block(file: BlockFile, offset: int, columns: Sequence[str]) -> tupl
             rows, size = rows + part.num_rows, size + int(sizes.sum())
             if original and size > MAX_BLOCK_BYTES:
                 raise NeedsCopy
-    # A batch can carry a dictionary, or the strings behind its views, for a whole file.
+    # A batch's buffers can be far larger than its rows, if they hold the dictionary or the viewed
+    # strings of a whole file.
     if rows and buffers > min(2 * size + COPY_BLOCK_BYTES, MAX_BLOCK_BYTES):
         raise NeedsCopy
     return rows, max(size, buffers)

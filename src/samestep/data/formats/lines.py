@@ -18,7 +18,7 @@ from samestep.data.formats import base
 from samestep.data.formats.base import Format, Scan, Survey, Unsound
 from samestep.data.table import ENTRY, MAX_RECORD_BYTES
 
-CHUNK_BYTES = 256 << 10  # Still in the core's own cache when it is scanned.
+CHUNK_BYTES = 256 << 10  # A chunk this small is still in the CPU's cache when it is scanned.
 
 
 class Text(Format):

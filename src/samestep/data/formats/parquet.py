@@ -10,7 +10,7 @@ from samestep.data.formats.block_file import BlockFile, hash_range, low_bits
 from samestep.data.formats.columnar import Columnar
 
 FIRST_ROWS, MOST_ROWS, BATCH_BYTES = 16, 1024, 16 << 20
-"""Strings of unknown size are decoded a few rows first, and then by the size of those."""
+"""Limits on a batch. If the rows' size is unknown, a few are decoded first to size the next."""
 
 
 class Parquet(Columnar):
@@ -25,7 +25,8 @@ class _File(BlockFile):
             file = pq.ParquetFile(stream)
             self._footer, self.schema = file.metadata, file.schema_arrow
             self._owners = [names[0] for names in file.reader.column_paths]
-            length = self._footer.serialized_size  # The footer says what the bytes mean.
+            # The footer seeds every checksum, since it says what the columns' bytes mean.
+            length = self._footer.serialized_size
             self._seed = xxhash.xxh3_64_intdigest(
                 stream.read_at(length, stream.size() - 8 - length)
             )
@@ -67,7 +68,7 @@ class _File(BlockFile):
             raise pa.ArrowInvalid(f"row group {offset} has {rows} of its {self._rows(offset)} rows")
 
     def _rows_that_fit(self, group: int, columns: Sequence[str]) -> int:
-        """In a batch, even if every string is as long as all that its column stores."""
+        """How many rows fit in a batch, even if each string were as long as its whole column."""
         worst = sum(
             chunk.num_values
             * (chunk.total_uncompressed_size if "BYTE_ARRAY" in chunk.physical_type else 8)

@@ -26,7 +26,7 @@ class _Sample(Struct):
     start: int
     stop: int = 0
     sizes: dict[str, int] = {}
-    """Of its members, by extension."""
+    """The size of each of its members, by extension."""
 
 
 class Tar(Format):
@@ -79,7 +79,11 @@ def _samples(path: str) -> list[_Sample]:
 
 
 def _refuse_halves(samples: list[_Sample]) -> None:
-    """A name may come again for another sample. With other extensions, it is the same one."""
+    """Refuses an archive in which the members of one sample are not next to each other.
+
+    Two samples may have the same name. But if they share no extension, they are taken for two parts
+    of one sample.
+    """
     earlier: dict[str, _Sample] = {}
     for sample in samples:
         key = sample.key
@@ -92,7 +96,7 @@ def _refuse_halves(samples: list[_Sample]) -> None:
 
 
 def _refuse_packed_corpus(samples: list[_Sample]) -> None:
-    """Downloads come as tar files too. Then most of the bytes are in whole files of records."""
+    """Refuses an archive that is mostly whole files of records, as a downloaded corpus is."""
     shards = [sample for sample in samples if all(map(SHARD_EXTENSION.search, sample.sizes))]
     if 2 * _size(shards) > _size(samples):
         name = f"{shards[0].key}.{min(shards[0].sizes)}"

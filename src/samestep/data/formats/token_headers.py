@@ -92,7 +92,7 @@ def _npy_header(stream: Any, size: int) -> Header:
         shape, by_column, dtype = (npy.read_array_header_1_0 if old else npy.read_array_header_2_0)(
             stream
         )
-    except Exception as error:  # It lets the errors of Python's tokenizer and parser through.
+    except Exception as error:  # NumPy lets the errors of Python's tokenizer and parser through.
         raise Unsound(f"its .npy header is damaged ({error})") from None
     if dtype.kind not in "iuf" or len(shape) not in (1, 2):
         raise Unsound(f"it holds {dtype} of shape {shape}, not a list or a table of numbers")

@@ -134,7 +134,11 @@ class Tokens(Format):
 
 
 def _check_bare(bare: Sequence[Surveyed]) -> None:
-    """A writer gives all its files a header, while tokens resemble one in a rare file by chance."""
+    """Refuses files without a known header if a tenth of a sample of them seem to have one.
+
+    A program that writes headers gives one to every file, whereas real tokens resemble a header
+    only in a rare file.
+    """
     sampled = bare[:: len(bare) // BARE_FILES_SAMPLED + 1]
     doubts = []
     for file in sampled:
