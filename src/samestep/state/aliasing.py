@@ -25,7 +25,7 @@ from samestep.core.errors import UsageError
 from samestep.state.addresses import MemoryPlace, is_dense, order_of, overlapping, place_of
 from samestep.state.bulk import copy_all
 from samestep.state.digest import array_digest
-from samestep.state.tensors import as_array, empty_tensor, is_tensor, memory_at
+from samestep.state.tensors import as_array, empty_tensor, imported_torch, is_tensor, memory_at
 from samestep.state.tree import array_of
 
 Arrays = dict[str, NDArray[Any]]
@@ -270,6 +270,6 @@ def _block(base: str, views: dict[str, Any], saved: Arrays, tensor: bool) -> NDA
 def _empty(like: NDArray[Any], order: list[int] | None, tensor: bool) -> NDArray[Any]:
     if order is not None:
         return _empty(like.transpose(order), None, tensor).transpose(np.argsort(order))
-    if tensor and "torch" in sys.modules:
+    if tensor and imported_torch():
         return as_array(empty_tensor(like.shape, like.dtype))
     return np.empty(like.shape, like.dtype)

@@ -5,7 +5,7 @@ from types import ModuleType
 from typing import Any, NamedTuple
 
 from samestep.state.tensors import is_module, is_optimizer
-from samestep.state.tree import CONTAINERS, child_name, is_array, is_stateful
+from samestep.state.tree import CONTAINERS, child_name, is_array, is_stateful, items_of
 
 _LONGEST_ATTRIBUTE = 10_000  # A longer container in an object is data, and is not searched.
 
@@ -39,7 +39,7 @@ def _parts(value: Any, name: str, wrapped: bool, seen: set[int]) -> Iterator[Con
         value, wrapped = getattr(value, "__dict__", {}), True
     elif wrapped and len(value) > _LONGEST_ATTRIBUTE:
         return
-    for key, item in _items(value):
+    for key, item in items_of(value):
         if type(item) in CONTAINERS:
             yield from _parts(item, child_name(name, key), wrapped, seen)
         elif is_array(item) or is_stateful(item):
@@ -56,16 +56,12 @@ def array_holders(owner: Any, skipped: set[int]) -> Iterator[tuple[Any, Any]]:
     todo, seen = [owner], skipped | {id(owner)}
     for value in todo:
         holder = value if type(value) in CONTAINERS else vars(value)
-        for key, item in _items(holder) if len(holder) <= _LONGEST_ATTRIBUTE else ():
+        for key, item in items_of(holder) if len(holder) <= _LONGEST_ATTRIBUTE else ():
             if is_array(item):
                 yield holder, key
             elif id(item) not in seen and (type(item) in CONTAINERS or _has_attributes(item)):
                 seen.add(id(item))
                 todo.append(item)
-
-
-def _items(container: Any) -> list[tuple[Any, Any]]:
-    return list(container.items() if isinstance(container, dict) else enumerate(container))
 
 
 def _has_attributes(value: Any) -> bool:

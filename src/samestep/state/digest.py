@@ -67,6 +67,11 @@ def digests(values: dict[Any, Any]) -> dict[str, int]:
     return survey(values).digests
 
 
+def changed_names(old: dict[str, int], new: dict[str, int]) -> list[str]:
+    """The names whose digests differ, including any that only one side has."""
+    return [name for name in old | new if old.get(name) != new.get(name)]
+
+
 def array_digest(array: NDArray[Any]) -> int:
     return scan_one(array)[0]
 

@@ -1,17 +1,18 @@
 """The state of a random generator as plain values, and back."""
 
 import random
-import sys
 from typing import Any
 
 import numpy as np
+
+from samestep.state.tensors import imported_torch
 
 _BIT_GENERATORS = ("PCG64", "PCG64DXSM", "MT19937", "Philox", "SFC64")
 
 
 def kind_of(value: Any) -> str | None:
     """What `with_state` needs to make such a generator. None if `value` is not one."""
-    kind, torch = type(value), sys.modules.get("torch")
+    kind, torch = type(value), imported_torch()
     if kind is np.random.Generator and type(value.bit_generator).__name__ in _BIT_GENERATORS:
         return type(value.bit_generator).__name__
     if kind is np.random.RandomState and value.get_state(False)["bit_generator"] == "MT19937":
@@ -43,7 +44,7 @@ def with_state(kind: str, state: Any, current: Any) -> Any:
         generator = generator or np.random.RandomState()
         generator.set_state(state)
     elif kind == "torch":
-        if (torch := sys.modules.get("torch")) is None:
+        if (torch := imported_torch()) is None:
             return state
         generator = generator or torch.Generator()
         generator.set_state(torch.from_numpy(state))

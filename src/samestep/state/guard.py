@@ -23,7 +23,7 @@ from numpy.lib.array_utils import byte_bounds
 from samestep.core.errors import UsageError
 from samestep.state.contents import parts
 from samestep.state.digest import array_digest
-from samestep.state.tensors import is_module, is_optimizer, is_sparse, is_tensor
+from samestep.state.tensors import is_module, is_optimizer, is_sparse, is_tensor, parameters_of
 from samestep.state.tree import CONTAINERS, Flattener, array_of, is_array, is_stateful
 from samestep.system.own_code import is_own
 
@@ -39,7 +39,7 @@ class Guard:
         self.check()
         self._begun = True
 
-    def excuse_body(self) -> None:
+    def exempt_scratch_models(self) -> None:
         """Call after the first body. A model that it changed is one that it fills or works in.
 
         If the results depend on what such a model held before, the proofs see that at once.
@@ -58,10 +58,12 @@ class Guard:
             return
         saved = _Saved(self._values, live)
         outside = [each for each in live if id(each) not in saved.objects]
-        outside += [x for each in saved.optimizers for x in _parameters(each) if not saved.holds(x)]
+        outside += [
+            x for each in saved.optimizers for x in parameters_of(each) if not saved.holds(x)
+        ]
         self._seen = {key: seen for key, seen in self._seen.items() if seen[0]() is not None}
         for each in outside:
-            if saved.is_side_work(each):
+            if saved.is_exempt(each):
                 continue
             if id(each) not in self._seen:
                 if self._begun and is_optimizer(each) and any(each.state.values()):
@@ -98,10 +100,10 @@ class _Saved:
         self.optimizers = [
             each
             for each in optimizers
-            if id(each) in self.objects or any(map(self.holds, _parameters(each)))
+            if id(each) in self.objects or any(map(self.holds, parameters_of(each)))
         ]
-        self._trained = {id(x) for each in self.optimizers for x in _parameters(each)}
-        self._optimized = {id(x) for each in optimizers for x in _parameters(each)}
+        self._trained = {id(x) for each in self.optimizers for x in parameters_of(each)}
+        self._optimized = {id(x) for each in optimizers for x in parameters_of(each)}
 
     def _note_next_call(self, watched: Any, undo: ExitStack) -> None:
         own = getattr(watched, "__dict__", {})
@@ -121,7 +123,7 @@ class _Saved:
         address = value.data_ptr() if is_tensor(value) else value.ctypes.data
         return address in self._starts or any(low <= address < high for low, high in self._spans)
 
-    def is_side_work(self, value: Any) -> bool:
+    def is_exempt(self, value: Any) -> bool:
         if is_tensor(value):
             return False
         if getattr(value, "samestep_scratch", False) or _is_metric(value):
@@ -137,7 +139,7 @@ class _Saved:
             trains = any(x.grad is not None or id(x) in self._optimized for x in own)
             return trains and not any(id(x) in self._trained for x in own)
         inner = [x for part in parts(value) if is_optimizer(x := part.get()) or is_module(x)]
-        apart = [id(each) not in self.objects and self.is_side_work(each) for each in inner]
+        apart = [id(each) not in self.objects and self.is_exempt(each) for each in inner]
         return hasattr(value, "__iter__") or (bool(apart) and all(apart))
 
     def lacks_the_only_scheduler(self, value: Any) -> bool:
@@ -215,10 +217,6 @@ def _is_part_of(inner: Any, outer: Any) -> bool:
     """An optimizer that wraps another often shares its groups, and perhaps its state."""
     no_state_apart = inner.state is outer.state or not any(inner.state.values())
     return inner.param_groups is outer.param_groups and no_state_apart
-
-
-def _parameters(optimizer: Any) -> list[Any]:
-    return [parameter for group in optimizer.param_groups for parameter in group["params"]]
 
 
 def _variable_of(value: Any) -> str | None:

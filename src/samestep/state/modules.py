@@ -4,13 +4,12 @@ A new module is made without its constructor, from a class that the program has 
 """
 
 import importlib
-import sys
 from contextlib import suppress
 from functools import cache
 from typing import Any
 
 from samestep.core.errors import UsageError
-from samestep.state.tensors import is_tensor
+from samestep.state.tensors import imported_torch, is_tensor
 from samestep.state.tree import Builder, Flattener, class_name
 
 Description = dict[str, Any]
@@ -116,7 +115,7 @@ def make(layout: Description, models: dict[str, Model], label: str) -> Any:
             "not imported; import it before join"
         )
     module: Any = object.__new__(kinds[0])
-    sys.modules["torch"].nn.Module.__init__(module)
+    imported_torch().nn.Module.__init__(module)
     module._non_persistent_buffers_set.update(layout["caches"])
     values = {key: Builder({}).build(node) for key, node in layout["plain"]}
     values |= {key: models[lender].attributes[key] for key, lender in layout["borrowed"]}
@@ -127,7 +126,7 @@ def make(layout: Description, models: dict[str, Model], label: str) -> Any:
 
 def arrange(module: Any, layout: Description, found: dict[str, Any]) -> None:
     """Gives it the layers and tensors described, with any values. New parameters join `found`."""
-    torch, parametrize = sys.modules["torch"], _utils("parametrize")
+    torch, parametrize = imported_torch(), _utils("parametrize")
     for number, hook in _pruning_hooks(module).items():
         del module._forward_pre_hooks[number]
         vars(module).pop(hook._tensor_name, None)
@@ -174,7 +173,7 @@ def _utils(name: str) -> Any:
 
 
 def _is_parametrized(module: Any) -> bool:
-    return isinstance(module._modules.get("parametrizations"), sys.modules["torch"].nn.ModuleDict)
+    return isinstance(module._modules.get("parametrizations"), imported_torch().nn.ModuleDict)
 
 
 def _pruning_hooks(module: Any) -> dict[int, Any]:
@@ -197,7 +196,7 @@ def _attributes(module: Any) -> dict[str, Any]:
 
 @cache
 def _module_fields() -> set[str]:
-    return set(vars(sys.modules["torch"].nn.Module()))
+    return set(vars(imported_torch().nn.Module()))
 
 
 def _sizes(module: Any) -> dict[str, int]:
@@ -216,7 +215,7 @@ def _equal(old: Any, new: Any) -> bool:
 
 
 def _classes_named(name: str) -> list[type]:
-    classes = [sys.modules["torch"].nn.Module]
+    classes = [imported_torch().nn.Module]
     for kind in classes:
         classes += kind.__subclasses__()
     return [kind for kind in dict.fromkeys(classes) if class_name(kind) == name]
@@ -229,7 +228,7 @@ def _form(tensor: Any) -> list[Any]:
 def _tensor(old: Any, shape: list[int], dtype: str) -> Any:
     if old is not None and _form(old) == [shape, dtype]:
         return old
-    torch = sys.modules["torch"]
+    torch = imported_torch()
     return torch.zeros(shape, dtype=getattr(torch, dtype), device="cpu")
 
 

@@ -1,6 +1,5 @@
 """Loads a snapshot's tree into the arrays, containers and objects that the program refers to."""
 
-import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -12,7 +11,14 @@ from samestep.core.errors import UsageError
 from samestep.state.addresses import MemoryPlace, place_of
 from samestep.state.aliasing import Arrays
 from samestep.state.contents import array_holders
-from samestep.state.tensors import is_module, is_sparse, is_tensor, is_trainable, tensor_view
+from samestep.state.tensors import (
+    imported_torch,
+    is_module,
+    is_sparse,
+    is_tensor,
+    is_trainable,
+    tensor_view,
+)
 from samestep.state.tree import Builder, Flattener, Node, array_of, is_stateful
 
 
@@ -20,10 +26,10 @@ class Restorer(Builder):
     """`targets` already hold the saved values, and `sources` are the program's own arrays."""
 
     def __init__(
-        self, arrays: Arrays, targets: Arrays, sources: dict[str, Any], twins: dict[str, str]
+        self, arrays: Arrays, targets: Arrays, sources: dict[str, Any], first_names: dict[str, str]
     ) -> None:
         super().__init__(arrays)
-        self._targets, self._sources, self._twins = targets, sources, twins
+        self._targets, self._sources, self._first_names = targets, sources, first_names
         self._by_place: dict[tuple[MemoryPlace, bool], Any] = {}
         for name, source in sources.items():
             self._by_place.setdefault((place_of(array_of(source, name)), is_tensor(source)), source)
@@ -47,8 +53,8 @@ class Restorer(Builder):
     def build_container(
         self, tag: str, items: list[Node], option: list[Any], current: Any, name: str
     ) -> Any:
-        if not self._depth and self._twins.get(name) in self._containers:
-            return self._containers[self._twins[name]]
+        if not self._depth and self._first_names.get(name) in self._containers:
+            return self._containers[self._first_names[name]]
         reuse = not self._depth and id(current) not in self._used
         self._used.add(id(current))
         built = super().build_container(tag, items, option, current, name)
@@ -152,12 +158,12 @@ def lay_out_like_parameters(optimizer: Any) -> None:
         if is_tensor(parameter) and not parameter.is_contiguous():
             for key, value in values.items():
                 if is_tensor(value) and not is_sparse(value) and value.shape == parameter.shape:
-                    like = sys.modules["torch"].empty_like(parameter, dtype=value.dtype)
+                    like = imported_torch().empty_like(parameter, dtype=value.dtype)
                     values[key] = like.copy_(value)
 
 
 def _wrap(target: NDArray[Any], old: Any, tensor: bool) -> Any:
-    if not tensor or (torch := sys.modules.get("torch")) is None:
+    if not tensor or (torch := imported_torch()) is None:
         return target
     new = tensor_view(target)
     if not is_trainable(old) or old.dtype != new.dtype:

@@ -26,7 +26,7 @@ from samestep.state.modes import Modes
 from samestep.state.restore import Restorer, lay_out_like_parameters, optimizer_kept
 from samestep.state.structure import Structure
 from samestep.state.tensors import is_module, is_optimizer
-from samestep.state.tree import Builder, Flattener, Node, array_of, child_name, is_array
+from samestep.state.tree import Builder, Flattener, Node, array_of, child_name, is_array, items_of
 
 Record = dict[str, Any]
 
@@ -61,7 +61,7 @@ class State:
 
     def end_first_body(self) -> None:
         if self._guard is not None:
-            self._guard.excuse_body()
+            self._guard.exempt_scratch_models()
 
     def end_pass(self) -> None:
         """Call after each pass of the loop, before any snapshot of the step that follows."""
@@ -96,7 +96,7 @@ class State:
             "layout": self._checked_layout(flat),
             "modes": self._modes.changed,
             "memory": self._memory.describe(views_of(flat.sources)),
-            "containers": _twins(flat.containers),
+            "containers": _first_names(flat.containers),
         }
         record = {key: value for key, value in record.items() if value}
         metadata = {
@@ -200,7 +200,7 @@ def _differing(saved: Arrays, ours: Arrays) -> list[str]:
     return [name for name, left, right in zip(saved, *scans, strict=True) if left != right]
 
 
-def _twins(containers: dict[str, Any]) -> dict[str, str]:
+def _first_names(containers: dict[str, Any]) -> dict[str, str]:
     """For each later name of a list, dict or set, its first name."""
     first: dict[int, str] = {}
     names = {name: first.setdefault(id(value), name) for name, value in containers.items()}
@@ -214,6 +214,6 @@ def _outline(value: Any, name: str) -> dict[str, str]:
         return {name: f"{array.dtype}{list(array.shape)}"}
     outline = {} if name else dict.fromkeys(map(str, value), "a value")
     if isinstance(value, dict | list | tuple):
-        for key, item in value.items() if isinstance(value, dict) else enumerate(value):
+        for key, item in items_of(value):
             outline |= _outline(item, child_name(name, key) or "''")
     return outline

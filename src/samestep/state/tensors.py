@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from samestep.core.errors import UsageError
 
 _BFLOAT16 = np.dtype(ml_dtypes.bfloat16)
-_ALIGNMENT = 64  # As in torch's own tensors. Alignment can change a BLAS kernel's bits.
+ALIGNMENT = 64  # As in torch's own tensors. Alignment can change a BLAS kernel's bits.
 _MIN_POOLED_BYTES = 1 << 20
 
 
@@ -27,37 +27,46 @@ class _Block(np.ndarray[Any, Any]):
 _idle_blocks: deque[NDArray[np.uint8]] = deque()
 
 
+def imported_torch() -> Any:
+    """The torch module if the program has imported it, and otherwise None. It never imports it."""
+    return sys.modules.get("torch")
+
+
 def is_tensor(value: object) -> bool:
-    torch = sys.modules.get("torch")
+    torch = imported_torch()
     return torch is not None and isinstance(value, torch.Tensor)
 
 
 def is_module(value: object) -> bool:
-    torch = sys.modules.get("torch")
+    torch = imported_torch()
     return torch is not None and isinstance(value, torch.nn.Module)
 
 
 def is_optimizer(value: object) -> bool:
     """A wrapper that subclasses `Optimizer` and never calls its constructor does not count."""
-    torch = sys.modules.get("torch")
+    torch = imported_torch()
     if torch is None or not isinstance(value, torch.optim.Optimizer):
         return False
     return "_optimizer_load_state_dict_pre_hooks" in vars(value)
 
 
+def parameters_of(optimizer: Any) -> list[Any]:
+    return [parameter for group in optimizer.param_groups for parameter in group["params"]]
+
+
 def is_trainable(value: Any) -> bool:
     if not is_tensor(value):
         return False
-    is_parameter = isinstance(value, sys.modules["torch"].nn.Parameter)
+    is_parameter = isinstance(value, imported_torch().nn.Parameter)
     return is_parameter or bool(value.requires_grad and value.is_leaf)
 
 
 def is_sparse(value: Any) -> bool:
-    return is_tensor(value) and value.layout is sys.modules["torch"].sparse_coo
+    return is_tensor(value) and value.layout is imported_torch().sparse_coo
 
 
 def is_torch_dtype(dtype: object) -> bool:
-    torch = sys.modules.get("torch")
+    torch = imported_torch()
     return torch is not None and isinstance(dtype, torch.dtype)
 
 
@@ -100,7 +109,7 @@ def memory_at(address: int, nbytes: int, owner: object) -> NDArray[np.uint8]:
 
 def tensor_view(array: NDArray[Any]) -> Any:
     """A tensor on the memory of a writable array, which it keeps alive."""
-    torch = sys.modules["torch"]
+    torch = imported_torch()
     if array.dtype == _BFLOAT16:
         return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
     return torch.from_numpy(array)
@@ -108,7 +117,7 @@ def tensor_view(array: NDArray[Any]) -> Any:
 
 def empty_like(array: NDArray[Any]) -> Any:
     """A tensor in place of an uninitialised array: on its memory, if that is aligned."""
-    aligned = array.ctypes.data % _ALIGNMENT == 0
+    aligned = array.ctypes.data % ALIGNMENT == 0
     return tensor_view(array) if aligned else empty_tensor(array.shape, array.dtype)
 
 
@@ -123,16 +132,16 @@ def empty_tensor(shape: tuple[int, ...], dtype: np.dtype[Any]) -> Any:
     """Like `torch.empty`, but a large tensor reuses the memory of one that has been dropped."""
     nbytes = math.prod(shape) * dtype.itemsize
     if nbytes < _MIN_POOLED_BYTES:
-        torch = sys.modules["torch"]
+        torch = imported_torch()
         return torch.empty(shape, dtype=getattr(torch, dtype.name), device="cpu")
-    block = _take_block(nbytes + _ALIGNMENT)
+    block = _take_block(nbytes + ALIGNMENT)
     # The tensor's storage is the only holder of this array, and outlives every view of it.
     array = np.ndarray(
-        shape, np.int16 if dtype == _BFLOAT16 else dtype, block, -block.ctypes.data % _ALIGNMENT
+        shape, np.int16 if dtype == _BFLOAT16 else dtype, block, -block.ctypes.data % ALIGNMENT
     )
     weakref.finalize(array, _idle_blocks.append, block)
     tensor = tensor_view(array)
-    return tensor.view(sys.modules["torch"].bfloat16) if dtype == _BFLOAT16 else tensor
+    return tensor.view(imported_torch().bfloat16) if dtype == _BFLOAT16 else tensor
 
 
 def forget_idle_blocks() -> None:
@@ -150,7 +159,7 @@ def _take_block(nbytes: int) -> NDArray[np.uint8]:
 
 
 def _tensor_as_array(tensor: Any) -> NDArray[Any]:
-    torch = sys.modules["torch"]
+    torch = imported_torch()
     if not tensor.is_cpu:
         raise UsageError(f"this tensor is on {tensor.device}, and samestep works in CPU memory")
     if tensor.layout is not torch.strided:
@@ -174,7 +183,7 @@ def _tensor_as_array(tensor: Any) -> NDArray[Any]:
 
 @cache
 def _numpy_dtype(dtype: Any) -> Any:
-    torch = sys.modules["torch"]
+    torch = imported_torch()
     if dtype is torch.bfloat16:
         return _BFLOAT16
     return torch.empty(0, dtype=dtype, device="cpu").numpy().dtype

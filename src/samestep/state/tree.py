@@ -7,7 +7,6 @@ function in an object's `state_dict` is only marked, and a restore keeps the pro
 
 import math
 import struct
-import sys
 from collections import Counter, OrderedDict, defaultdict, deque
 from functools import cache, partial
 from types import BuiltinFunctionType, FunctionType, MethodType
@@ -18,7 +17,14 @@ from numpy.typing import NDArray
 
 from samestep.core.errors import UsageError
 from samestep.state import generators, safetensors_file
-from samestep.state.tensors import as_array, is_module, is_sparse, is_tensor, tensor_copy
+from samestep.state.tensors import (
+    as_array,
+    imported_torch,
+    is_module,
+    is_sparse,
+    is_tensor,
+    tensor_copy,
+)
 
 Node = Any
 
@@ -45,6 +51,11 @@ def class_name(kind: type) -> str:
 
 def child_name(name: str, key: object) -> str:
     return f"{name}.{key}" if name else str(key)
+
+
+def items_of(container: Any) -> list[tuple[Any, Any]]:
+    """The keys and values of a dict, or the indices and items of a sequence."""
+    return list(container.items() if isinstance(container, dict) else enumerate(container))
 
 
 def array_of(value: Any, name: str) -> NDArray[Any]:
@@ -198,7 +209,7 @@ class Builder:
         return source if source.dtype == np.dtype(dtype) else source.view(dtype).reshape(shape)
 
     def build_array(self, stored: str, source: NDArray[Any], tensor: bool) -> Any:
-        return tensor_copy(source) if tensor and "torch" in sys.modules else source.copy()
+        return tensor_copy(source) if tensor and imported_torch() else source.copy()
 
     def build_object(self, node: Node, frozen: list[str], current: Any, name: str) -> Any:
         return self.build(node, None, name)
@@ -223,7 +234,7 @@ class Builder:
 
 
 def _sparse(parts: list[NDArray[Any]], shape: list[int], coalesced: bool, current: Any) -> Any:
-    if (torch := sys.modules.get("torch")) is None:
+    if (torch := imported_torch()) is None:
         return {"indices": parts[0].copy(), "values": parts[1].copy(), "shape": shape}
     indices, values = map(tensor_copy, parts)
     built = torch.sparse_coo_tensor(

@@ -27,7 +27,7 @@ from samestep.torch.unshared import UnsharedLeaves
 LossFunction = Callable[[Part], Tensor | tuple[Tensor, float | Tensor]]
 
 # These keys follow a prefix, which tells a step's second pass from its first.
-_TALLY = "tally"  # A slot's weight, and its loss times that weight.
+_TOTALS = "tally"  # A slot's weight, and its loss times that weight.
 _USED = "used"  # For each parameter of the model, 1 if the slot gave it a gradient.
 _BUFFERS = "buffers"
 _HAS_EXTRAS = 1 << 32  # Added to the first flag of `_USED`. It is more than any number of slots.
@@ -87,7 +87,7 @@ class _Pass:
 
     def initialized_buffers(self) -> Values | None:
         """Slot 0's buffers, if its forward pass has given one its first real shape."""
-        if not np.isnan(self._result(_TALLY)[0]):
+        if not np.isnan(self._result(_TOTALS)[0]):
             return None
         key = self._prefix + "initialized"
         for part in self._step.parts:
@@ -96,7 +96,7 @@ class _Pass:
 
     def collect(self) -> PendingUpdate:
         step, buffers = self._step, self._buffers
-        total_weight, total_loss = self._result(_TALLY).tolist()
+        total_weight, total_loss = self._result(_TOTALS).tolist()
         mean_loss = total_loss / total_weight if total_weight else float("nan")
         for part in step.parts:
             part.broadcast(_LOSS, mean_loss, root=0)
@@ -128,7 +128,7 @@ class _Pass:
         """Contributes all of the first round, and returns the slot's loss."""
         mean, weight = _weighted_loss(self._body.loss, part)
         loss = None if mean is None else mean.item()
-        tally = np.array([weight, 0.0 if loss is None else weight * loss])
+        totals = np.array([weight, 0.0 if loss is None else weight * loss])
         vector = file = None
         if part.slot == 0:
             values = self._buffers.copy()
@@ -137,9 +137,9 @@ class _Pass:
             else:
                 vector, file = np.zeros(1, np.int64), self._buffers.to_file(values)
                 if self._initialized is None and self._buffers.were_initialized(values):
-                    tally[0] = np.nan  # No real weight is NaN, so this calls for a second pass.
+                    totals[0] = np.nan  # No real weight is NaN, so this calls for a second pass.
         # Sent first, so that early buckets can be divided while the last is being summed.
-        part.contribute(self._prefix + _TALLY, tally)
+        part.contribute(self._prefix + _TOTALS, totals)
         if self._buffers.has_vector:
             part.broadcast(self._prefix + _BUFFERS, vector, root=0)
 

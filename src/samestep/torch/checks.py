@@ -12,8 +12,8 @@ from xxhash import xxh3_64_intdigest
 from samestep import Step
 from samestep.core.errors import UsageError
 from samestep.core.reduce.tree import cut
-from samestep.state.tensors import as_array
-from samestep.torch.inventory import Names, parameters_of
+from samestep.state.tensors import as_array, parameters_of
+from samestep.torch.inventory import Names
 
 _CHECKED_STEPS = 2
 

@@ -7,11 +7,11 @@ from typing import NamedTuple
 import torch
 from torch import Tensor, nn
 
+from samestep.state.tensors import ALIGNMENT
 from samestep.torch.rules import Rule, State
 
 WEIGHT = ""
 """Stands beside the keys of the optimizer's state, for the parameter itself."""
-ALIGNMENT = 64
 
 
 class Entry(NamedTuple):

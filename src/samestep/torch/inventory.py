@@ -12,6 +12,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer, SparseAdam
 
 from samestep.core.errors import UsageError
+from samestep.state.tensors import parameters_of
 
 Names = dict[Tensor, str]
 
@@ -85,10 +86,6 @@ class Inventory:
                     parameter.grad = None
         for tensor in self.outside:
             tensor.grad = None
-
-
-def parameters_of(optimizer: Optimizer) -> list[Tensor]:
-    return [parameter for group in optimizer.param_groups for parameter in group["params"]]
 
 
 def _torch_objects(

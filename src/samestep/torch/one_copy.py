@@ -14,9 +14,9 @@ from torch import Tensor
 
 from samestep.state.digest import array_digest
 from samestep.state.state import State
-from samestep.state.tensors import forget_idle_blocks, memory_at
+from samestep.state.tensors import ALIGNMENT, forget_idle_blocks, memory_at
 from samestep.torch.aliases import Aliases
-from samestep.torch.entries import ALIGNMENT, WEIGHT, Entry, Form
+from samestep.torch.entries import WEIGHT, Entry, Form
 from samestep.worker.machine_memory import MachineMemory
 
 

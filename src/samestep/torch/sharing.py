@@ -50,11 +50,11 @@ class SharingPlan(NamedTuple):
 
 
 class Sharing:
-    def __init__(self, link: Session) -> None:
+    def __init__(self, session: Session) -> None:
         self.copy: OneCopy | None = None
         self.index, self.count = 0, 1
         """This worker's place among those at the last meeting."""
-        self._link = link
+        self._session = session
         self._forms: list[Form] = []
         self._places: list[SharedPlace] = []
         self._layout = 0
@@ -86,7 +86,7 @@ class Sharing:
                 os._exit(Exit.FAILED)
             raise
         if met.writing:
-            self._link.meet(Meet())
+            self._session.meet(Meet())
 
     def _before_fork(self) -> None:
         """The new process must not see the weights change under it."""
@@ -118,7 +118,7 @@ class Sharing:
 
     def _meet(self, note: _Note) -> tuple[Met, list[_Note]]:
         is_ready = bool(note.attached) and not note.wanted
-        met, _ = self._link.meet(Meet(msgspec.msgpack.encode(note), writing=is_ready))
+        met, _ = self._session.meet(Meet(msgspec.msgpack.encode(note), writing=is_ready))
         self.index, self.count = met.index, len(met.notes)
         return met, list(map(_decode, met.notes))
 
@@ -132,14 +132,16 @@ class Sharing:
             sizes = {index: len(self._places[index].span) for index in unused}
             for index in whole_share(sizes, self.index, self.count):
                 self.copy.fill(index, entries[index])
-        self._link.meet(Meet())
+        self._session.meet(Meet())
         if self.copy is not None:
             wanted.difference_update(self.copy.attached)
             for index in wanted:
                 _, wait = self._tries.get(index, (0, 1))
                 self._tries[index] = step, min(2 * wait, _LONGEST_WAIT_STEPS)
-            if wanted and self._link.state is not None:
-                self.copy.attach({each: entries[each] for each in sorted(wanted)}, self._link.state)
+            if wanted and self._session.state is not None:
+                self.copy.attach(
+                    {each: entries[each] for each in sorted(wanted)}, self._session.state
+                )
 
     def _hand_out_memory(self, have: list[bool]) -> None:
         brought = None
@@ -147,13 +149,13 @@ class Sharing:
             if self.copy is None:
                 self.copy = OneCopy(self._places, MachineMemory.create(self._places[-1].span.stop))
             brought = self.copy.memory.shared
-        _, given = self._link.meet(Meet(), brought)
+        _, given = self._session.meet(Meet(), brought)
         if self.copy is None and given is not None and (lent := region_of(given)):
             self.copy = OneCopy(self._places, MachineMemory(Region(os.dup(lent.fileno()))))
         if not any(have):
             if self.copy is not None:
                 self.copy.memory.reserve(self.index, self.count)
-            self._link.meet(Meet())  # Pages that were being written to could not be made huge.
+            self._session.meet(Meet())  # Pages that were being written to could not be made huge.
 
 
 def _same(values: list[object]) -> bool:

@@ -12,8 +12,8 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.utils._foreach_utils import _group_tensors_by_device_and_dtype
 
+from samestep.state.tensors import parameters_of
 from samestep.torch.entries import WEIGHT, Entry, list_entries
-from samestep.torch.inventory import parameters_of
 from samestep.torch.means import Means
 from samestep.torch.one_copy import OneCopy
 from samestep.torch.outcome import PendingUpdate

@@ -28,13 +28,13 @@ def end_program(error: BaseException | None) -> None:
     if is_success(error) or not isinstance(error, Exception | SystemExit):
         raise error
     if link.open:
-        _fail(_last_words(error))
+        _fail(_crash_report(error))
     if isinstance(error, SystemExit) or link.forked:
         raise error
     _fail(None)  # The job has ended, and the agent prints why, once.
 
 
-def _last_words(error: BaseException) -> Crashing:
+def _crash_report(error: BaseException) -> Crashing:
     if isinstance(error, SystemExit):
         return Crashing(_sendable([f"the program called sys.exit({error.code!r})"]), Exit.FAILED)
     if isinstance(error, StateChanged):
@@ -42,18 +42,18 @@ def _last_words(error: BaseException) -> Crashing:
     frames, script = error.__traceback__, started_as()[0][0]
     while frames and frames.tb_next and frames.tb_frame.f_code.co_filename != script:
         frames = frames.tb_next
-    story = _sendable(traceback.format_exception(type(error), error, frames))
+    trace = _sendable(traceback.format_exception(type(error), error, frames))
     if isinstance(error, UsageError):
-        return Crashing(_sendable([str(error)]), Exit.USAGE, story)
-    return Crashing(_sendable(traceback.format_exception_only(error)), None, story)
+        return Crashing(_sendable([str(error)]), Exit.USAGE, trace)
+    return Crashing(_sendable(traceback.format_exception_only(error)), None, trace)
 
 
-def _fail(words: Crashing | None) -> NoReturn:
-    if words is not None:
+def _fail(report: Crashing | None) -> NoReturn:
+    if report is not None:
         try:
-            session().tell(words)  # The agent prints it, unless it has seen the like.
+            session().tell(report)  # The agent prints it, unless it has seen the like.
         except OSError:
-            print(words.traceback or words.detail, file=sys.stderr)
+            print(report.traceback or report.detail, file=sys.stderr)
     with suppress(OSError, ValueError):
         sys.stdout.flush()
     os._exit(Exit.FAILED)  # A thread that the program left running must not delay the recovery.

@@ -26,7 +26,7 @@ from samestep.core.messages.evaluation import Answer, Call, Evaluated, Sums, Tre
 from samestep.core.reduce import arithmetic
 from samestep.data.manifest import Manifest
 from samestep.data.reader import Reader
-from samestep.state import digest as state_digest
+from samestep.state.digest import changed_names, digests
 from samestep.state.state import State
 from samestep.state.tensors import as_array, is_tensor, tensor_copy
 from samestep.system.own_code import is_own
@@ -66,9 +66,9 @@ Function = Callable[[EvaluationPart], Mapping[str, Any]]
 
 
 class Evaluator:
-    def __init__(self, link: Session, state: State, seed: int, program: int) -> None:
+    def __init__(self, session: Session, state: State, seed: int, program: int) -> None:
         """`program` is a digest of this worker's code and arguments."""
-        self._session, self._state, self._seed, self._program = link, state, seed, program
+        self._session, self._state, self._seed, self._program = session, state, seed, program
         self._step, self._in_pass = 0, False
         self._calls: Counter[int] = Counter()
         self._advised = False
@@ -94,7 +94,7 @@ class Evaluator:
         if not isinstance(name, str | None):
             raise UsageError(f"the name of an evaluation must be a string, not {name!r}")
         parts = range(-(-manifest.records // batch))
-        before = state_digest.digests(self._state.values)
+        before = digests(self._state.values)
         # Without a name, what a rank evaluates may depend on how many ranks there are.
         owner = world_size if name is None else ascii(name)
         key = self._key((sorted(before.items()), manifest.fingerprint, batch, owner))
@@ -165,8 +165,7 @@ class Evaluator:
         self._session.flush()
 
     def _refuse_change(self, before: dict[str, int]) -> None:
-        after = state_digest.digests(self._state.values)
-        if changed := [key for key in before | after if before.get(key) != after.get(key)]:
+        if changed := changed_names(before, digests(self._state.values)):
             raise UsageError(
                 f"the function given to evaluate changed the state's key {changed[-1]!r}, and "
                 "a replay would not run it again. Is the model still in training mode?"

@@ -173,7 +173,7 @@ class Job:
             raise UsageError(
                 "job.checkpoint belongs in the loop. The state at the loop's end is always saved"
             )
-        self._loop.audit.name_checkpoint(name)
+        self._loop.self_check.name_checkpoint(name)
 
     @contextmanager
     def unhurried(self) -> Iterator[None]:

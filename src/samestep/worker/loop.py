@@ -38,7 +38,7 @@ _FAILED = "(a failure)"  # In a proof. It is 0 unless the body raised, or gave t
 class Loop:
     def __init__(
         self,
-        link: Session,
+        session: Session,
         admit: Admit,
         order: Order,
         feed: Feed,
@@ -46,14 +46,14 @@ class Loop:
         evaluator: Evaluator,
     ) -> None:
         self.rank, self.world_size = admit.rank, admit.world_size
-        self.audit = SelfCheck(state)
+        self.self_check = SelfCheck(state)
         self.in_pass = False
-        self._session, self._order, self._feed, self._state = link, order, feed, state
+        self._session, self._order, self._feed, self._state = session, order, feed, state
         self._evaluator, self._step = evaluator, admit.step
         self._begun = self._computed = self._over = False
         self._failure: Exception | None = None
-        self._parting: Findings | None = None  # Set when the program lets go of the loop.
-        self._resumed_at, link.waited_s = time.perf_counter(), 0.0
+        self._final_findings: Findings | None = None  # Set when the program lets go of the loop.
+        self._resumed_at, session.waited_s = time.perf_counter(), 0.0
         evaluator.reached(admit.step, in_pass=False)
 
     def steps(
@@ -64,9 +64,9 @@ class Loop:
         self._begun = True
         try:
             why = "Every restart runs it again"
-            self.audit.require_unchanged("the code between `join` and the loop", why)
+            self.self_check.require_unchanged("the code between `join` and the loop", why)
             self._state.begin_loop()
-            self.audit.begin_loop()
+            self.self_check.begin_loop()
             while not self._over:
                 # Nothing here refers to the last step's results, so their memory can be reused.
                 committed = self._next(body, collect)
@@ -74,11 +74,11 @@ class Loop:
                     self.in_pass = True
                     yield committed.pop()
                     self.in_pass = False
-                    self.audit.end_pass()
+                    self.self_check.end_pass()
                     self._state.end_pass()
                     self._session.pass_ended()
         except GeneratorExit:
-            self._let_go()
+            self._note_loop_left()
             raise
         except Exception as error:
             self._failure = error
@@ -88,14 +88,14 @@ class Loop:
         """The program is done with the job, and has not failed. Returns once the ledger agrees."""
         if self._over:
             return
-        self._let_go()
+        self._note_loop_left()
         if self._failure is not None:  # The program swallowed it, but the job is not done.
             raise self._failure
         self._over = True
         if self._begun:
             self._session.queue(Left())
         while True:
-            go = self._next_order()
+            go = self._wait_for_go()
             if go.assignment.task is Action.FINISH:
                 return
             if go.assignment.last:
@@ -103,7 +103,7 @@ class Loop:
             elif not self._begun:
                 return  # The program has only looked at the job, and that must not end it.
 
-    def _let_go(self) -> None:
+    def _note_loop_left(self) -> None:
         """Notes the state as the loop left it, since the code that follows may change it.
 
         Python does not say whether a `break` or an exception has ended the loop, so this cannot
@@ -119,16 +119,16 @@ class Loop:
             self._state.check()
             self._session.tell(Leaving(can_donate=keeps))
             self._session.keep_state(self._state.snapshot(memory.allocate) if keeps else None)
-            self._parting = self.audit.findings(self.audit.look())
+            self._final_findings = self.self_check.findings(self.self_check.look())
         except Exception as error:  # Raised here, while a generator closes, it would be lost.
             self._failure = error
 
     def _vote_to_end(self, go: Go) -> None:
-        findings = self._parting or self.audit.findings(self.audit.look())
+        findings = self._final_findings or self.self_check.findings(self.self_check.look())
         with suppress(Abandoned):  # No step is committed here, so the next order always ends it.
             BodyRun(self._session, go).finish(findings, 0.0)
 
-    def _next_order(self) -> Go:
+    def _wait_for_go(self) -> Go:
         while not isinstance(go := self._session.receive()[0], Go):
             pass  # Results for a run that was abandoned.
         place = go.assignment.rank, go.assignment.world_size
@@ -141,10 +141,10 @@ class Loop:
         self, body: Body, collect: Callable[[Any, BodyRun], Value]
     ) -> list[tuple[Step, Value]]:
         """Carries out one order from the agent. Returns the step, if it ran and was committed."""
-        go = self._next_order()
-        task, number = go.assignment.task, go.assignment.step
+        go = self._wait_for_go()
+        action, number = go.assignment.task, go.assignment.step
         committed = []
-        if task is Action.FINISH:
+        if action is Action.FINISH:
             self._over = True
         else:
             run = BodyRun(self._session, go)
@@ -152,12 +152,12 @@ class Loop:
             self._session.in_body = True
             try:
                 value = self._attempt(body, step, run, go)
-                if task is Action.RUN:
+                if action is Action.RUN:
                     committed.append((step, collect(value, run)))
                     step.replayed = go.assignment.pass_done
-                    self.audit.begin_pass()
+                    self.self_check.begin_pass()
                 else:
-                    self.audit.skip_pass()
+                    self.self_check.skip_pass()
             except Abandoned:
                 pass
             finally:
@@ -171,14 +171,14 @@ class Loop:
 
     def _attempt(self, body: Body, step: Step, run: BodyRun, go: Go) -> Any:
         """Returns what the body returned, once the step is committed."""
-        link, audit, value = self._session, self.audit, None
-        link.snapshots.expect(audit.snapshot_size if go.saves_soon else 0)
+        session, self_check, value = self._session, self.self_check, None
+        session.snapshots.expect(self_check.snapshot_size if go.saves_soon else 0)
         # A body that changes the state on other ranks than a checkpoint's donor shows as drift.
-        thorough = go.thorough or (go.save and link.donated_step == step.number)
+        thorough = go.thorough or (go.save and session.donated_step == step.number)
         if thorough or go.save:
             self._state.check_once()
         if thorough:
-            audit.look_once()
+            self_check.look_once()
         if go.assignment.task is Action.RUN:
             rank = self._rank_to_prove(run)
             own = rank == step.rank and go.first is None
@@ -193,16 +193,16 @@ class Loop:
                 if first is not None and first != run.work:
                     run.work = first | {_FAILED: step.rank + 1}
         now = None
-        if thorough or go.save or go.check or audit.due(step.number):
-            link.flush()
+        if thorough or go.save or go.check or self_check.due(step.number):
+            session.flush()
             why = "A body may run twice"
-            now = audit.require_unchanged("the body", why) if thorough else audit.look()
-        busy_s = time.perf_counter() - self._resumed_at - link.waited_s
+            now = self_check.require_unchanged("the body", why) if thorough else self_check.look()
+        busy_s = time.perf_counter() - self._resumed_at - session.waited_s
         has_records = any(start < self._order.size(step.number) for start, _ in run.held.spans[:1])
         computed = go.assignment.task is Action.RUN and has_records
-        run.finish(audit.findings(now, run.work, computed=computed), busy_s)
-        link.step_took(time.perf_counter() - self._resumed_at)
-        self._resumed_at, link.waited_s = time.perf_counter(), 0.0
+        run.finish(self_check.findings(now, run.work, computed=computed), busy_s)
+        session.step_took(time.perf_counter() - self._resumed_at)
+        self._resumed_at, session.waited_s = time.perf_counter(), 0.0
         return value
 
     def _run_body(self, body: Body, step: Step, run: BodyRun) -> Any:
@@ -219,13 +219,13 @@ class Loop:
 
     def _rank_to_prove(self, run: BodyRun) -> int | None:
         """The one that the leader named, unless it has no records in this step."""
-        task = run.assignment
-        if task.proof is None:
+        assignment = run.assignment
+        if assignment.proof is None:
             return None
-        if task.shared is not None:
+        if assignment.shared is not None:
             return 0
-        slots = cut(task.slots, task.world_size, task.proof)
-        return task.proof if slots and slots.start < self._order.size(task.step) else 0
+        slots = cut(assignment.slots, assignment.world_size, assignment.proof)
+        return assignment.proof if slots and slots.start < self._order.size(assignment.step) else 0
 
     def _stand_in(self, body: Body, real: BodyRun, rank: int) -> dict[str, int]:
         """The digests of what `rank` contributes to this step, as this worker computes it."""

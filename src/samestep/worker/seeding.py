@@ -1,12 +1,13 @@
 """Random numbers are a function of (seed, step, slot), so a retry or a stand-in redraws them."""
 
 import random
-import sys
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
 import numpy as np
 import xxhash
+
+from samestep.state.tensors import imported_torch
 
 
 def part_seed(seed: int, step: int, slot: int) -> int:
@@ -23,7 +24,7 @@ def seed_generators(value: int) -> None:
     # All three are Mersenne Twisters, so each gets other bits lest they draw the same numbers.
     random.seed(value)
     np.random.seed((value >> 31) & 0xFFFF_FFFF)
-    if (torch := sys.modules.get("torch")) is not None:
+    if (torch := imported_torch()) is not None:
         # torch.manual_seed also visits every kind of accelerator, at 100 times the cost.
         torch.default_generator.manual_seed(value)
 
@@ -34,7 +35,7 @@ def generators_kept() -> Iterator[None]:
     with ExitStack() as stack:
         stack.callback(random.setstate, random.getstate())
         stack.callback(np.random.set_state, np.random.get_state())
-        if (torch := sys.modules.get("torch")) is not None:
+        if (torch := imported_torch()) is not None:
             stack.callback(torch.set_rng_state, torch.get_rng_state())
         yield
 

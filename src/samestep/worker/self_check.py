@@ -2,7 +2,7 @@
 
 from samestep.core.errors import UsageError
 from samestep.core.messages.agents import Findings
-from samestep.state.digest import StateDigests, survey
+from samestep.state.digest import StateDigests, changed_names, survey
 from samestep.state.loop_variables import LoopVariables
 from samestep.state.state import State
 
@@ -42,8 +42,8 @@ class SelfCheck:
 
     def require_unchanged(self, who: str, why: str) -> StateDigests:
         """Compares the state with the last look at it."""
-        old, new = self._latest.digests, self.look().digests
-        if changed := [key for key in old | new if old.get(key) != new.get(key)]:
+        before = self._latest.digests
+        if changed := changed_names(before, self.look().digests):
             raise StateChanged(
                 f"{who} changed the state's key {changed[-1]!r}. {why}, so change the state only "
                 "before `join` or in the loop, after a commit"

@@ -41,15 +41,15 @@ class Session:
         self.waited_s = 0.0
         self.in_body = False  # It stays set if the body raises.
         self.on_success: Callable[[], None] = lambda: None
-        self._pid, self._dismissed = os.getpid(), False
+        self._pid, self._told_to_exit = os.getpid(), False
         self._loop_left = False
         self._kept_state: Bytes | None = None
         self._channel = Channel(descriptor, Envelope[ToWorker])
-        self._post = ArrayLender(private=True)
-        self._put_back: deque[tuple[ToWorker, Bytes | None]] = deque()
+        self._lender = ArrayLender(private=True)
+        self._deferred: deque[tuple[ToWorker, Bytes | None]] = deque()
 
     def queue(self, message: FromWorker, data: Bytes | None = None) -> None:
-        self._channel.queue(*self._post.wrap(message, data))
+        self._channel.queue(*self._lender.wrap(message, data))
 
     def tell(self, message: FromWorker) -> None:
         if self.open:
@@ -59,7 +59,7 @@ class Session:
     @property
     def open(self) -> bool:
         """False once the job has sent this worker away."""
-        return not self._dismissed and not self.forked
+        return not self._told_to_exit and not self.forked
 
     @property
     def forked(self) -> bool:
@@ -91,7 +91,7 @@ class Session:
         """The next message. Serves requests for the state, and raises when the job ends."""
         began = time.perf_counter()
         while True:
-            message, data = self._put_back.popleft() if self._put_back else self._read()
+            message, data = self._deferred.popleft() if self._deferred else self._read()
             if isinstance(message, Donate):
                 self._donate(message.step)
             else:
@@ -101,10 +101,10 @@ class Session:
     def receive_in_run(self) -> tuple[ToWorker, Bytes | None]:
         """Like `receive`, but a new order to run abandons the current run."""
         self._channel.flush()
-        self._post.tidy()  # While the agent works on what was just sent.
+        self._lender.tidy()  # While the agent works on what was just sent.
         message, data = self.receive()
         if isinstance(message, Go):
-            self._put_back.appendleft((message, data))
+            self._deferred.appendleft((message, data))
             raise Abandoned
         return message, data
 
@@ -113,7 +113,7 @@ class Session:
         while True:
             message, data = self._read()
             if not isinstance(message, Grant | Answer):
-                self._put_back.append((message, data))
+                self._deferred.append((message, data))
             elif message.key == key:
                 return message
 
@@ -126,7 +126,7 @@ class Session:
             if isinstance(message, Met):
                 self.waited_s += time.perf_counter() - began
                 return message, data
-            self._put_back.append((message, data))
+            self._deferred.append((message, data))
 
     def _donate(self, step: int) -> None:
         assert self.state is not None
@@ -139,9 +139,9 @@ class Session:
     def _read(self) -> tuple[ToWorker, Bytes | None]:
         envelope = self._channel.receive()
         if isinstance(envelope.message, ExitOrder):
-            self._dismissed = True
-            _leave(envelope.message)
-        return envelope.message, self._post.unwrap(envelope, self._channel.descriptors)
+            self._told_to_exit = True
+            _obey_exit_order(envelope.message)
+        return envelope.message, self._lender.unwrap(envelope, self._channel.descriptors)
 
 
 @cache
@@ -161,7 +161,7 @@ def is_success(error: BaseException | None) -> bool:
     return error is None or (isinstance(error, SystemExit) and error.code in (0, None))
 
 
-def _leave(exit_order: ExitOrder) -> NoReturn:
+def _obey_exit_order(exit_order: ExitOrder) -> NoReturn:
     if exit_order.code in (Exit.FINISHED, Exit.STOPPED, Exit.INTERRUPTED):
         raise SystemExit(int(exit_order.code))  # What follows the loop is for a finished model.
     raise JobFailed(exit_order.reason)

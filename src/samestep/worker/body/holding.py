@@ -9,17 +9,21 @@ from samestep.core.reduce.tree import Spans
 
 class Holding:
     def __init__(self, go: Go) -> None:
-        task = go.assignment
-        self._all_work = task.all_work
-        self._slots = task.slots
+        assignment = go.assignment
+        self._all_work = assignment.all_work
+        self._slots = assignment.slots
         self._last_rank: range | None = None
         self.slots: Sequence[int] = []  # In the order in which they are computed.
         self.spans: Spans = ()
         self.complete = True
         if go.first is None:
-            self.slots = self.likely = tree.cut(task.slots, task.world_size, task.rank)
+            self.slots = self.likely = tree.cut(
+                assignment.slots, assignment.world_size, assignment.rank
+            )
             self.spans = tree.joined([(self.likely.start, self.likely.stop)])
-            self._last_rank = tree.cut(task.slots, task.world_size, task.world_size - 1)
+            self._last_rank = tree.cut(
+                assignment.slots, assignment.world_size, assignment.world_size - 1
+            )
         else:
             self.likely = range(*go.likely)
             self.add(go.first)

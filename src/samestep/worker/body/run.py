@@ -28,7 +28,8 @@ from samestep.core.messages.workers import (
 )
 from samestep.core.reduce import packing
 from samestep.core.reduce.arithmetic import DTYPES
-from samestep.core.reduce.packing import SMALL_BYTES, Series
+from samestep.core.reduce.pack_comparison import PackComparison
+from samestep.core.reduce.packing import SMALL_BYTES
 from samestep.core.reduce.spec import Name, Op, Spec, label
 from samestep.core.reduce.tree import Span
 from samestep.state.digest import array_digest
@@ -71,11 +72,10 @@ class BodyRun:
         self.read_s = 0.0
         self.work: dict[str, int] | None = None  # If set, it gathers a digest of each key.
         self._session, self._number = session, go.run
-        self._turn = threading.RLock()
+        self._lock = threading.RLock()
         self._abandoned = self._more_results = False
         self._sorter = Sorter(go.assignment.step, session.pool)
-        self._first_packs: dict[tuple[Series, int], Spec] = {}  # By number too.
-        self._differ_from: dict[Series, int] = {}  # The first pack on which its own slots differ.
+        self._comparison = PackComparison()  # Between the slots of this worker.
         self._sums: dict[Name, list[_Sum]] = {}  # Several, if its own slots disagree.
         self._unmatched: set[Name] = set()  # Sums of packed keys, since the last wait.
         self._given: defaultdict[Name, set[int]] = defaultdict(set)  # The slots, by key.
@@ -96,7 +96,7 @@ class BodyRun:
         return self.held.slots
 
     def buffer(self, shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[Any]:
-        with self._turn:
+        with self._lock:
             size = math.prod(shape) * dtype.itemsize
             if size > MAX_BYTES or (shape and min(shape) < 0):
                 raise UsageError(
@@ -121,7 +121,7 @@ class BodyRun:
         leaves: range,
     ) -> None:
         """Takes the value of one of `leaves`, which count the group's slots from 0."""
-        with self._turn:
+        with self._lock:
             self._check_open()
             given = self._given[name]
             if len(self._given) > MAX_KEYS:
@@ -155,7 +155,7 @@ class BodyRun:
         None if the vector must be given whole to `contribute`: to be hashed or packed, or because
         the program has turned on flush-to-zero, which must not reach a sum.
         """
-        with self._turn:
+        with self._lock:
             self._check_open()
             flushes = not sys.float_info.min / 2
             if self.work is not None or flushes or not SMALL_BYTES <= 4 * length <= MAX_BYTES:
@@ -167,13 +167,13 @@ class BodyRun:
             return parts.draft(slot)
 
     def finish_draft(self, draft: PartialSum) -> None:
-        with self._turn:
+        with self._lock:
             self._check_open()
             draft.finish()
             self._session.flush()
 
     def wait_for(self, name: Name) -> None:
-        with self._turn:
+        with self._lock:
             self._check_open()
             while self._more_results and name not in self._results:
                 self._receive()
@@ -191,7 +191,7 @@ class BodyRun:
 
     def finish(self, findings: Findings, busy_s: float) -> None:
         """Says that the body has returned, and waits for the commit."""
-        with self._turn:
+        with self._lock:
             self._check_open()
             self.open = False
             self._sorter.end_all()
@@ -211,7 +211,7 @@ class BodyRun:
         self._sorter = Sorter(self.assignment.step, self._session.pool)
 
     def _claim(self, *, settle: bool) -> None:
-        with self._turn:
+        with self._lock:
             if self.held.complete:
                 return  # Another thread has had the last answer meanwhile.
             self._check_open()
@@ -232,7 +232,7 @@ class BodyRun:
         while self._sorter.ended:
             slot, pack, data = self._sorter.ended.popleft()
             leaf = pack.spec.members_below(slot)
-            if pack.number >= self._differ_from.get(pack.series, math.inf):
+            if self._comparison.is_apart(pack.series, pack.number):
                 values = data.view(DTYPES[pack.spec.dtype])  # Key by key, its slots can be added.
                 for spec, start, stop in pack.places.values():
                     self._sum(spec).parts.add(leaf, values[start:stop], None)
@@ -242,8 +242,8 @@ class BodyRun:
             parts = self._sum(pack.spec, pack.listing).parts
             assert isinstance(parts, Subtrees)
             parts.take(leaf, data)
-            if self._first_packs.setdefault((pack.series, pack.number), pack.spec) != pack.spec:
-                self._differ_from[pack.series] = pack.number
+            if not self._comparison.matches(pack.series, pack.number, pack.spec):
+                self._comparison.set_apart(pack.series, pack.number)
                 self._give_up([*self._unmatched])  # So the agent sees both, and does likewise.
 
     def _sum(self, spec: Spec, listing: bytes = b"") -> _Sum:

@@ -23,10 +23,10 @@ _RETRY_STEPS = 1000  # At each multiple of this, all workers try the order of th
 _MANY_TURNS = 16  # Slots that take turns more often than this make packs that are too small.
 _BLOCK_BYTES = 2 * packing.SMALL_BYTES
 _HELD_BYTES = 256 << 20  # The most that is held back for slots that may have another turn.
-_NO_ROOM: Bytes = np.empty(0, np.uint8)
+_NO_MEMORY: Bytes = np.empty(0, np.uint8)
 
 
-class _Habits:
+class _SeenSoFar:
     """What the program has been seen to do in earlier runs of its body."""
 
     sorts_until = 0  # A step.
@@ -37,13 +37,13 @@ class Sorter:
     def __init__(self, step: int, pool: Pool) -> None:
         self._step, self._pool, self._packer = step, pool, Packer(pool)
         self.ended = self._packer.ended
-        self._sorts = step < _Habits.sorts_until
-        self._most_bytes = _HELD_BYTES if _Habits.slots_take_turns else 0
+        self._sorts = step < _SeenSoFar.sorts_until
+        self._most_bytes = _HELD_BYTES if _SeenSoFar.slots_take_turns else 0
         self._slot = -1
         self._turns: Counter[int] = Counter()  # By slot, since the last wait.
         self._held: dict[int, list[tuple[Field, Kind, NDArray[Any]]]] = {}  # By slot.
         self._held_bytes = 0
-        self._room = _NO_ROOM  # It is pooled memory, which needs no page faults.
+        self._free = _NO_MEMORY  # It is pooled memory, which needs no page faults.
 
     def add(self, slot: int, kind: Kind, field: Field, array: NDArray[Any]) -> None:
         if slot != self._slot:
@@ -52,9 +52,9 @@ class Sorter:
             self._packer.add(slot, kind, field, array)
             return
         size = packing.padded(array.nbytes)
-        if size > len(self._room):
-            self._room = self._pool.allocate(_BLOCK_BYTES)
-        copy, self._room = np.ndarray(array.size, array.dtype, self._room), self._room[size:]
+        if size > len(self._free):
+            self._free = self._pool.allocate(_BLOCK_BYTES)
+        copy, self._free = np.ndarray(array.size, array.dtype, self._free), self._free[size:]
         arithmetic.copy(copy, array.ravel())
         self._held.setdefault(slot, []).append((field, kind, copy))
         self._held_bytes += size
@@ -66,12 +66,12 @@ class Sorter:
         self._turns.clear()
 
     def sort_from_next_step(self) -> None:
-        _Habits.sorts_until = ((self._step + 1) // _RETRY_STEPS + 1) * _RETRY_STEPS
+        _SeenSoFar.sorts_until = ((self._step + 1) // _RETRY_STEPS + 1) * _RETRY_STEPS
 
     def _turn_to(self, slot: int) -> None:
         self._slot = slot
         self._turns[slot] += 1
-        _Habits.slots_take_turns |= self._turns[slot] > 1
+        _SeenSoFar.slots_take_turns |= self._turns[slot] > 1
         if self._turns[slot] > _MANY_TURNS:
             self.sort_from_next_step()
         if self._held_bytes > self._most_bytes:
@@ -81,4 +81,4 @@ class Sorter:
         for slot in sorted(self._held):
             for field, kind, copy in sorted(self._held.pop(slot), key=lambda each: each[0][0]):
                 self._packer.add(slot, kind, field, copy)
-        self._held_bytes, self._room = 0, _NO_ROOM
+        self._held_bytes, self._free = 0, _NO_MEMORY

@@ -40,7 +40,7 @@ class StandIn(BodyRun):
         members: tuple[tuple[int, int], ...],
         leaves: range,
     ) -> None:
-        with self._turn:
+        with self._lock:
             own, array = self._real.held.spans, as_array(value)
             if any(max(a[0], b[0]) < min(a[1], b[1]) for a in own for b in members):
                 self._reachable.add(name[0])

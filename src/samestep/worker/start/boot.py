@@ -37,7 +37,7 @@ def main() -> None:
     log = int(os.environ[sources.VARIABLE])
     program = Program(sys.argv, sources.Sources(log))
     if not os.environ.pop(_NEW_INTERPRETER, None):
-        _serve(program, int(agent), log)
+        _run_template(program, int(agent), log)
     del os.environ[sources.VARIABLE]  # What the program starts is no part of this job.
     os.set_inheritable(log, False)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
@@ -55,18 +55,18 @@ def _end(error: BaseException | None) -> None:
     end_program(error)
 
 
-def _serve(program: Program, agent: int, log: int) -> None:
+def _run_template(program: Program, agent: int, log: int) -> None:
     """Returns only in a fork, once it has its rank."""
     groups = int(os.environ.pop(_GROUPS_AHEAD, sys.maxsize))
-    first_variables, at_start = dict(os.environ), _holdings()
+    first_variables, at_start = dict(os.environ), _count_files_and_threads()
     libraries = imports.opening_libraries(program.statements)
     imports.load_shared(libraries)
-    forkable, watched = _holdings() == at_start, set()
+    forkable, watched = _count_files_and_threads() == at_start, set()
     wanted = ahead.groups_for(program.statements, libraries)[:groups] if forkable else []
     for count, modules in enumerate(wanted):
         try:
             watched |= ahead.load(modules, program.statements)
-            if _holdings() != at_start:
+            if _count_files_and_threads() != at_start:
                 raise ahead.TooEarly
         except ahead.TooEarly:  # No import can be undone.
             os.execve(sys.executable, sys.orig_argv, first_variables | {_GROUPS_AHEAD: str(count)})
@@ -129,7 +129,7 @@ def _end_children() -> None:
                 os.waitpid(child, 0)
 
 
-def _holdings() -> int:
+def _count_files_and_threads() -> int:
     """Open files and threads, less those that a library stops for a fork, as OpenBLAS does."""
     os.waitpid(os.fork() or os._exit(0), 0)
     return len(os.listdir("/proc/self/fd")) + len(os.listdir("/proc/self/task"))

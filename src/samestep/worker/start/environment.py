@@ -6,6 +6,7 @@ import sys
 
 import numpy as np
 
+from samestep.state.tensors import imported_torch
 from samestep.worker.start.program import Program
 
 
@@ -32,7 +33,7 @@ def describe() -> dict[str, str]:
         "threads": os.environ.get("OMP_NUM_THREADS", "unset"),
         "cpu": f"{platform.machine()} {levels[-1]}",
     }
-    if (torch := sys.modules.get("torch")) is not None:
+    if (torch := imported_torch()) is not None:
         facts["torch"] = str(torch.__version__)
         facts["torch threads"] = str(torch.get_num_threads())
         facts["torch cpu"] = torch.backends.cpu.get_cpu_capability()
