@@ -56,7 +56,7 @@ class Momenta:
 STATES = {"arrays": arrays, "model": model, "tied": lambda: model(tied=True)}
 
 if __name__ == "__main__":
-    from samestep.state.state import State
+    from samestep.worker.state import State  # Where version 0.2.0 has it.
 
     for name, make in STATES.items():
         values, update = make()
