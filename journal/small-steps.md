@@ -162,3 +162,21 @@ Six alternating pairs of runs at 4 KiB, on two quiet machines:
 
 Polling won four pairs, and the median by 12%, so it stays. The evidence is weak. In the last three
 pairs a step often took over 4 ms, and polling then turns itself off.
+
+## Looking for copies of the model
+
+At each check of the state, a worker looks for a copy of the model in the variables that the code
+after the loop reads (`state/loop_variables.py`). A small state is checked at every step. In a
+py-spy profile of `benchmarks/main_job.py --size 4KiB`, over 5,000 steps on a busy machine, that
+took 437 of the workers' 2,953 busy samples. Walking the program's objects took 278, of which 104
+went to asking whether a class is the program's own. Looking up the variables took 92.
+
+Three changes leave every answer as it was:
+
+- Whether a class is the program's own is now remembered.
+- The walk returns at once for a number, a string or `None`.
+- Nothing is watched if the state has no array, since then nothing can be a copy. This helps only
+  programs with such a state, as that benchmark has.
+
+Their gains were not measured one by one. We did not choose to look less often: a copy that only
+rank 0 keeps would be lost if that rank died between two looks.

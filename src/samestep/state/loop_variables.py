@@ -8,6 +8,7 @@ watches which of those training really changes.
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import cache
 from itertools import islice
 from typing import Any
 
@@ -24,6 +25,7 @@ from samestep.system.own_code import is_own_file
 
 _SAMPLE = 1024  # The items of an array or a container that are looked at.
 _MOST_NAMED = 8
+_PLAIN_TYPES = frozenset([bool, int, float, str, type(None)])
 
 
 class LoopVariables:
@@ -42,8 +44,9 @@ class LoopVariables:
         self._unsaved = [f"the count in {name}()" for name in source.counters(deciding)]
         deciding.update(x for x in source.variables() if generators.kind_of(source.value(x)))
         self._deciding = {path: _sample(value) for path, value in saved.to_watch(deciding)}
-        afterwards = saved.to_watch(source.read_afterwards())
-        self._copies = {path: self._model_in(value) for path, value in afterwards}
+        if saved.shapes:  # If the state has no arrays, no variable can hold a copy of them.
+            afterwards = saved.to_watch(source.read_afterwards())
+            self._copies = {path: self._model_in(value) for path, value in afterwards}
 
     def unsaved(self) -> tuple[str, ...]:
         """Those that have changed, and on which training or the loop's end may depend."""
@@ -113,6 +116,8 @@ class _Saved:
 
 def _arrays(value: Any, depth: int = 3) -> Iterator[NDArray[Any]]:
     """A dict by step, or a list that holds nothing but arrays of one shape, is only a record."""
+    if type(value) in _PLAIN_TYPES:
+        return
     if is_array(value):
         with suppress(UsageError):
             yield array_of(value, "")
@@ -147,7 +152,11 @@ def _sample(value: Any, depth: int = 2) -> object:
 
 def _is_own_object(value: Any) -> bool:
     """An instance of one of the program's own classes, which has no `state_dict`."""
-    file = getattr(sys.modules.get(type(value).__module__), "__file__", None)
-    return bool(
-        file and is_own_file(file) and hasattr(value, "__dict__") and not is_stateful(value)
-    )
+    kind: type = type(value)
+    return _is_own_class(kind) and hasattr(value, "__dict__") and not is_stateful(value)
+
+
+@cache
+def _is_own_class(kind: type) -> bool:
+    file = getattr(sys.modules.get(kind.__module__), "__file__", None)
+    return bool(file and is_own_file(file))
