@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 
 class MemoryPlace(NamedTuple):
-    """Two arrays with one place have the very same elements."""
+    """Where an array's elements lie. Arrays with equal places have the very same elements."""
 
     address: int
     shape: tuple[int, ...]
@@ -37,12 +37,12 @@ def overlapping(arrays: dict[Any, NDArray[Any]]) -> list[list[Any]]:
 
 
 def is_dense(array: NDArray[Any]) -> bool:
-    """Whether it has no gaps and no repeats, in whatever order of axes."""
+    """Whether the elements fill their memory with no gaps or repeats, in any order of axes."""
     return array.flags.c_contiguous or array.transpose(_slowest_first(array)).flags.c_contiguous
 
 
 def order_of(array: NDArray[Any]) -> list[int] | None:
-    """Its axes from the slowest to the fastest. None for C order, and if it is not dense."""
+    """The axes from the slowest to the fastest, or None if the array is in C order or not dense."""
     return None if array.flags.c_contiguous or not is_dense(array) else _slowest_first(array)
 
 

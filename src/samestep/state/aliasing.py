@@ -37,7 +37,7 @@ def views_of(sources: dict[str, Any]) -> Arrays:
 
 
 class _Home:
-    """It keeps no memory alive."""
+    """The memory that an array had at `join`. The reference is weak, so it can still be freed."""
 
     def __init__(self, source: Any, array: NDArray[Any]) -> None:
         self.place, self._writeable = place_of(array), array.flags.writeable
@@ -58,6 +58,8 @@ class _Home:
 
 
 class Aliasing:
+    """Records how the state's arrays share memory, and lays them out so again in a restore."""
+
     def __init__(self, sources: dict[str, Any]) -> None:
         held = _held_by_program(sources)
         arrays = views_of(sources)
@@ -77,20 +79,25 @@ class Aliasing:
         self._restored: tuple[dict[str, MemoryPlace], Record] | None = None
 
     def live_homes(self) -> Arrays:
+        """A view of each home whose memory has not been freed, by the name of its array."""
         homes = {name: home for name, home in self._homes.items() if name not in self._forgotten}
         views = {name: home.view(0, home.place) for name, home in homes.items()}
         return {name: view for name, view in views.items() if view is not None}
 
     def moved(self, address: int, tensor: Any) -> None:
-        """The tensor has left `address`, where it had no alias, and takes its home along."""
+        """Notes that a tensor with no alias has moved from `address`. Its home moves with it."""
         for name, home in self._homes.items():
             if home.place.address == address and name not in self._forgotten:
                 self._homes[name] = _Home(tensor, as_array(tensor))
 
     def describe(self, arrays: Arrays) -> Record:
+        """The record for a snapshot of `arrays`. The top of this file explains its keys."""
         homes, places = self.live_homes(), {name: place_of(x) for name, x in arrays.items()}
         if self._restored is not None and self._restored[0] == places:
-            return self._restored[1]  # The donor's variables are not this worker's yet.
+            # Nothing has moved since the restore. The record depends on what the program's
+            # variables refer to, and until the loop has had a pass, this worker's differ from those
+            # of the worker that made the snapshot. So its record is repeated.
+            return self._restored[1]
         at_home = {name for name, home in homes.items() if places.get(name) == place_of(home)}
         views = {}
         everything = {(True, name): home for name, home in homes.items()}
@@ -120,12 +127,18 @@ class Aliasing:
         return {key: value for key, value in record.items() if value}
 
     def _has_new_gaps(self, name: str, array: NDArray[Any]) -> bool:
-        """A dense copy would not do, since strides can change the order of a sum."""
+        """Whether the array has gaps or repeats that a restore must recreate.
+
+        A dense copy of it would not do, since strides can change the order of a sum.
+        """
         as_it_began = place_of(array)._replace(address=0) == self._gapped.get(name)
         return not is_dense(array) and (name in self._homes or not as_it_began)
 
     def _base(self, arrays: list[Any], keys: list[tuple[bool, str]]) -> tuple[str, str, int]:
-        """What a group of overlapping homes and arrays is measured from, and its address."""
+        """Chooses what the offsets in a group of overlapping arrays count from.
+
+        Returns its kind, name and address. Each key is a pair of whether it is a home, and a name.
+        """
         if keys[0][0]:
             return "home", keys[0][1], arrays[0].ctypes.data
         lows, highs = zip(*map(byte_bounds, arrays), strict=True)
@@ -134,12 +147,16 @@ class Aliasing:
             for array, (_, name) in zip(arrays, keys, strict=True)
             if is_dense(array) and array.nbytes == max(highs) - min(lows)
         ]
-        # One that was there from the start can be filled in place.
+        # Prefer an array that was there at `join`, since a restore can fill that in place.
         whole.sort(key=lambda name: name not in self._orders)
         return ("array", whole[0], min(lows)) if whole else ("block", keys[0][1], min(lows))
 
     def fill(self, record: Record, saved: Arrays, current: Arrays, tensors: set[str]) -> Arrays:
-        """Lays out memory as the record says, and copies `saved` into it."""
+        """Lays out memory as the record says, copies `saved` into it, and returns the arrays.
+
+        `current` has the state's arrays as they are now, which are reused where possible. `tensors`
+        names those that are to be tensors.
+        """
         views, left = record.get("views", {}), record.get("left", {})
         self._forgotten = {name for name, is_live in left.items() if not is_live}
         # If nothing referred to an array's home, any variable that refers to it here has moved
@@ -156,7 +173,7 @@ class Aliasing:
         orders = self._orders | record.get("orders", {})
         targets: Arrays = {}
         taken: dict[str, set[MemoryPlace]] = {}
-        later: list[tuple[NDArray[Any], NDArray[Any]]] = []  # Their order does not matter.
+        later: list[tuple[NDArray[Any], NDArray[Any]]] = []  # These copies can run in any order.
         shared = {name for name, first in groups.items() if name != first}
         shared |= {groups[name] for name in shared}
         for name in (name for name in saved if name not in views):
@@ -169,7 +186,8 @@ class Aliasing:
             ):
                 usable = False
             elif name in self._homes and name not in left:
-                # Where version 1 stored two names, only their values tell if they have parted.
+                # A snapshot of version 1 does not record shared memory. Two names that share memory
+                # here can go on doing so only if their saved values are equal.
                 usable = place_of(old) not in places or same_bits(old, saved[name])
             else:
                 usable = old.flags.writeable and not places
@@ -196,12 +214,12 @@ class Aliasing:
         return targets
 
     def placed(self, record: Record) -> set[str]:
-        """The names for which a copy with the same values would not do."""
+        """The names of the arrays that must lie exactly where `fill` put them, not in a copy."""
         views = record.get("views", {})
         return {*self._homes, *views, *(x[1] for x in views.values()), *record.get("orders", {})}
 
     def restored(self, record: Record, arrays: Arrays) -> None:
-        """Checks that the arrays share what the record says."""
+        """Call after a restore. Raises `UsageError` if arrays do not share what the record says."""
         self._restored = None
         ours = self.describe(arrays)
         for name, other in record.get("same", {}).items():
@@ -210,7 +228,9 @@ class Aliasing:
                     f"state {name!r} shared its memory with {other!r} when it was saved, and does "
                     "not after a restore; let load_state_dict keep the arrays that it is given"
                 )
-        if not record:  # These were copied by a `load_state_dict`, as they may be in any program.
+        if not record:
+            # With no record, an array that is not at home was copied by a `load_state_dict`. That
+            # is normal, so its home is no longer followed.
             self._homes = {k: x for k, x in self._homes.items() if k not in ours.get("left", {})}
         self._restored = {name: place_of(array) for name, array in arrays.items()}, record
 
@@ -223,14 +243,15 @@ def _held_by_program(sources: dict[str, Any]) -> set[str]:
     holder = [np.empty(0)]
     counted = sources | {"": holder[0]}
     counts = {name: _references(counted, name) for name in counted}
-    usual = counts.pop("") + 1  # The others are in `sources` too.
+    usual = counts.pop("") + 1  # Each real array has one more reference, from `sources`.
     return {name for name, count in counts.items() if count > usual}
 
 
 def _references(arrays: dict[str, Any], name: str) -> int:
     count = sys.getrefcount(arrays[name])
     if isinstance(arrays[name], np.ndarray) and isinstance(arrays[name].base, np.ndarray):
-        count += sys.getrefcount(arrays[name].base) - 2  # Less this view's and this call's.
+        # Leave out the references from this view and this call.
+        count += sys.getrefcount(arrays[name].base) - 2
     return count
 
 
@@ -249,7 +270,8 @@ def same_bits(left: NDArray[Any], right: NDArray[Any]) -> bool:
 
 
 def _copy(target: NDArray[Any], source: NDArray[Any]) -> None:
-    if target.flags.writeable:  # Otherwise it is a view of an array that is filled, or constant.
+    # A read-only target is constant, or a view of an array that gets filled.
+    if target.flags.writeable:
         np.copyto(target, source)
 
 

@@ -18,12 +18,12 @@ from samestep.core.reduce.arithmetic import copy, scan
 Array = NDArray[Any]
 Piece = TypeVar("Piece")
 
-_PIECE_BYTES = 8 << 20  # It is also the least that repays the start of a thread.
+_PIECE_BYTES = 8 << 20  # A smaller piece would not repay the start of a thread.
 _MAX_THREADS = 4
 
 
 def copy_all(pairs: Sequence[tuple[Array, Array]]) -> None:
-    """Copies each second array into the first, of its shape and dtype, in no particular order."""
+    """Copies each `(target, source)` pair, in any order. The two have one shape and dtype."""
     pieces: list[tuple[Array, Array]] = []
     for target, source in pairs:
         if target.nbytes > _PIECE_BYTES and _are_contiguous(target, source):

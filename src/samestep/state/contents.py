@@ -1,4 +1,4 @@
-"""Finds the objects and arrays that a value holds, which no `state_dict` tells of."""
+"""Finds the objects and arrays inside a value, including those that no `state_dict` lists."""
 
 from collections.abc import Iterator
 from types import ModuleType
@@ -11,6 +11,8 @@ _LONGEST_ATTRIBUTE = 10_000  # A longer container in an object is data, and is n
 
 
 class Content(NamedTuple):
+    """An array or an object with a `state_dict`, and the place where it was found."""
+
     name: str
     holder: Any  # A container, or the `vars` of an object.
     key: Any

@@ -1,4 +1,6 @@
-"""Digests of the state by readable name. One name with two values, on two ranks, is drift.
+"""Digests of the state, each under a readable name.
+
+If two ranks have different digests under one name, their states have drifted apart.
 
 The ledger stores a digest of these, and a replay compares it. So a release that changes how an
 existing state is digested must also stop comparing the digests that older releases stored.
@@ -32,7 +34,7 @@ _SPELLED_FLOAT = re.compile(r'\["(?:float|scalar", "(b?float\d+))", "(\w+)"\]')
 
 
 class StateDigests(NamedTuple):
-    digests: dict[str, int]  # One for each array, and one for the rest of each key.
+    digests: dict[str, int]  # One for each array, and one for all else under each top-level key.
     arrays: set[str]  # The names of the arrays that hold more than one number.
     nans: tuple[str, ...]
     period: int  # The state is due for a check at each multiple of this step.
@@ -40,6 +42,7 @@ class StateDigests(NamedTuple):
 
 
 def survey(values: dict[Any, Any]) -> StateDigests:
+    """Digests the state, and also finds its NaNs, its size and how often to check it."""
     found = {_KEYS: _digest(ascii(sorted(map(str, values))).encode())}
     arrays: set[str] = set()
     nans: list[str] = []
@@ -94,6 +97,7 @@ def _plain(value: Any, name: str) -> Iterator[tuple[str, str]]:
 
 
 def _spells_nan(outline: str) -> bool:
+    """Whether the JSON text of a state's tree holds a NaN, which it writes as hexadecimal bits."""
     return any(
         np.isnan(np.frombuffer(bytes.fromhex(bits), dtype or "float64")).any()
         for dtype, bits in _SPELLED_FLOAT.findall(outline)

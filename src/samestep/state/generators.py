@@ -11,7 +11,7 @@ _BIT_GENERATORS = ("PCG64", "PCG64DXSM", "MT19937", "Philox", "SFC64")
 
 
 def kind_of(value: Any) -> str | None:
-    """What `with_state` needs to make such a generator. None if `value` is not one."""
+    """The name of the generator's kind, for `with_state`. None if `value` is not a generator."""
     kind, torch = type(value), imported_torch()
     if kind is np.random.Generator and type(value.bit_generator).__name__ in _BIT_GENERATORS:
         return type(value.bit_generator).__name__
@@ -30,7 +30,7 @@ def get_state(generator: Any) -> Any:
             return generator.get_state(legacy=False)
         case "torch":
             return generator.get_state().numpy()
-    seeds = generator.bit_generator.seed_seq  # `spawn` draws on these.
+    seeds = generator.bit_generator.seed_seq  # They decide which generators `spawn` makes.
     return generator.bit_generator.state, seeds and seeds.state
 
 

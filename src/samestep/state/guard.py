@@ -33,16 +33,18 @@ Leaf = tuple[Any, Any]  # The last key on the way to a value, and the value or i
 class Guard:
     def __init__(self, values: dict[Any, Any]) -> None:
         self._values = values
-        # By id, how each object was when first seen. None once the state is known to keep it.
+        # By id, each object's values when it was first seen. They become None once the object needs
+        # no more watching, for example because the program copies its values into the state.
         self._seen: dict[int, tuple[weakref.ref[Any], Counter[Leaf] | None]] = {}
         self._begun = False
         self.check()
         self._begun = True
 
     def exempt_scratch_models(self) -> None:
-        """Call after the first body. A model that it changed is one that it fills or works in.
+        """Stops watching each model that the step's body has changed. Call after the first body.
 
-        If the results depend on what such a model held before, the proofs see that at once.
+        The body uses such a model as scratch space. If the results depended on what it held before,
+        a restored worker's proof, which recomputes another rank's work, would show that at once.
         """
         watched = [ref() for ref, first in self._seen.values() if first is not None]
         if models := list(filter(is_module, watched)):
@@ -68,7 +70,9 @@ class Guard:
             if id(each) not in self._seen:
                 if self._begun and is_optimizer(each) and any(each.state.values()):
                     raise _left_out(each)  # It was made during training, and has changed already.
-                with suppress(TypeError):  # It has `__slots__`, and cannot be told from the next.
+                # An object with `__slots__` may allow no weak reference. It is skipped, since a
+                # later object could get the same id.
+                with suppress(TypeError):
                     self._seen[id(each)] = weakref.ref(each), saved.leaves_outside(each)
                 continue
             if saved.lacks_the_only_scheduler(each):
@@ -106,11 +110,13 @@ class _Saved:
         self._optimized = {id(x) for each in optimizers for x in parameters_of(each)}
 
     def _note_next_call(self, watched: Any, undo: ExitStack) -> None:
+        """Wraps the object's `state_dict` for one call, to learn whether a snapshot reaches it."""
         own = getattr(watched, "__dict__", {})
 
         def state_dict(*arguments: Any, **keywords: Any) -> Any:
             self.objects.add(id(watched))
-            own.pop("state_dict", None)  # A scheduler would return it with its other attributes.
+            # Remove the wrapper first, or a scheduler's `state_dict` would include it.
+            own.pop("state_dict", None)
             return watched.state_dict(*arguments, **keywords)
 
         if "state_dict" not in own:
@@ -118,18 +124,21 @@ class _Saved:
             undo.callback(own.pop, "state_dict", None)
 
     def holds(self, value: Any) -> bool:
+        """Whether this array or tensor begins in memory that a snapshot saves."""
         if is_sparse(value):
             value = value._values()
         address = value.data_ptr() if is_tensor(value) else value.ctypes.data
         return address in self._starts or any(low <= address < high for low, high in self._spans)
 
     def is_exempt(self, value: Any) -> bool:
+        """Whether the object may change outside the state, since training does not depend on it."""
         if is_tensor(value):
             return False
         if getattr(value, "samestep_scratch", False) or _is_metric(value):
             return True
         if is_optimizer(value):
-            # A program may work out a plain SGD's rate at each step. If not, the proofs see it.
+            # An SGD with no state and no scheduler is exempt, since the program may compute its
+            # learning rate from the step. If it does not, a restored worker fails its proof.
             scheduled = any(
                 vars(x).get("optimizer") is value for x in self._live if hasattr(x, "last_epoch")
             )
@@ -143,7 +152,10 @@ class _Saved:
         return hasattr(value, "__iter__") or (bool(apart) and all(apart))
 
     def lacks_the_only_scheduler(self, value: Any) -> bool:
-        """It is sure to change, but perhaps only when the first epoch has ended."""
+        """Whether this is a learning-rate scheduler, and the state holds no scheduler at all.
+
+        It is refused without waiting for a change, which may come only after the first epoch.
+        """
         step = getattr(getattr(value, "optimizer", None), "step", None)
         is_scheduler = hasattr(value, "last_epoch") and hasattr(step, "_wrapped_by_lr_sched")
         return is_scheduler and not any("last_epoch" in str(key) for key, _ in self._all_leaves())
@@ -170,7 +182,7 @@ class _Saved:
         if is_stateful(value):
             try:
                 value = value.state_dict()
-            except Exception:  # It is no object of the job's, and need not be ready to be saved.
+            except Exception:  # An object outside the state need not be ready to be saved.
                 return
         if type(value) in CONTAINERS:
             items = value.items() if isinstance(value, dict) else ((key, item) for item in value)
@@ -186,7 +198,7 @@ class _Saved:
 
 
 def _live_objects() -> list[Any]:
-    """Those with a `state_dict`, but for modules inside other modules."""
+    """All live objects that have a `state_dict`, except modules inside other modules."""
     everything = gc.get_objects()
     kinds = {kind for kind in set(map(type, everything)) if _is_stateful_class(kind)}
     found = [each for each in everything if type(each) in kinds] if kinds else []
@@ -203,7 +215,7 @@ def _is_stateful_class(kind: type) -> bool:
 
 
 def _is_metric(value: Any) -> bool:
-    """By the methods that the libraries of metrics agree on, or by the name of its class."""
+    """Whether it looks like a metric, by its class's name or the methods that metrics have."""
     kind = type(value)
     named = any(word in base.__name__ for base in kind.__mro__ for word in ("Metric", "Meter"))
     return named or hasattr(kind, "compute") or (hasattr(kind, "update") and hasattr(kind, "reset"))
@@ -214,13 +226,13 @@ def _is_from_torch(value: Any) -> bool:
 
 
 def _is_part_of(inner: Any, outer: Any) -> bool:
-    """An optimizer that wraps another often shares its groups, and perhaps its state."""
+    """Whether saving the optimizer `outer` also saves `inner`, whose groups and state it shares."""
     no_state_apart = inner.state is outer.state or not any(inner.state.values())
     return inner.param_groups is outer.param_groups and no_state_apart
 
 
 def _variable_of(value: Any) -> str | None:
-    """What the program calls it, in the code that is running."""
+    """The name of a variable that holds the value in the program's running code, if any does."""
     frames = (frame for frame, _ in traceback.walk_stack(None) if is_own(frame.f_code))
     scopes = (scope for frame in frames for scope in (frame.f_locals, frame.f_globals))
     return next((name for scope in scopes for name, x in scope.items() if x is value), None)

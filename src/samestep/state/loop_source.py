@@ -72,7 +72,8 @@ class LoopSource:
     def deciding(self, is_saved: Callable[[Path], bool]) -> set[Path]:
         """The paths on which the state, the loop's end or some action other than logging depends.
 
-        It leaves out those that each pass sets afresh, and those that it copies into the state.
+        It leaves out paths that each pass of the loop sets before reading them, and paths that the
+        loop copies into the state.
         """
         deciding: set[Path] = set()
         copied: set[Path | None] = set()
@@ -102,7 +103,7 @@ class LoopSource:
         return {path for path in deciding - copied if not {path, path[:1]} & self._fresh}
 
     def counters(self, deciding: set[Path]) -> list[str]:
-        """Wrappers of the loop that count its passes, and so start again in a new worker."""
+        """The calls around the loop that count its passes, and start again in a new worker."""
         calls = (x.func for x in ast.walk(self._loop.iter) if isinstance(x, ast.Call))
         called = [path[-1] for each in calls if (path := _path(each)) and path[-1] in _COUNTERS]
         return [name for name in called if name != "enumerate" or _index(self._loop) in deciding]
@@ -148,7 +149,7 @@ def _index(loop: ast.For) -> Path | None:
 
 
 def _targets(statement: ast.Assign | ast.AugAssign | ast.AnnAssign) -> Iterator[Path]:
-    """For `a[i] = ...`, the target is `a`."""
+    """The paths that the statement assigns to. For `a[i] = ...`, that is `a`."""
     todo: list[ast.expr] = []
     todo += statement.targets if isinstance(statement, ast.Assign) else [statement.target]
     for node in todo:

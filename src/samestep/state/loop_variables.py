@@ -1,8 +1,9 @@
-"""The loop's plain variables that a restore would lose, and that no proof may see.
+"""Finds the variables of the program's loop that matter, and that a restore would lose.
 
-A proof compares one step. A count of bad evaluations acts many steps later, and an average of the
-weights only after the loop. The source says which variables might matter, and the worker then
-watches which of those training really changes.
+A restored worker proves itself by recomputing one step, but that misses a variable that acts later.
+A count of bad evaluations acts many steps on, and an average of the weights only after the loop. So
+the loop's source is read to find the variables that might matter, and the worker then watches which
+of those really change.
 """
 
 import sys
@@ -29,7 +30,7 @@ _PLAIN_TYPES = frozenset([bool, int, float, str, type(None)])
 
 
 class LoopVariables:
-    """Make it while the program's `for` waits for its first step."""
+    """Watches those variables. Make it while the program's `for` waits for its first step."""
 
     def __init__(self, values: dict[Any, Any]) -> None:
         self._values, self._source = values, LoopSource.of_waiting_loop()
@@ -49,12 +50,12 @@ class LoopVariables:
             self._copies = {path: self._model_in(value) for path, value in afterwards}
 
     def unsaved(self) -> tuple[str, ...]:
-        """Those that have changed, and on which training or the loop's end may depend."""
+        """The variables that have changed, and on which training or the loop's end may depend."""
         self._unsaved += map(".".join, self._changed(self._deciding, _sample))
         return tuple(sorted(self._unsaved)[:_MOST_NAMED])
 
     def refuse_copy_of_model(self) -> None:
-        """Raises `UsageError` if the code after the loop would read one that a restore loses."""
+        """Raises `UsageError` if the code after the loop reads an unsaved copy of the model."""
         for path in self._changed(self._copies, self._model_in):
             raise UsageError(
                 f"the loop keeps a copy of the model in `{'.'.join(path)}`, which the code after "
@@ -64,7 +65,7 @@ class LoopVariables:
     def _changed(
         self, watched: dict[Path, object], look: Callable[[Any], object]
     ) -> Iterator[Path]:
-        """Each is given once, and not if it has turned out to be part of the state."""
+        """The watched paths that have changed and are not in the state. Each is yielded once."""
         source = self._source
         for path, first in list(watched.items()):
             if source and look(source.value(path)) != first:
@@ -73,7 +74,7 @@ class LoopVariables:
                     yield path
 
     def _model_in(self, value: Any) -> object:
-        """Digests of the arrays in it that are shaped like the state's."""
+        """Digests of the arrays in `value` that have the shape of one of the state's arrays."""
         found = (each for each in _arrays(value) if each.shape in self._shapes)
         return [array_digest(array) for array in found]
 
@@ -94,7 +95,11 @@ class _Saved:
                 self._ids.add(id(value))
 
     def to_watch(self, paths: set[Path]) -> Iterator[tuple[Path, Any]]:
-        """The guard watches objects with a `state_dict`. A name for an array may yet be rebound."""
+        """The paths that need watching, each with its value.
+
+        Objects with a `state_dict` are left to `samestep.state.guard`. An array is watched even if
+        it is in the state now, since its variable may later be given another array.
+        """
         for path in paths:
             owners = self._owners(path)
             if owners[-1] is MISSING or any(map(is_stateful, owners)):
@@ -103,7 +108,7 @@ class _Saved:
                 yield path, owners[-1]
 
     def has(self, path: Path) -> bool:
-        """An object that holds some of the state, such as a trainer, counts as part of it."""
+        """Whether the path is in the state. An object that holds some of the state counts too."""
         owners = self._owners(path)
         inside = vars(owners[-1]).values() if _is_own_object(owners[-1]) else ()
         if any(id(each) in self._ids for each in (*owners, *inside)):
@@ -115,7 +120,11 @@ class _Saved:
 
 
 def _arrays(value: Any, depth: int = 3) -> Iterator[NDArray[Any]]:
-    """A dict by step, or a list that holds nothing but arrays of one shape, is only a record."""
+    """The arrays in a value that could be a copy of a model.
+
+    It skips a dict's items under keys that are not strings, and a list whose items all have one
+    shape. Those are usually a history of results.
+    """
     if type(value) in _PLAIN_TYPES:
         return
     if is_array(value):

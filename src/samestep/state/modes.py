@@ -1,8 +1,9 @@
-"""What a module computes with and its `state_dict` lacks: its mode, and settings such as `p`.
+"""The settings of torch modules that no `state_dict` saves: train or eval mode, and the like.
 
-They are kept apart from the other state, because a program may also set them between `join` and
-the loop, or in the function that computes the loss. A snapshot holds those that have changed
-since the loop began, as they were at the end of its last pass.
+A dropout layer's `p` is another example. These settings are kept apart from the other state,
+because a program may also set them between `join` and the loop, or in the function that computes
+the loss. A snapshot holds those that have changed since the loop began, as they were at the end of
+its last pass.
 """
 
 from collections.abc import Iterator
@@ -34,10 +35,14 @@ class Modes:
         self._roots = [now.get(root.name, root) for root in self._roots]
 
     def restore(self, changed: Settings, *, rebuilt: bool) -> None:
-        """They take effect in `begin`, or a `model.train()` before the loop would undo them."""
+        """Keeps a snapshot's settings for `begin` to apply.
+
+        If they were applied now, a `model.train()` between `join` and the loop would undo them.
+        """
         self.changed, self._rebuilt = changed, rebuilt
 
     def begin(self) -> None:
+        """Call when the loop begins. Notes each module's mode, and applies restored settings."""
         for name, module in self._originals.items():
             self._first[name]["training"] = module.training
         self._originals = {}
@@ -52,6 +57,7 @@ class Modes:
                     setattr(module, key, value)
 
     def note(self) -> None:
+        """Call after each pass of the loop. Sets `changed` to the settings that now differ."""
         self.changed = {}
         for name, now in self._read().items():
             first = self._first.get(name, {})
@@ -72,7 +78,9 @@ class Modes:
             keys = getattr(type(module), "__constants__", ())
             found[name] = {key: own[key] for key in keys if type(own.get(key, ...)) in _PLAIN}
             found[name]["training"] = module.training
-            if root.wrapped:  # The node of any other module says what is frozen.
+            # A snapshot's tree lists frozen parameters only for a module that is not inside another
+            # object.
+            if root.wrapped:
                 parameters = module.named_parameters(recurse=False)
                 found[name][_FROZEN] = [label for label, p in parameters if not p.requires_grad]
         return found

@@ -27,7 +27,10 @@ class Model:
         self._sizes = _sizes(module)
 
     def changed_sizes(self, module: Any, resized: set[tuple[int, int]]) -> dict[str, int]:
-        """Attributes such as `config.vocab_size`, which have changed as a tensor's axis has."""
+        """The integer attributes, such as `config.vocab_size`, that changed along with a tensor.
+
+        `resized` has the old and new length of each axis that has changed.
+        """
         return {k: n for k, n in _sizes(module).items() if (self._sizes.get(k), n) in resized}
 
 
@@ -39,13 +42,16 @@ def unrestorable(name: str, what: str) -> UsageError:
 
 
 def class_of(module: Any) -> type:
-    """torch gives each parametrized module a class of its own, which this looks past."""
+    """The module's class, ignoring the subclass that torch makes for a parametrized module."""
     kind: type = _utils("parametrize").type_before_parametrizations(module)
     return kind
 
 
 def describe(module: Any, labels: dict[int, str]) -> Description:
-    """`labels` has a name for each module and parameter, by id."""
+    """The module's own layers, parameters and buffers.
+
+    `labels` has a name for each module and parameter, by id.
+    """
     caches = module._non_persistent_buffers_set
     return {
         "children": [[k, labels[id(x)]] for k, x in module._modules.items() if x is not None],
@@ -67,7 +73,11 @@ def describe(module: Any, labels: dict[int, str]) -> Description:
 
 
 def describe_new(label: str, module: Any, models: dict[str, Model]) -> Description:
-    """What `make` needs. An attribute that is not plain must be that of a module at `join`."""
+    """Describes a module that was added during training, so that `make` can create it.
+
+    An attribute that is not a plain value is "borrowed": a module that was there at `join` must
+    have an equal one, which a restore then uses.
+    """
     kind, plain, borrowed = class_of(module), [], []
     is_local = "<locals>" in kind.__qualname__ or len(_classes_named(class_name(kind))) > 1
     if is_local and not any(model.kind is kind for model in models.values()):
@@ -90,7 +100,11 @@ def describe_new(label: str, module: Any, models: dict[str, Model]) -> Descripti
 
 
 def check_hooks(label: str, module: Any, model: Model, old: Description, new: Description) -> None:
-    """A hook that came or went with a parameter computes with it, as `weight_norm`'s does."""
+    """Raises `UsageError` if a hook was added or removed together with a parameter.
+
+    Such a hook computes with the parameter, as that of `weight_norm` does, and a restore cannot
+    recreate it.
+    """
     hooks = sorted(set(_hooks(module)) ^ set(model.hooks))
     if hooks and [x[0] for x in old["parameters"]] != [x[0] for x in new["parameters"]]:
         raise unrestorable(label, f"gained or lost the hook {hooks[0]}")
@@ -125,7 +139,10 @@ def make(layout: Description, models: dict[str, Model], label: str) -> Any:
 
 
 def arrange(module: Any, layout: Description, found: dict[str, Any]) -> None:
-    """Gives it the layers and tensors described, with any values. New parameters join `found`."""
+    """Gives the module the layers and tensors that `layout` describes, with arbitrary values.
+
+    `found` has the modules and parameters by label, and new parameters are added to it.
+    """
     torch, parametrize = imported_torch(), _utils("parametrize")
     for number, hook in _pruning_hooks(module).items():
         del module._forward_pre_hooks[number]
@@ -152,12 +169,13 @@ def arrange(module: Any, layout: Description, found: dict[str, Any]) -> None:
 
 
 def finish(module: Any, layout: Description) -> None:
-    """Adds the code that computes pruned and parametrized tensors, once all are arranged."""
+    """Adds the code that computes pruned and parametrized tensors. Arrange all modules first."""
     if _is_parametrized(module):
         for key in module.parametrizations:
             _utils("parametrize")._inject_property(module, key)
     for key in layout["pruned"]:
-        hook = _utils("prune").Identity()  # Every method only multiplies by the mask.
+        # Any pruning method would do, since each only multiplies by the mask.
+        hook = _utils("prune").Identity()
         hook._tensor_name = key
         module.register_forward_pre_hook(hook)
 

@@ -23,7 +23,11 @@ from samestep.state.tree import Builder, Flattener, Node, array_of, is_stateful
 
 
 class Restorer(Builder):
-    """`targets` already hold the saved values, and `sources` are the program's own arrays."""
+    """A `Builder` that reuses the program's own containers, objects and arrays.
+
+    `targets` already hold the saved values, and `sources` are the program's arrays as they were
+    before the restore. `first_names` maps each later name of a container to its first.
+    """
 
     def __init__(
         self, arrays: Arrays, targets: Arrays, sources: dict[str, Any], first_names: dict[str, str]
@@ -35,7 +39,9 @@ class Restorer(Builder):
             self._by_place.setdefault((place_of(array_of(source, name)), is_tensor(source)), source)
         self._containers: dict[str, Any] = {}
         self._used: set[int] = set()
-        self._depth = 0  # In objects, whose containers belong to their `state_dict`.
+        # How many objects enclose the node. Inside one, containers come from `state_dict` and are
+        # not reused.
+        self._depth = 0
 
     def build_array(self, stored: str, source: NDArray[Any], tensor: bool) -> Any:
         target, old = self._targets[stored], self._sources.get(stored)
@@ -94,7 +100,8 @@ class Restorer(Builder):
         for name in loaded.owners.keys() & self._targets.keys():
             now, target = array_of(loaded.sources[name], name), self._targets[name]
             if array_of(self._sources.get(name, target), name).dtype != target.dtype:
-                continue  # The program is another one, which the last check will say.
+                # The program has changed this dtype, which `State.restore` reports afterwards.
+                continue
             matters = name in wanted or now.dtype != target.dtype
             if matters and now.size and place_of(now) != place_of(target):
                 by_place = wrong.setdefault(loaded.owners[name], {})
@@ -108,7 +115,9 @@ class Restorer(Builder):
                         name = next((x for x in names if x.endswith(f".{key}")), names[0])
                         self._rebind(holder, key, name)
         for name, target in self._targets.items() if wrong else ():
-            if target.flags.writeable:  # Loading may have written through memory that has parted.
+            # Copy the values again. A `load_state_dict` may have written through two arrays that
+            # shared memory then, but should not.
+            if target.flags.writeable:
                 np.copyto(target, saved[name])
 
     def _rebind(self, holder: Any, key: Any, name: str) -> None:
@@ -122,9 +131,10 @@ class Restorer(Builder):
 
 @contextmanager
 def optimizer_kept(optimizer: Any, parameters: list[list[Any]] | None) -> Iterator[None]:
-    """Loading gives it groups of these `parameters`, and keeps its lists and dicts in place.
+    """Inside this block, `load_state_dict` keeps the optimizer's own lists and dicts.
 
-    torch would replace them, and so part them from any wrapper or variable that refers to them.
+    torch would replace them, and a wrapper or variable that refers to them would go stale. If
+    `parameters` is given, the optimizer first gets one group for each list in it.
     """
     groups, state = optimizer.param_groups, optimizer.state
     own_groups: list[Any] = []
@@ -153,7 +163,10 @@ def optimizer_kept(optimizer: Any, parameters: list[list[Any]] | None) -> Iterat
 
 
 def lay_out_like_parameters(optimizer: Any) -> None:
-    """Fused kernels assume that state has its parameter's strides, which version 1 did not keep."""
+    """Gives each tensor of the optimizer's state the strides of its parameter.
+
+    Fused kernels assume that, and a snapshot of version 1 does not record strides.
+    """
     for parameter, values in optimizer.state.items():
         if is_tensor(parameter) and not parameter.is_contiguous():
             for key, value in values.items():

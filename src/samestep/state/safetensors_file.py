@@ -42,7 +42,7 @@ def write(
     allocate: Callable[[int], NDArray[np.uint8]],
     copy: Callable[[Pairs], None] = _copy_each,
 ) -> NDArray[np.uint8]:
-    """Call `allocate` once, and set every byte of the buffer that it returns."""
+    """Writes the file into the buffer from one call of `allocate`, and sets all of its bytes."""
     # The format allows no gaps, so only widest-first keeps every array aligned.
     names = sorted(arrays, key=lambda name: -arrays[name].itemsize)
     entries: dict[str, Any] = {METADATA: dict(metadata)}

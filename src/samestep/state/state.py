@@ -43,8 +43,8 @@ class State:
             )
         self.values = {} if user_state is None else user_state
         flat = self._flatten()[1]  # Refuses at once what could not be saved later.
-        # Training may add keys and grow arrays. What tells of another program is a
-        # difference in how the state began, so every snapshot carries that.
+        # Training may add keys and grow arrays, so a snapshot's contents cannot show whether it
+        # came from another program. How the state began can, so every snapshot carries that.
         self._declared = _outline(self.values, "")
         flat.arrays.clear()  # `Aliasing` counts the references to each array.
         self._memory = Aliasing(flat.sources)
@@ -52,7 +52,7 @@ class State:
         self._layout, self._modes = Structure(found, flat.code), Modes(found)
         self._guard: Guard | None = None
         self._check_at = 0.0
-        self._is_checked = False  # Since the last pass.
+        self._is_checked = False  # Whether it has been checked since the loop's last pass.
 
     def begin_loop(self) -> None:
         """Call once, when the program's own preparations are over."""
@@ -78,11 +78,11 @@ class State:
         self._check_at = time.monotonic() + _TIME_PER_CHECK_TIME * (time.thread_time() - began)
 
     def moved(self, address: int, tensor: Any) -> None:
-        """samestep itself has moved a tensor from `address`. No snapshot will show that."""
+        """Notes that samestep has moved a tensor from `address`, so that snapshots ignore it."""
         self._memory.moved(address, tensor)
 
     def check_once(self) -> None:
-        """Like `check`, unless that or a snapshot has been made since the last pass."""
+        """Calls `check`, unless there has been a check or a snapshot since the loop's last pass."""
         if not self._is_checked:
             self.check()
 
@@ -90,7 +90,7 @@ class State:
         return self._modes.digests()
 
     def snapshot(self, allocate: Callable[[int], NDArray[np.uint8]]) -> NDArray[np.uint8]:
-        """Fill the buffer from one call of `allocate(nbytes)` with a safetensors file."""
+        """Writes the state as a safetensors file, into the buffer from one call of `allocate`."""
         tree, flat = self._flatten()
         record = {
             "layout": self._checked_layout(flat),
@@ -111,7 +111,7 @@ class State:
         return safetensors_file.write(arrays, metadata, allocate, copy_all)
 
     def restore(self, buffer: Any) -> None:
-        """Become the snapshot in `buffer`, in place, and keep no reference to it."""
+        """Loads the snapshot in `buffer` into the state, in place, and keeps no reference to it."""
         tree, arrays, declared, record = _read(buffer)
         for name in sorted(declared.keys() | self._declared.keys()):
             saved, ours = declared.get(name, "absent"), self._declared.get(name, "absent")
@@ -201,7 +201,7 @@ def _differing(saved: Arrays, ours: Arrays) -> list[str]:
 
 
 def _first_names(containers: dict[str, Any]) -> dict[str, str]:
-    """For each later name of a list, dict or set, its first name."""
+    """For each list, dict or set that the state holds twice, maps its later names to its first."""
     first: dict[int, str] = {}
     names = {name: first.setdefault(id(value), name) for name, value in containers.items()}
     return {name: other for name, other in names.items() if other != name}

@@ -89,6 +89,7 @@ class Structure:
                     yield f"{root}.param_groups.{number}.{index}", parameter
 
     def _labels(self, parts: list[Content]) -> dict[str, Any]:
+        """Each module and parameter under its label: its name at `join`, or "+" and a new name."""
         members = list(self._members(parts))
         alive = {name: x for name, first in self._first.items() if (x := first()) is not None}
         labels = {id(value): name for name, value in alive.items()}
@@ -96,8 +97,9 @@ class Structure:
         found = {}
         for name, value in members:
             if id(value) not in labels:
-                # A like replacement takes the label, unless the program still has a use for the
-                # original. Then a restore changes the original in place.
+                # A replacement of the same kind takes over the original's label, and a restore then
+                # changes the original in place. But if the original is still in use, the
+                # replacement counts as new.
                 if is_module(value):
                     model = self._models.get(name)
                     alike = model is not None and model.kind is modules.class_of(value)
@@ -147,7 +149,7 @@ class Structure:
 
 
 def _identity(value: Any) -> Any:
-    """What must stay the same at one place of the state."""
+    """What identifies an object or function of the state. Training must not change it."""
     if is_stateful(value):
         return "module" if is_module(value) else type(value)
     while hasattr(value, "func") or hasattr(value, "__func__"):  # A partial, or a method.

@@ -43,7 +43,7 @@ def is_module(value: object) -> bool:
 
 
 def is_optimizer(value: object) -> bool:
-    """A wrapper that subclasses `Optimizer` and never calls its constructor does not count."""
+    """Whether it is a torch optimizer. A subclass that skips torch's constructor is not."""
     torch = imported_torch()
     if torch is None or not isinstance(value, torch.optim.Optimizer):
         return False
@@ -116,7 +116,7 @@ def tensor_view(array: NDArray[Any]) -> Any:
 
 
 def empty_like(array: NDArray[Any]) -> Any:
-    """A tensor in place of an uninitialised array: on its memory, if that is aligned."""
+    """An uninitialised tensor of the array's shape and dtype, on its memory if that is aligned."""
     aligned = array.ctypes.data % ALIGNMENT == 0
     return tensor_view(array) if aligned else empty_tensor(array.shape, array.dtype)
 

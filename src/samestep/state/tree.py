@@ -82,8 +82,9 @@ class Flattener:
         # The program's own values, by name.
         self.sources: dict[str, Any] = {}  # The array or tensor that each of `arrays` views.
         self.code: dict[str, Any] = {}  # Objects and functions, which a restore cannot make.
-        self.containers: dict[str, Any] = {}  # Those that can change, and are in no object.
-        self.owners: dict[str, str] = {}  # The innermost object of each array that is in one.
+        self.containers: dict[str, Any] = {}  # Mutable containers outside any object.
+        # For each array in an object, the innermost such object's name.
+        self.owners: dict[str, str] = {}
         self._objects: list[str] = []
 
     def flatten(self, value: Any, name: str) -> Node:
@@ -228,7 +229,8 @@ class Builder:
         for key_node, item in items:
             key = self.build(key_node)
             value = self.build(item, old.get(key), child_name(name, key))
-            if value is not _NO_FUNCTION:  # Then an object that loads this keeps its own.
+            # A function is left out, so the object that loads this keeps its own.
+            if value is not _NO_FUNCTION:
                 mapping[key] = value
         return mapping
 
@@ -247,7 +249,7 @@ def _sparse(parts: list[NDArray[Any]], shape: list[int], coalesced: bool, curren
 
 
 def _frozen_parameters(value: Any) -> list[str]:
-    """Training can freeze and thaw parameters, and a module's state_dict does not say which."""
+    """The names of a module's frozen parameters, which its `state_dict` does not record."""
     parameters = value.named_parameters() if is_module(value) else ()
     return [name for name, parameter in parameters if not parameter.requires_grad]
 

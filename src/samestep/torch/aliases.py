@@ -19,7 +19,11 @@ class Aliases:
     """A list of every live tensor's addresses. It takes some milliseconds to make."""
 
     def __init__(self, *, with_arrays: bool) -> None:
-        """An array that was made from a tensor holds a tensor. For others, pass `with_arrays`."""
+        """Pass `with_arrays` to list NumPy arrays too, which takes longer.
+
+        That is needed only if a tensor may have been made from an array. An array that was made
+        from a tensor keeps a tensor alive, and so is found anyway.
+        """
         everything = gc.get_objects()
         kinds = {kind for kind in set(map(type, everything)) if issubclass(kind, Tensor)}
         spans = []
@@ -31,11 +35,11 @@ class Aliases:
         self._ids, self._lows, self._highs = np.array(spans, np.uint64).reshape(-1, 3).T
 
     def reach(self, low: int, high: int) -> set[int]:
-        """The ids of all that overlap these addresses."""
+        """The ids of the tensors and arrays that overlap this range of addresses."""
         return set(self._ids[(self._lows < high) & (self._highs > low)].tolist())
 
     def has_alias(self, tensor: Any) -> bool:
-        """One in another process counts too."""
+        """Whether anything else overlaps the tensor. In shared memory, that is assumed."""
         return tensor.is_shared() or not self.reach(*_bounds(tensor)) <= {id(tensor)}
 
 
@@ -46,7 +50,11 @@ def _bounds(tensor: Tensor) -> tuple[int, int]:
 
 
 def _arrays(tracked: list[Any]) -> Iterator[Any]:
-    """The collector lists neither arrays nor containers that hold nothing else, nor locals."""
+    """Finds the live NumPy arrays, starting from the objects that the garbage collector tracks.
+
+    It does not track arrays, nor dicts and tuples that hold only untracked values, so this follows
+    references to those. It also searches the variables of the running functions.
+    """
     frames = [frame for frame, _ in traceback.walk_stack(sys._getframe(1))]
     names = [each for frame in frames for each in (frame.f_locals, frame.f_globals)]
     level = gc.get_referents(*tracked, *names)

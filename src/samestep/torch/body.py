@@ -30,7 +30,9 @@ LossFunction = Callable[[Part], Tensor | tuple[Tensor, float | Tensor]]
 _TOTALS = "tally"  # A slot's weight, and its loss times that weight.
 _USED = "used"  # For each parameter of the model, 1 if the slot gave it a gradient.
 _BUFFERS = "buffers"
-_HAS_EXTRAS = 1 << 32  # Added to the first flag of `_USED`. It is more than any number of slots.
+# A slot that has extras (see `samestep.torch.extras`) adds this to its first flag of `_USED`. It is
+# more than any number of slots, so the two sums can be told apart.
+_HAS_EXTRAS = 1 << 32
 _LOSS = "loss"  # The mean itself, so that the ledger keeps it for `status` and `show`.
 
 
@@ -58,7 +60,10 @@ class Body:
 
 
 class _Pass:
-    """One pass over this rank's slots. All but slot 0 begin with `initialized`, if it is given."""
+    """One forward and backward pass over each of this rank's slots.
+
+    If `initialized` is given, every slot but slot 0 begins with those buffers.
+    """
 
     def __init__(self, body: Body, step: Step, prefix: str, initialized: Values | None) -> None:
         self._body, self._step, self._prefix, self._initialized = body, step, prefix, initialized
@@ -86,7 +91,7 @@ class _Pass:
                 self._clear_gradients()
 
     def initialized_buffers(self) -> Values | None:
-        """Slot 0's buffers, if its forward pass has given one its first real shape."""
+        """Slot 0's buffers, if its forward pass has shaped a buffer that was only a placeholder."""
         if not np.isnan(self._result(_TOTALS)[0]):
             return None
         key = self._prefix + "initialized"
@@ -125,7 +130,7 @@ class _Pass:
         )
 
     def _run_slot(self, part: Part) -> float | None:
-        """Contributes all of the first round, and returns the slot's loss."""
+        """Runs one slot, contributes all but its extras, and returns its loss."""
         mean, weight = _weighted_loss(self._body.loss, part)
         loss = None if mean is None else mean.item()
         totals = np.array([weight, 0.0 if loss is None else weight * loss])

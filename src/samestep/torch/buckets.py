@@ -37,6 +37,7 @@ class Bucket:
         self.size += parameter.numel()
 
     def new_draft(self, part: Part) -> PartialSum | None:
+        """A sum that takes the bucket's gradients one by one, or None if they must go whole."""
         is_float32 = self.dtype is torch.float32
         return part._run.draft(part.slot, self.key, self.size) if is_float32 else None
 
@@ -52,7 +53,7 @@ class Bucket:
 
 
 def shaped_like(vector: Tensor, parameter: Tensor) -> Tensor:
-    """Optimizers expect a gradient to be laid out like its parameter, channels-last included."""
+    """A view of `vector` with the parameter's shape and strides, as optimizers expect."""
     strides = parameter.stride()
     if not parameter.is_contiguous():
         strides = torch.empty_like(parameter, device="meta").stride()
@@ -60,10 +61,13 @@ def shaped_like(vector: Tensor, parameter: Tensor) -> Tensor:
 
 
 def plan_buckets(parameters: Names, key_prefix: str) -> list[Bucket]:
-    """A function of the parameters alone, so a restarted rank agrees with the others."""
+    """Groups the parameters into buckets, in a way that depends on nothing else.
+
+    So a restarted rank makes the same buckets as the others.
+    """
     buckets: list[Bucket] = []
     filling: dict[torch.dtype, Bucket] = {}
-    for parameter, name in reversed(parameters.items()):  # Backward's usual order.
+    for parameter, name in reversed(parameters.items()):  # Backward usually runs in this order.
         dtype = _WIDER.get(parameter.dtype, parameter.dtype)
         bucket = filling.get(dtype)
         if bucket is None or (bucket.size + parameter.numel()) * dtype.itemsize > _BUCKET_BYTES:
@@ -80,7 +84,8 @@ class Sender:
         self._part = part
         self.weight = weight
         self._missing = {bucket: set(bucket.offsets) for bucket in buckets}
-        # Made together, since between two layers' kernels each would find the caches cold.
+        # These are all made now. Making one between two layers' kernels is slower, since the CPU's
+        # caches are cold then.
         self._targets: dict[Bucket, PartialSum | NDArray[Any]] = {
             bucket: draft for bucket in buckets if (draft := bucket.new_draft(part))
         }
@@ -143,7 +148,7 @@ class Sender:
 
 
 def _elements(gradient: Tensor | None, parameter: Tensor) -> NDArray[np.float32]:
-    """In the order that they have in a bucket."""
+    """The gradient's elements as a vector, in the order of the parameter's memory."""
     if gradient is None:
         return np.zeros(parameter.numel(), np.float32)
     if gradient.is_contiguous() and parameter.is_contiguous() and not gradient.is_neg():

@@ -40,7 +40,7 @@ class Buffers:
     def restored_afterwards(self, start: Values | None) -> Iterator[None]:
         """Undoes a slot's changes, for the next slot, a retry, or a copy of the state.
 
-        The slot begins with the buffers in `start`, if that is given.
+        If `start` is given, the slot begins with those buffers.
         """
         tensors = [(buffer, buffer.data) for _, _, buffer in self._places if buffer is not None]
         try:

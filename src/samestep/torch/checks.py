@@ -19,10 +19,11 @@ _CHECKED_STEPS = 2
 
 
 class LostGradientCheck:
-    """Two habits from DDP would silently lose data: clearing first, and updating every n steps.
+    """Stops a loop that clears gradients before it applies them, or updates only every n steps.
 
-    They show at once, while a later step may be skipped for its loss. So only a job's first steps
-    are checked. One that overflowed does not count, since a GradScaler skips it.
+    Both are habits from DDP, and here they would silently lose data. Both show in a job's first
+    steps, so only those are checked: later, a program may skip an update on purpose, as when the
+    loss spikes. A step whose gradients overflowed is not checked, since a GradScaler skips it.
     """
 
     def __init__(self) -> None:
@@ -65,7 +66,7 @@ class LostGradientCheck:
 
 
 def _stamp(parameter: Tensor) -> tuple[int, int]:
-    """Reveals a hand-written update, even one through `.data` or with a learning rate of 0."""
+    """A value that any update changes, even one through `.data` or with a learning rate of 0."""
     return parameter._version, xxh3_64_intdigest(as_array(parameter).tobytes())
 
 
@@ -90,7 +91,10 @@ class NanCheck:
         self._last_step, self._last_trained = number, trained
 
     def find(self, in_share_of: Step | None = None) -> UsageError | None:
-        """Looks at the parameters of the last update: at all of them, or at this rank's share."""
+        """The error to raise if the last update has made a parameter NaN.
+
+        It reads all the parameters, or only this rank's share if it is given a step.
+        """
         step, trained = in_share_of, self._last_trained
         pieces = trained if step is None else _share(trained, step.rank, step.world_size)
         if not any(map(_has_nan, pieces)):

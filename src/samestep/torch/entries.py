@@ -1,4 +1,4 @@
-"""Lists the parameters that could live in the machine's memory, each with its optimizer's state."""
+"""Lists the parameters that a machine's workers could share, each with its optimizer's state."""
 
 from collections import Counter
 from collections.abc import Mapping
@@ -11,10 +11,12 @@ from samestep.state.tensors import ALIGNMENT
 from samestep.torch.rules import Rule, State
 
 WEIGHT = ""
-"""Stands beside the keys of the optimizer's state, for the parameter itself."""
+"""The key of the parameter itself, in a dict that also has its optimizer's state."""
 
 
 class Entry(NamedTuple):
+    """A parameter, with the optimizer's rule and state for it."""
+
     parameter: Tensor
     rule: Rule | None  # None if the optimizer will not change it.
     state: State  # Empty before its first update.
@@ -31,7 +33,7 @@ class Entry(NamedTuple):
 
 
 class Form(NamedTuple):
-    """All that decides where an entry's tensors lie."""
+    """Everything that decides how an entry's tensors are laid out in shared memory."""
 
     shape: tuple[int, ...]
     strides: tuple[int, ...]
@@ -44,7 +46,7 @@ class Form(NamedTuple):
 def list_entries(
     parameters: list[Tensor], rules: list[Rule], states: Mapping[Tensor, State]
 ) -> list[Entry]:
-    """Those that their rule can update in pieces, and the frozen ones among `parameters`."""
+    """An entry for each parameter that its rule can update in pieces, and for each frozen one."""
     entries = {each: Entry(each, None, {}) for each in parameters if not each.requires_grad}
     listed = Counter(each for rule in rules for each in rule.parameters)
     for rule in rules:

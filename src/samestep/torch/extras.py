@@ -28,7 +28,7 @@ class SlotExtras:
     used: set[Tensor]
     """The parameters to which the slot gave a gradient."""
     gradients: dict[Tensor, Tensor]
-    """Those of the parameters outside the model."""
+    """The gradients of the parameters outside the model."""
     sparse_indices: dict[Tensor, Tensor]
     """The indices of each gradient that must stay sparse."""
     buffer_file: NDArray[np.uint8] | None

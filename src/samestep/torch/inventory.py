@@ -27,7 +27,7 @@ class Inventory:
 
         self.model_modules = {module: name for name, module in model.named_modules()}
         self.modules = dict(self.model_modules)
-        """Those of the model, and then the others in the state."""
+        """The model's modules and then the state's other modules, each with its name."""
         outer = {each: name for each, name in found.items() if isinstance(each, nn.Module)}
         outer.pop(model, None)
         for root, prefix in outer.items():
@@ -91,7 +91,7 @@ class Inventory:
 def _torch_objects(
     items: Iterable[tuple[Any, Any]], prefix: str, seen: set[int]
 ) -> Iterator[tuple[Any, str]]:
-    """Searches containers, and the attributes of the objects that save themselves."""
+    """The torch objects in containers, and in the attributes of objects with a `state_dict`."""
     for key, value in items:
         if isinstance(value, int | float | str) or id(value) in seen:
             continue
@@ -105,7 +105,8 @@ def _torch_objects(
             yield from _torch_objects(enumerate(value), f"{name}.", seen)
         elif hasattr(type(value), "state_dict") and not isinstance(value, nn.Module):
             attributes = getattr(value, "__dict__", {})
-            # An optimizer's own tensors are many, but a wrapper holds another optimizer.
+            # An optimizer's many tensors are skipped. Its other attributes are searched, since it
+            # may wrap another optimizer.
             skipped = {"state", "param_groups"} if isinstance(value, Optimizer) else set()
             rest = [(each, attributes[each]) for each in sorted(attributes.keys() - skipped)]
             yield from _torch_objects(rest, f"{name}.", seen)

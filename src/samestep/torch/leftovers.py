@@ -22,9 +22,14 @@ _Seen = tuple[Any, object]  # A value, and a stamp that changes if it is changed
 _WATCHED_TYPES = frozenset([Tensor, bool, int, float, tuple, type(None)])
 _ABSENT = object()
 _NOTHING: _Seen = _ABSENT, None
-_TRIAL_SLOTS = 16  # So many slots in a row are tried after a new change, and then one in so many.
-_COMPARED_ELEMENTS = 256  # Some kernels change a buffer and not its version counter.
-_COPIED_BYTES = 1 << 20  # A larger tensor that is not a buffer may be the whole data set.
+# A trial is the second computation of a loss. After a value has changed for the first time, or has
+# grown, this many slots in a row get one. After that, one slot in this many does.
+_TRIAL_SLOTS = 16
+# A buffer up to this size is compared by value, since some kernels change a buffer without raising
+# its version counter.
+_COMPARED_ELEMENTS = 256
+# A larger tensor is copied only if it is a buffer, since it may be the whole data set.
+_COPIED_BYTES = 1 << 20
 
 
 class Leftovers:
@@ -40,7 +45,8 @@ class Leftovers:
     def watching(self, modules: dict[nn.Module, str]) -> Iterator[None]:
         """Notes what one slot's forward and backward passes change."""
         before = _look(modules)
-        # The program set these outside the loss function, and may do the same in a new worker.
+        # The program changed these outside the loss function. A new worker would run that code too,
+        # so they count as its values.
         for place in _differences(self._last, before):
             value, _ = before.get(place, _NOTHING)
             self._fresh[place] = value, _copy(place, value)
@@ -62,7 +68,10 @@ class Leftovers:
     def refuse_influence(
         self, modules: dict[nn.Module, str], loss: float, compute_again: Callable[[], float]
     ) -> None:
-        """`compute_again` must repeat the forward pass that gave `loss`."""
+        """Raises `UsageError` if a new worker's leftovers would give another loss.
+
+        `compute_again` must repeat the forward pass that gave `loss`.
+        """
         fresh_loss = loss
         # If it raises, part of a cache lives outside the modules, and the trial shows nothing.
         with self._as_in_a_new_worker(modules), suppress(Exception):
@@ -138,7 +147,7 @@ def _is_buffer(place: _Place) -> bool:
 
 
 def _copy(place: _Place, value: Any) -> Any:
-    """A value that later changes in place do not reach."""
+    """A copy of a tensor that might be changed in place. Any other value is returned as it is."""
     if not isinstance(value, Tensor) or value.requires_grad:
         return value
     is_small = value.numel() * value.itemsize <= _COPIED_BYTES

@@ -100,7 +100,8 @@ def _steps(
             with around_pass(step, outcome):
                 yield step, outcome.loss
         except GeneratorExit:
-            # An error that is raised while a generator closes is lost, but the job keeps this one.
+            # Python drops an error that is raised while a generator closes. So this one is thrown
+            # into the job's loop, which keeps it and raises it when the job ends.
             if error := nans.find():
                 with suppress(UsageError):
                     steps.throw(error)

@@ -17,10 +17,10 @@ _THREADED_BYTES = 1 << 20  # A smaller copy takes less time than starting a thre
 
 
 class Means:
-    """It holds the sums, which are read-only and in shared memory, until `take` is called.
+    """Turns a step's sums into gradients. Until `take`, it holds on to their shared memory.
 
-    With `ahead`, all the gradients will be wanted whole. The vote does not depend on them, so a
-    thread then makes the large ones while the step commits.
+    Pass `ahead` if every gradient will be wanted whole. The step's commit does not depend on the
+    division, so a thread then divides the large sums while the step commits.
     """
 
     def __init__(self, weight: float, *, ahead: bool) -> None:
@@ -47,13 +47,13 @@ class Means:
             thread.shutdown(wait=False)
 
     def piece(self, parameter: Tensor, part: slice) -> Tensor:
-        """Some elements of a real gradient, counted in the order of the parameter's memory."""
+        """A slice of a gradient that is not complex, in the order of the parameter's memory."""
         vector = torch.empty(part.stop - part.start, dtype=self._sums[parameter][0].dtype)
         self._divide(self._sum(parameter)[part], vector)
         return vector.to(parameter.dtype)
 
     def in_turn(self, parameters: list[Tensor]) -> Iterator[Tensor]:
-        """Each one's gradient, in memory that the next one overwrites."""
+        """Yields each parameter's gradient, in memory that the next one overwrites."""
         longest = max((self._sum(each).nbytes for each in parameters), default=0)
         memory = empty_tensor((longest,), np.dtype(np.uint8))
         for each in parameters:
@@ -61,7 +61,7 @@ class Means:
             yield self._gradient(each, memory[: self._sum(each).nbytes].view(dtype))
 
     def take(self, parameters: Iterable[Tensor]) -> dict[Tensor, Tensor]:
-        """Their gradients. It lets go of everything, so that the next step can reuse the memory."""
+        """Returns the parameters' gradients, and frees the sums for the next step to reuse."""
         for copy in self._copies:
             copy.result()
         gradients = {}

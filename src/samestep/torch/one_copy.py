@@ -1,7 +1,8 @@
 """The machine's one copy of the weights and the optimizer's state, as one worker sees it.
 
-A worker is *attached* to an entry while its tensors show the machine's copy, untouched by the
-program. Otherwise they are wholly its own, and nothing that another worker does can reach them.
+An entry is a parameter with its optimizer's state. A worker is *attached* to an entry while its
+tensors show the machine's copy, and the program has not written to them. Otherwise they are wholly
+the worker's own, and nothing that another worker does can reach them.
 """
 
 import ctypes
@@ -21,7 +22,7 @@ from samestep.worker.machine_memory import MachineMemory
 
 
 class SharedPlace:
-    """Where one entry lies. It has whole pages, so that a write to it concerns no other."""
+    """Where one entry lies. It has whole pages to itself, since writes are detected by page."""
 
     def __init__(self, form: Form, start: int) -> None:
         self.form, self.count = form, math.prod(form.shape)
@@ -56,7 +57,7 @@ class OneCopy:
         self.shared = [{key: x.flat(memory.shared, key) for key in x.offsets} for x in places]
         """By entry and key, flat tensors whose writes reach every attached worker."""
         self.attached: dict[int, dict[str, int]] = {}
-        """By entry, the addresses of its tensors."""
+        """For each entry that this worker is attached to, the addresses of its tensors."""
         self._places = places
 
     def detach_changed(self, entries: list[Entry]) -> list[int]:
@@ -73,7 +74,7 @@ class OneCopy:
         return changed
 
     def keep_attached(self) -> None:
-        """Gives this process its own pages. The next `detach_changed` detaches from them all."""
+        """Copies the attached entries into private pages. `detach_changed` then detaches them."""
         for index in self.attached:
             self.memory.keep(self._places[index].span)
 
@@ -105,7 +106,7 @@ class OneCopy:
         return self.memory.address + self._places[index].offsets[key]
 
     def _can_move(self, index: int, entry: Entry, aliases: Aliases) -> bool:
-        """Nothing else may refer to the memory that a tensor leaves, or that it will overwrite."""
+        """Whether nothing else refers to the memory that the tensors would leave or overwrite."""
         place, tensors = self._places[index], entry.tensors
         for key in place.offsets:
             tensor, target = tensors.get(key), self._address(index, key)

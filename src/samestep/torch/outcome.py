@@ -38,6 +38,7 @@ class PendingUpdate:
             touched = self.touched.get(parameter)
             parameter.grad = gradient if touched is None else as_sparse(gradient, touched)
         self.unshared.set_placeholders(self.inventory.trainable)
-        # A scaler cannot step before it has scaled, and this rank may have computed no loss.
+        # A GradScaler refuses to step until `scale` has been called once, and this rank may have
+        # had no records to compute a loss on.
         for scaler in self.inventory.scalers:
             scaler.scale(torch.zeros(()))

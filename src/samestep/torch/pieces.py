@@ -10,7 +10,10 @@ Key = TypeVar("Key")
 
 
 def whole_share(sizes: dict[Key, int], index: int, count: int) -> list[Key]:
-    """The tensors of worker `index`, if none may be cut. Each goes to the least loaded."""
+    """The keys of the tensors that worker `index` of `count` gets, if none may be cut.
+
+    From the largest down, each tensor goes to the worker that has the least so far.
+    """
     loads, own = [0] * count, []
     for key in sorted(sizes, key=sizes.__getitem__, reverse=True):
         least = loads.index(min(loads))
@@ -23,7 +26,10 @@ def whole_share(sizes: dict[Key, int], index: int, count: int) -> list[Key]:
 def cut_share(
     sizes: dict[Key, int], index: int, count: int, longest: int
 ) -> Iterator[tuple[Key, slice]]:
-    """The pieces of worker `index`. Each begins at a multiple of `CUT`, which `longest` must be."""
+    """The pieces that worker `index` of `count` gets, each of at most `longest` elements.
+
+    Every piece begins at a multiple of `CUT`, so `longest` must be such a multiple too.
+    """
     blocks = {key: -(-size // CUT) for key, size in sizes.items()}
     own, end = cut(sum(blocks.values()), count, index), 0
     for key, size in sizes.items():

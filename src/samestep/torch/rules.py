@@ -2,7 +2,8 @@
 
 The arithmetic is torch's own: a second optimizer of the same class is given the pieces. That gives
 the whole tensor's bits if each element's update depends on that element alone, and if the cuts are
-at multiples of `CUT` elements, so that the same elements fall to each kernel's scalar tail.
+at multiples of `CUT` elements, so that a kernel handles the same elements with vector instructions,
+and the same last few one by one.
 """
 
 import inspect
@@ -38,17 +39,19 @@ def is_elementwise(optimizer: optim.Optimizer) -> bool:
     if any(each.get("differentiable") or each.get("capturable") for each in optimizer.param_groups):
         return False
     step: Any = vars(optimizer).get("step", type(optimizer).step)
-    if _defined_in(step) == "torch.optim.lr_scheduler":  # A scheduler notes that it was called.
+    # A scheduler wraps `step`, but only to note that it was called.
+    if _defined_in(step) == "torch.optim.lr_scheduler":
         step = step.__wrapped__
     return step is type(optimizer).step and _defined_in(step) == _TORCH.__name__
 
 
 def _defined_in(function: Any) -> object:
-    return getattr(function, "__globals__", {}).get("__name__")  # `wraps` copies `__module__`.
+    # Not `__module__`, which `functools.wraps` copies from the wrapped function.
+    return getattr(function, "__globals__", {}).get("__name__")
 
 
 class Rule:
-    """It holds the group's settings as they are now, so make one for each update."""
+    """The update of one group, with its settings as they are now. Make a new one for each step."""
 
     def __init__(self, optimizer: optim.Optimizer, group: dict[str, Any]) -> None:
         sample = torch.zeros(2, dtype=torch.float32, device="cpu")
@@ -63,12 +66,13 @@ class Rule:
         self._group.update(group)
         self._step = inspect.unwrap(kind.step)  # Without the profiler's marks, which take time.
         self.first_state: State = {}
-        """What a first update leaves, for a tensor of two elements."""
+        """The optimizer's state after a first update of a sample tensor with two elements."""
         self.apply({sample: self.first_state})
         self.keys = tuple(key for key in self.first_state if key != STEP)
-        """Those of the state's tensors that have the parameter's shape."""
+        """The keys of the state's tensors that have the parameter's shape."""
 
     def covers(self, parameter: Tensor, state: State) -> bool:
+        """Whether updating this parameter in pieces gives the same bits as updating it whole."""
         group, dtype = self._group, parameter.dtype
         if dtype not in _DTYPES:
             return False

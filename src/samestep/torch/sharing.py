@@ -1,10 +1,13 @@
 """How a machine's workers agree on the parameters whose update they share.
 
-A parameter's update is shared only if every worker is attached to it, and all of them were about
-to do the same. Each worker updates any other parameter by itself, as in the plain loop. So a rank
-whose program has changed something gets the result that it would have got there.
+The workers *meet*: each brings a note, waits for the others, and gets all their notes. A
+parameter's update is shared only if every worker is attached to the machine's copy of it (see
+`one_copy`), and all of them were about to make the same update. Each worker updates any other
+parameter by itself, as in the plain loop. So a rank whose program has changed something gets the
+result that the plain loop would have given it.
 
-Every choice that decides how many meetings follow is made from the notes, which all workers see.
+All workers must hold the same number of meetings. So every choice that affects that number is made
+from the notes, which they all see.
 """
 
 import os
@@ -33,8 +36,8 @@ _QUIET_STEPS = 16
 
 
 class _Note(msgspec.Struct, array_like=True):
-    layout: int  # A digest of where the entries lie,
-    plan: int  # and one of all else that decides their update.
+    layout: int  # A digest of where the entries lie.
+    plan: int  # A digest of everything else that decides their update.
     has_memory: bool
     attached: set[int]
     wanted: set[int]  # The entries to which it would like to attach.
@@ -46,7 +49,7 @@ _decode = msgspec.msgpack.Decoder(_Note).decode
 
 class SharingPlan(NamedTuple):
     shared: set[int]  # The entries that the workers update together.
-    norms: dict[int, float]  # All that were brought.
+    norms: dict[int, float]  # The norms of the gradients that the workers have computed.
 
 
 class Sharing:
@@ -58,21 +61,27 @@ class Sharing:
         self._forms: list[Form] = []
         self._places: list[SharedPlace] = []
         self._layout = 0
-        self._tries: dict[int, tuple[int, int]] = {}  # By entry, the last try's step, and a wait.
+        # By entry, the step of the last try to attach to it, and how many steps to wait for the
+        # next.
+        self._tries: dict[int, tuple[int, int]] = {}
         os.register_at_fork(before=self._before_fork)
 
     @contextmanager
     def together(
         self, step: int, entries: list[Entry], plan: object, norms: dict[int, float]
     ) -> Iterator[SharingPlan]:
-        """Inside, this worker writes its share to `copy`. Afterwards, all of them have."""
+        """Inside the block, this worker writes its share of the update to `copy`.
+
+        When the block has ended, every worker of the machine has written its share.
+        """
         note = self._note(step, entries, plan, norms)
         met, notes = self._meet(note)
         if any(each.wanted for each in notes) and _same([each.layout for each in notes]):
             self._attach(step, entries, notes)
             met, notes = self._meet(self._note(step, entries, plan, norms, wanting=False))
         if not _same([each.layout for each in notes]):
-            self.copy = None  # Nobody writes to it again, so the tensors can stay where they are.
+            # No worker writes to that memory again, so the tensors can stay in it.
+            self.copy = None
         shared: set[int] = set()
         if _same([(each.layout, each.plan) for each in notes]):
             norms = {index: norm for each in notes for index, norm in each.norms.items()}
@@ -81,7 +90,9 @@ class Sharing:
         try:
             yield SharingPlan(shared, norms)
         except BaseException:
-            if met.writing:  # No program may catch this, and go on with a half-made update.
+            if met.writing:
+                # The shared weights are half updated. Exit, so that the program cannot catch the
+                # error and go on.
                 traceback.print_exc()
                 os._exit(Exit.FAILED)
             raise
@@ -89,7 +100,7 @@ class Sharing:
             self._session.meet(Meet())
 
     def _before_fork(self) -> None:
-        """The new process must not see the weights change under it."""
+        """Makes the weights private, so that a forked child does not see later updates."""
         if self.copy is not None:
             self.copy.keep_attached()
 
@@ -123,7 +134,11 @@ class Sharing:
         return met, list(map(_decode, met.notes))
 
     def _attach(self, step: int, entries: list[Entry], notes: list[_Note]) -> None:
-        """A worker may die at any point of this. What it left undone stays unshared for now."""
+        """Fills the machine's copy of the wanted entries, and attaches this worker to them.
+
+        Another worker may die at any point of this. The entries that it did not fill then fail the
+        comparison in `OneCopy.attach`, and stay unshared until a later try.
+        """
         wanted = set.union(*(note.wanted for note in notes))
         unused = sorted(wanted.difference(*(note.attached for note in notes)))
         if not all(note.has_memory for note in notes):
@@ -144,6 +159,7 @@ class Sharing:
                 )
 
     def _hand_out_memory(self, have: list[bool]) -> None:
+        """Gives every worker the machine's memory. `have` says which of them have it already."""
         brought = None
         if self.index == (have.index(True) if any(have) else 0):
             if self.copy is None:
@@ -155,7 +171,9 @@ class Sharing:
         if not any(have):
             if self.copy is not None:
                 self.copy.memory.reserve(self.index, self.count)
-            self._session.meet(Meet())  # Pages that were being written to could not be made huge.
+            # Wait until all have reserved their share, since a page that is being written to cannot
+            # be made a huge page.
+            self._session.meet(Meet())
 
 
 def _same(values: list[object]) -> bool:

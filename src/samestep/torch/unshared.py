@@ -43,7 +43,7 @@ class UnsharedLeaves:
 
     def set_placeholders(self, trainable: Container[Tensor]) -> None:
         for leaf in self._leaves.values():
-            if leaf not in trainable:  # An optimizer may have been given it since it was found.
+            if leaf not in trainable:  # It may have been added to an optimizer since it was found.
                 leaf.grad = placeholder = torch.empty_like(leaf).as_subclass(_Placeholder)
                 placeholder.leaf = weakref.ref(leaf)
 

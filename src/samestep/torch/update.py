@@ -25,7 +25,7 @@ _PIECE = 1 << 18  # In elements. Smaller ones cost more in calls than they gain 
 
 
 class Update:
-    """That of one step."""
+    """The update of one step."""
 
     def __init__(
         self, sharing: Sharing, outcome: PendingUpdate, optimizer: Optimizer, clip: float | None
@@ -46,17 +46,20 @@ class Update:
                     parameter.grad.mul_(factor)
         else:
             with self._sharing.together(step, list_entries(self._parameters, [], {}), None, {}):
-                pass  # The frozen weights are still held once, and the others expect this worker.
+                # No update is shared. But frozen weights are, and the other workers wait for this
+                # one.
+                pass
             outcome.set_gradients()
             if self._clip is not None:
                 nn.utils.clip_grad_norm_(self._parameters, self._clip)
-        optimizer.step()  # Even with nothing left to do, since a scheduler looks for the call.
+        # Call it even if every update was shared, since a scheduler checks that it was called.
+        optimizer.step()
         for parameter in parameters_of(optimizer):
             parameter.grad = None
 
     @torch.no_grad()
     def _update_shared(self, step: int) -> set[Tensor]:
-        """Returns the parameters that need no more."""
+        """Updates the parameters that the machine's workers can share, and returns them."""
         sharing, used, optimizer = self._sharing, self._outcome.used, self._optimizer
         rules = [Rule(optimizer, group) for group in optimizer.param_groups]
         entries = list_entries(self._parameters, rules, optimizer.state)
@@ -64,13 +67,15 @@ class Update:
         sizes = {index: each.numel() for index, each in enumerate(self._clipped)}
         norms = self._norms(whole_share(sizes, sharing.index, sharing.count))
         with sharing.together(step, entries, self._plan(due), norms) as agreement:
-            # Some are missing if a worker has gone, or if its program did something else.
+            # Some norms are missing if a worker has died, or if its plan for the update was
+            # different.
             missing = [index for index in sizes if index not in agreement.norms]
             self._find_factor(agreement.norms | self._norms(missing))
             shared = {index: entry for index, entry in due.items() if index in agreement.shared}
             if sharing.copy is not None:
                 self._write_share(sharing.copy, shared)
-        # A digest covers the order of the states, which must be the one that `step` would give.
+        # The state's digest depends on the order of the optimizer's entries, so create them in the
+        # order that `optimizer.step` would.
         for rule in rules:
             for parameter in rule.parameters if rule.first_state else ():
                 if parameter in used:
@@ -80,7 +85,7 @@ class Update:
         return {entry.parameter for entry in shared.values()}
 
     def _plan(self, due: dict[int, Entry]) -> object:
-        """What must be the same in all workers, besides the tensors."""
+        """Everything besides the tensors that workers must agree on to share an update."""
         names = self._outcome.inventory.trainable
         rules = {entry.rule: number for number, entry in enumerate(due.values())}
         each = [
@@ -92,7 +97,7 @@ class Update:
         return each, settings, self._clip, clipped, torch.get_num_threads()
 
     def _norms(self, indices: list[int]) -> dict[int, float]:
-        """A norm made from the norms of pieces would have other bits, so each is taken whole."""
+        """The norms of these gradients. Each is taken whole, as pieces would give other bits."""
         gradients = self._means.in_turn([self._clipped[index] for index in indices])
         norms = [torch.linalg.vector_norm(gradient).item() for gradient in gradients]
         return dict(zip(indices, norms, strict=True))
@@ -116,7 +121,9 @@ class Update:
         place = self._sharing.index, self._sharing.count
         if torch.get_num_threads() == 1:
             pieces = list(cut_share(sizes, *place, _PIECE))
-        else:  # Then torch makes cuts of its own, and a piece's would not be the whole tensor's.
+        else:
+            # With several threads torch splits each tensor itself, and would split a piece at other
+            # places than the whole. So tensors are not cut.
             pieces = [(index, slice(0, sizes[index])) for index in whole_share(sizes, *place)]
         small: defaultdict[tuple[Rule, bool], list[tuple[int, slice]]] = defaultdict(list)
         for index, part in pieces:
@@ -146,7 +153,10 @@ class Update:
                 copy.shared[index][key][part] = made[key]
 
     def _note_update(self, copy: OneCopy, shared: dict[int, Entry]) -> None:
-        """Does to this worker's own objects what the optimizer would have done."""
+        """Makes the changes to this worker's own objects that `optimizer.step` would have made.
+
+        It raises the step counts and version counters, and adds the state after a first update.
+        """
         steps = [entry.state[STEP] for entry in shared.values() if STEP in entry.state]
         if steps:
             torch._foreach_add_(steps, 1)

@@ -20,7 +20,8 @@ def end_program(error: BaseException | None) -> None:
     link = session()
     if is_success(error):
         try:
-            link.succeed()  # The program may have left its loop outside any `with`.
+            # The program may not have used the job in a `with`, which does this too.
+            link.succeed()
         except BaseException as later:
             error = later
     if error is None:
@@ -51,7 +52,7 @@ def _crash_report(error: BaseException) -> Crashing:
 def _fail(report: Crashing | None) -> NoReturn:
     if report is not None:
         try:
-            session().tell(report)  # The agent prints it, unless it has seen the like.
+            session().tell(report)  # The agent prints it, unless it has printed the same error.
         except OSError:
             print(report.traceback or report.detail, file=sys.stderr)
     with suppress(OSError, ValueError):
@@ -60,7 +61,7 @@ def _fail(report: Crashing | None) -> NoReturn:
 
 
 def _sendable(lines: list[str]) -> str:
-    """Valid UTF-8 of a size that the ledger can keep. The middle of a long text says least."""
+    """Valid UTF-8 that is short enough for the ledger. A long text loses its middle."""
     text = "".join(lines).rstrip().encode(errors="replace").decode()
     half = _LONGEST_TEXT // 2
     return text if len(text) <= _LONGEST_TEXT else f"{text[:half]}\n[...]\n{text[-half:]}"

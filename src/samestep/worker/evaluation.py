@@ -3,9 +3,9 @@
 The total is a function of the state, the data, the batch and the job's seed. Training cannot tell
 that it ran: the state and the random generators are left as they were found.
 
-Nothing short of running a rank's function on every part shows that it computes what another's does.
-So ranks share the work only if the program says so, by a name.
-See journal/stored-evaluations.md.
+Two ranks' functions may differ, and only running both on every part would show it. So ranks share
+the work only if the program says that they evaluate the same thing, by giving the call a name. See
+journal/stored-evaluations.md.
 """
 
 import sys
@@ -36,11 +36,12 @@ from samestep.worker.session import Session
 from samestep.worker.step import name_of
 
 MAX_BYTES = 256 << 10
-"""Of one part's results, since they pass through the leader."""
+"""The limit on one part's results. It is low because they pass through the leader."""
 _MAX_TASKS = 4096
 _PROGRESS_S = 0.1  # How often, at most, a rank that computes alone says that it has not hung.
-_SLOW_ALONE_S = 10.0  # From this long a pass on, the program is told what a name would gain.
-_NO_STEP = -1  # So that no part is seeded like a slot of training.
+# If an evaluation with no name takes longer than this, the user is advised to name it.
+_SLOW_ALONE_S = 10.0
+_NO_STEP = -1  # The step number in a part's seed, so that it differs from any slot's in training.
 
 
 class EvaluationPart:
@@ -74,7 +75,11 @@ class Evaluator:
         self._advised = False
 
     def reached(self, step: int, *, in_pass: bool) -> None:
-        """The state is that of entering `step`, or becomes it in the loop's pass that begins."""
+        """Notes that `step` is the next step to run.
+
+        `in_pass` says that the loop is about to apply the step before it, and so to change the
+        state.
+        """
         if step != self._step:
             self._calls.clear()
         self._step, self._in_pass = step, in_pass
@@ -117,9 +122,11 @@ class Evaluator:
         return {key: _final(value, len(parts)) for key, value in sorted(answer.sums.items())}
 
     def _key(self, arguments: object) -> int:
-        """Two calls are one if the same program makes them, from the same line, on the same state.
+        """The key under which ranks share a call's work, and under which its sums are stored.
 
-        A plain count of calls would not do: some ranks skip a call, and a new one missed them all.
+        Two calls have one key if the same program makes them, from the same line, on the same
+        state, and has made as many such calls before. A plain count of all calls would not do: some
+        ranks skip a call, and a new worker has missed them all.
         """
         frames = traceback.walk_stack(None)
         lines = [(frame.f_code.co_name, line) for frame, line in frames if is_own(frame.f_code)]
@@ -130,7 +137,11 @@ class Evaluator:
     def _work(
         self, call: Call, parts: range, leaf: Callable[[int], Sums], check: Callable[[], None]
     ) -> Answer:
-        """`check` is costly, so it runs before the first sums can be stored, and at the end."""
+        """Does the tasks that this worker is given, until the answer comes.
+
+        `check` raises if the state has changed. It is costly, so it runs only after the first task,
+        before any sums can be stored, and at the end.
+        """
         tasks = _MAX_TASKS if call.rank is None else 1
         width = 1 << ((len(parts) - 1) // tasks).bit_length()
         wanted, tasks_done = Wanted(call, -(-len(parts) // width)), 0

@@ -92,7 +92,7 @@ class Job:
 
     @property
     def rank(self) -> int:
-        """It follows the job through every resize, as `world_size` does."""
+        """This worker's rank. Like `world_size`, it can change when the job is resized."""
         return self._loop.rank
 
     @property
@@ -111,7 +111,7 @@ class Job:
 
     @one_loop
     def steps(self, body: Callable[[Step], Value]) -> Iterator[tuple[Step, Value]]:
-        """Yields each committed step with what `body` returned. It must not change `state`."""
+        """Yields each committed step with what `body` returned. `body` must not change `state`."""
 
         def seeded(step: Step, _run: BodyRun) -> Value:
             step.parts.seed_for(BEFORE_PARTS)
@@ -177,7 +177,7 @@ class Job:
 
     @contextmanager
     def unhurried(self) -> Iterator[None]:
-        """Long work on this rank, such as an export, that no deadline applies to."""
+        """Lifts the deadlines while this rank does long work, such as an export."""
         self._session.tell(Unhurried(True))
         try:
             yield

@@ -32,7 +32,9 @@ from samestep.worker.step import Step
 
 Value = TypeVar("Value")
 Body = Callable[[Step, BodyRun], Any]
-_FAILED = "(a failure)"  # In a proof. It is 0 unless the body raised, or gave two answers.
+# A key among the digests of a proof, in which a restored worker and a witness compute the same
+# rank's work. Its value is 0, unless the body raised or gave two different answers.
+_FAILED = "(a failure)"
 
 
 class Loop:
@@ -52,7 +54,8 @@ class Loop:
         self._evaluator, self._step = evaluator, admit.step
         self._begun = self._computed = self._over = False
         self._failure: Exception | None = None
-        self._final_findings: Findings | None = None  # Set when the program lets go of the loop.
+        # The digests of the state at the moment when the program left the loop early.
+        self._final_findings: Findings | None = None
         self._resumed_at, session.waited_s = time.perf_counter(), 0.0
         evaluator.reached(admit.step, in_pass=False)
 
@@ -85,11 +88,12 @@ class Loop:
             raise
 
     def end(self) -> None:
-        """The program is done with the job, and has not failed. Returns once the ledger agrees."""
+        """Call when the program is done and has not failed. Waits for the job's end."""
         if self._over:
             return
         self._note_loop_left()
-        if self._failure is not None:  # The program swallowed it, but the job is not done.
+        if self._failure is not None:
+            # The program caught this error, but the job has not finished.
             raise self._failure
         self._over = True
         if self._begun:
@@ -101,7 +105,7 @@ class Loop:
             if go.assignment.last:
                 self._vote_to_end(go)
             elif not self._begun:
-                return  # The program has only looked at the job, and that must not end it.
+                return  # The program never began a loop, and that must not end the job.
 
     def _note_loop_left(self) -> None:
         """Notes the state as the loop left it, since the code that follows may change it.
@@ -120,12 +124,14 @@ class Loop:
             self._session.tell(Leaving(can_donate=keeps))
             self._session.keep_state(self._state.snapshot(memory.allocate) if keeps else None)
             self._final_findings = self.self_check.findings(self.self_check.look())
-        except Exception as error:  # Raised here, while a generator closes, it would be lost.
+        except Exception as error:
+            # Python would drop it here, while a generator closes. `end` raises it.
             self._failure = error
 
     def _vote_to_end(self, go: Go) -> None:
         findings = self._final_findings or self.self_check.findings(self.self_check.look())
-        with suppress(Abandoned):  # No step is committed here, so the next order always ends it.
+        # This vote commits no step, so it always ends with the agent's next `Go`.
+        with suppress(Abandoned):
             BodyRun(self._session, go).finish(findings, 0.0)
 
     def _wait_for_go(self) -> Go:
@@ -140,7 +146,7 @@ class Loop:
     def _next(
         self, body: Body, collect: Callable[[Any, BodyRun], Value]
     ) -> list[tuple[Step, Value]]:
-        """Carries out one order from the agent. Returns the step, if it ran and was committed."""
+        """Carries out the agent's next `Go`. Returns the step, if it ran and was committed."""
         go = self._wait_for_go()
         action, number = go.assignment.task, go.assignment.step
         committed = []
@@ -173,7 +179,8 @@ class Loop:
         """Returns what the body returned, once the step is committed."""
         session, self_check, value = self._session, self.self_check, None
         session.snapshots.expect(self_check.snapshot_size if go.saves_soon else 0)
-        # A body that changes the state on other ranks than a checkpoint's donor shows as drift.
+        # For a checkpoint, only the worker that gave its state checks that the body left it
+        # unchanged. A change on any other rank shows later, when the ranks compare digests.
         thorough = go.thorough or (go.save and session.donated_step == step.number)
         if thorough or go.save:
             self._state.check_once()
@@ -188,7 +195,8 @@ class Loop:
                 self._computed = True
                 self._state.end_first_body()
             if rank is not None:
-                # The witness does so too, in case its first run was unlike any later one.
+                # A worker whose own rank is being proved computes it again too, in case its first
+                # run of the body differed from later ones.
                 first, run.work = run.work, self._stand_in(body, run, rank)
                 if first is not None and first != run.work:
                     run.work = first | {_FAILED: step.rank + 1}
@@ -218,7 +226,11 @@ class Loop:
             raise
 
     def _rank_to_prove(self, run: BodyRun) -> int | None:
-        """The one that the leader named, unless it has no records in this step."""
+        """The rank whose work this worker must recompute for a proof, if any.
+
+        It is the rank that the leader named. With `balance`, or if that rank has no records in this
+        step, it is rank 0.
+        """
         assignment = run.assignment
         if assignment.proof is None:
             return None
@@ -237,7 +249,9 @@ class Loop:
             pass
         except JobFailed:
             raise
-        except Exception:  # The program may hold only its own rank's data. A replay settles it.
+        except Exception:
+            # The program may have only its own rank's data. The proof then differs, and the leader
+            # checks the step by restoring the job from a checkpoint and replaying it.
             run.work[_FAILED] = own_rank + 1
         finally:
             self.rank = own_rank

@@ -20,22 +20,28 @@ class MachineMemory:
         self.shared = region.lend(region.size)
         self.private = mmap.mmap(region.fileno(), region.size, access=mmap.ACCESS_COPY)
         self.address: int = np.frombuffer(self.private, np.uint8).ctypes.data
-        """That of `private`."""
+        """The address at which `private` begins."""
         self._region, self._writes = region, Writes()
 
     @classmethod
     def create(cls, size: int) -> Self:
-        """Linux aligns a mapping for huge pages only if it is a whole number of them long."""
+        """New memory of at least `size` bytes.
+
+        The size is rounded up to whole huge pages, since only then does Linux align it for them.
+        """
         return cls(Region.unreserved(size + -size % HUGE_PAGE_BYTES))
 
     def reserve(self, index: int, count: int) -> None:
-        """Gets the pages of one worker's share. It takes seconds for a large model."""
+        """Allocates the share of worker `index` of `count`. For a large model it takes seconds."""
         if own := cut(self._region.size // HUGE_PAGE_BYTES, count, index):
             start, stop = own.start * HUGE_PAGE_BYTES, own.stop * HUGE_PAGE_BYTES
             self._region.reserve(start, stop, huge=huge_pages_work())
 
     def written(self, spans: list[range]) -> list[bool]:
-        """Whether each span has a private page. None of them may have had one at the last call."""
+        """Whether this worker has written to each span, and so has a private page in it.
+
+        Ask only about spans that had no private page at the last call.
+        """
         pages, size = self._writes.pages(self.address, len(self.private)), mmap.PAGESIZE
         return [pages.find(1, span.start // size, span.stop // size) >= 0 for span in spans]
 

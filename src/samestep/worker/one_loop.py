@@ -1,4 +1,4 @@
-"""What a program's `for` runs over. It notices a `break`, even while the program still holds it."""
+"""The iterator of a program's `for`. It notices a `break`, even if a variable still holds it."""
 
 from collections.abc import Callable, Iterator
 from functools import wraps
@@ -19,7 +19,7 @@ class OneLoop(Iterator[Item]):
         return next(self._steps)
 
     def __iter__(self) -> Iterator[Item]:
-        """Only the `for` holds this generator, so a `break` closes it, and it closes the steps."""
+        """A generator that only the `for` refers to. A `break` closes it, and so the steps too."""
         if self._entered:
             raise second_loop()
         self._entered = True
@@ -27,7 +27,7 @@ class OneLoop(Iterator[Item]):
 
 
 def one_loop(steps: Callable[Arguments, Iterator[Item]]) -> Callable[Arguments, Iterator[Item]]:
-    """For each function that gives a program its loop."""
+    """Decorates each function that gives a program its loop, so that it returns a `OneLoop`."""
 
     @wraps(steps)
     def wrapped(*arguments: Arguments.args, **keywords: Arguments.kwargs) -> Iterator[Item]:

@@ -1,4 +1,4 @@
-"""Random numbers are a function of (seed, step, slot), so a retry or a stand-in redraws them."""
+"""Random numbers depend only on the seed, step and slot, so any rerun draws the same ones."""
 
 import random
 from collections.abc import Iterator
@@ -21,7 +21,8 @@ def loop_seed(seed: int, step: int) -> int:
 
 def seed_generators(value: int) -> None:
     """Seed Python's, NumPy's and, if the program has imported it, torch's global generator."""
-    # All three are Mersenne Twisters, so each gets other bits lest they draw the same numbers.
+    # All three are Mersenne Twisters. Each is seeded from different bits of the value, or they
+    # would draw the same numbers.
     random.seed(value)
     np.random.seed((value >> 31) & 0xFFFF_FFFF)
     if (torch := imported_torch()) is not None:
@@ -31,7 +32,7 @@ def seed_generators(value: int) -> None:
 
 @contextmanager
 def generators_kept() -> Iterator[None]:
-    """Afterwards they go on as if nothing had been seeded or drawn."""
+    """Restores the global random generators afterwards, as if nothing had been seeded or drawn."""
     with ExitStack() as stack:
         stack.callback(random.setstate, random.getstate())
         stack.callback(np.random.set_state, np.random.get_state())

@@ -15,24 +15,27 @@ class StateChanged(Exception):
 
 
 class SelfCheck:
-    """Make it when the state has just been restored."""
+    """Digests the state when that is due. Make it when the state has just been restored."""
 
     def __init__(self, state: State) -> None:
         self._state, self._values = state, state.values
         self._latest = survey(state.values)
-        self._is_current = True  # Whether the loop has had no pass since the latest look.
-        self._names: dict[str, StateDigests] | None = None  # With the state at each call.
+        self._is_current = True  # Whether the loop has had no pass since `_latest` was taken.
+        # The names that this pass has given to `job.checkpoint`, each with the state's digests at
+        # that call. It is None if this worker did not run the pass.
+        self._names: dict[str, StateDigests] | None = None
         self._variables: LoopVariables | None = None
 
     def begin_loop(self) -> None:
         self._variables = LoopVariables(self._values)
 
     def look(self) -> StateDigests:
+        """Digests the state as it is now."""
         self._latest, self._is_current = survey(self._values), True
         return self._latest
 
     def look_once(self) -> None:
-        """Like `look`, unless there has been one since the last pass."""
+        """Calls `look`, unless it has been called since the loop's last pass."""
         if not self._is_current:
             self.look()
 
@@ -41,7 +44,10 @@ class SelfCheck:
         return self._latest.size
 
     def require_unchanged(self, who: str, why: str) -> StateDigests:
-        """Compares the state with the last look at it."""
+        """Raises `StateChanged` if the state has changed since the last `look`.
+
+        `who` names the code that has run since then, and `why` says why it must not change it.
+        """
         before = self._latest.digests
         if changed := changed_names(before, self.look().digests):
             raise StateChanged(
@@ -80,9 +86,11 @@ class SelfCheck:
         *,
         computed: bool = False,
     ) -> Findings:
-        """`now` is a look at the state as the loop's pass left it, if one was due.
+        """What this worker reports with its vote on a step.
 
-        The body may set train or eval mode, so modes count only where it has `computed` on records.
+        `now` has the state's digests as the loop's pass left it, if they were due. `work` has the
+        digests for a proof. The body may set train or eval mode, so modes are reported only if it
+        has `computed` on some records.
         """
         names = None if self._names is None else tuple(sorted(self._names))
         if now is None:

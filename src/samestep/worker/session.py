@@ -1,7 +1,7 @@
 """A worker's conversation with its agent. It all happens inside the program's own calls.
 
-The agent is heard only while the program is blocked in the library. That is also when the state is
-sure to be that of the current step, so that is when it is given to those who ask.
+The agent's messages are read only while the program is blocked in the library. The state is then
+sure to be that of the current step, so that is also when requests for a copy of it are served.
 """
 
 import os
@@ -39,7 +39,7 @@ class Session:
         self.donated_step: int | None = None
         self.state: State | None = None
         self.waited_s = 0.0
-        self.in_body = False  # It stays set if the body raises.
+        self.in_body = False  # It stays true if the body raises.
         self.on_success: Callable[[], None] = lambda: None
         self._pid, self._told_to_exit = os.getpid(), False
         self._loop_left = False
@@ -58,7 +58,7 @@ class Session:
 
     @property
     def open(self) -> bool:
-        """False once the job has sent this worker away."""
+        """False once the agent has ordered this worker to exit, and in a forked child."""
         return not self._told_to_exit and not self.forked
 
     @property
@@ -67,21 +67,25 @@ class Session:
         return os.getpid() != self._pid
 
     def succeed(self) -> None:
-        """The program is done with the job, and has not failed."""
+        """Call when the program is done with the job, and has not failed."""
         if self.open:
             self.on_success()
 
     def keep_state(self, snapshot: Bytes | None) -> None:
-        """From now on only this copy is given out, if there is one."""
+        """Call when the program has left its loop, and may go on to change the state.
+
+        Later requests for the state get `snapshot`, or no answer if that is None.
+        """
         self._loop_left, self._kept_state = True, snapshot
 
     def pass_ended(self) -> None:
+        """Tells the agent. After a very short step, that waits to go out with the next message."""
         self.queue(Began())
         if not self._channel.spin_s:
             self.flush()
 
     def step_took(self, seconds: float) -> None:
-        """Waking up costs a fifth of a very short step, so after one, wait awake."""
+        """After a very short step, waits by busy polling, since waking up costs a fifth of one."""
         self._channel.spin_s = SHORT_STEP_S if seconds < SHORT_STEP_S else 0.0
 
     def flush(self) -> None:
@@ -99,9 +103,9 @@ class Session:
                 return message, data
 
     def receive_in_run(self) -> tuple[ToWorker, Bytes | None]:
-        """Like `receive`, but a new order to run abandons the current run."""
+        """Like `receive`, but raises `Abandoned` if the agent starts a new run of the body."""
         self._channel.flush()
-        self._lender.tidy()  # While the agent works on what was just sent.
+        self._lender.tidy()  # This is a good time, since the agent is busy with what was just sent.
         message, data = self.receive()
         if isinstance(message, Go):
             self._deferred.appendleft((message, data))
@@ -109,7 +113,10 @@ class Session:
         return message, data
 
     def receive_reply(self, key: int) -> Grant | Answer:
-        """The next word on an evaluation. All else must wait, since the state is mid-update."""
+        """The next task or the answer of an evaluation.
+
+        Other messages are deferred, since the loop may be in the middle of updating the state.
+        """
         while True:
             message, data = self._read()
             if not isinstance(message, Grant | Answer):
@@ -118,7 +125,10 @@ class Session:
                 return message
 
     def meet(self, meet: Meet, memory: Bytes | None = None) -> tuple[Met, Bytes | None]:
-        """Waits for the machine's other workers. All else must wait, as the state is mid-update."""
+        """Waits until the machine's other workers have called this too.
+
+        Other messages are deferred, since the state is in the middle of an update.
+        """
         self.queue(meet, memory)
         began = time.perf_counter()
         while True:
@@ -132,9 +142,10 @@ class Session:
         assert self.state is not None
         self.donated_step, allocate = step, self.snapshots.allocate
         snapshot = self._kept_state if self._loop_left else self.state.snapshot(allocate)
-        if snapshot is not None:  # Otherwise the agent has been told, and asks another worker.
+        # If no copy was kept, the agent knows that already and asks another worker.
+        if snapshot is not None:
             self.queue(Donation(step), snapshot)
-            self.flush()  # The order to finish may be here already, and nothing follows that.
+            self.flush()  # Send it now. If the job is finishing, no later message would flush it.
 
     def _read(self) -> tuple[ToWorker, Bytes | None]:
         envelope = self._channel.receive()
@@ -163,5 +174,6 @@ def is_success(error: BaseException | None) -> bool:
 
 def _obey_exit_order(exit_order: ExitOrder) -> NoReturn:
     if exit_order.code in (Exit.FINISHED, Exit.STOPPED, Exit.INTERRUPTED):
-        raise SystemExit(int(exit_order.code))  # What follows the loop is for a finished model.
+        # Skip the code after the loop, which expects a fully trained model.
+        raise SystemExit(int(exit_order.code))
     raise JobFailed(exit_order.reason)

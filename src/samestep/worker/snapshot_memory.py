@@ -1,8 +1,8 @@
-"""The shared memory that a worker copies its state into, got and freed away from the steps.
+"""The shared memory that a worker copies its state into, prepared and freed in the background.
 
 Fresh pages take ten times as long as the copy itself, and freeing them is slow too. So they are
-mapped on a thread shortly before a checkpoint is due, and freed on another once it is written.
-See journal/checkpoint-stalls.md.
+mapped on a thread shortly before a checkpoint is due, and freed on another once it is written. See
+journal/checkpoint-stalls.md.
 """
 
 import mmap
@@ -19,7 +19,7 @@ _MIN_BYTES = 1 << 20  # Less is not worth a thread.
 class SnapshotMemory:
     def __init__(self) -> None:
         self._idle: deque[Region] = deque()  # Any thread may append to it.
-        self._regions = 0  # Those that are idle, lent, or being mapped.
+        self._regions = 0  # How many regions are idle, lent out, or being mapped.
         self._mapping: Thread | None = None
 
     def expect(self, size: int) -> None:
@@ -44,12 +44,12 @@ class SnapshotMemory:
         return region.lend(size, Lease(lambda: self._idle.append(region)))
 
     def _map(self, size: int) -> None:
-        with suppress(MemoryError):  # The snapshot will meet it too, and report it.
+        with suppress(MemoryError):  # The snapshot will run into the same error, and report it.
             region = Region.create(size)
             region.lend(size)[:: mmap.PAGESIZE] = 0
             self._idle.append(region)
 
     def _discard(self, region: Region) -> None:
-        """Emptying the file frees its pages here, and not in whichever process closes it last."""
+        """Frees the region's pages on a thread, or the last process to close it would have to."""
         self._regions -= 1
         Thread(target=lambda: os.ftruncate(region.fileno(), 0), daemon=True).start()

@@ -22,7 +22,7 @@ from samestep.worker.seeding import part_seed, seed_generators
 
 _NO_VALUES = np.empty(0, np.uint8)
 BEFORE_PARTS, AFTER_PARTS = -1, -2
-"""Stand in for a slot, to seed the code around a body's parts alike on every rank."""
+"""Used in place of a slot, to seed the code before and after the parts alike on every rank."""
 
 
 class Step:
@@ -56,7 +56,7 @@ class Step:
 
 
 class Parts(Sequence["Part"]):
-    """Taking a part seeds the random generators for it."""
+    """This rank's parts of a step. Taking a part seeds the random generators for it."""
 
     def __init__(self, run: BodyRun, seed: int, feed: Feed) -> None:
         self.seeded_slot = BEFORE_PARTS
@@ -170,7 +170,10 @@ class Part:
         self._run.contribute(self.slot, name, array, op, group.runs if group else (), leaves)
 
     def _begin(self) -> None:
-        """A program may list its parts first and use them later, and must draw the same numbers."""
+        """Seeds the generators at the part's first use, if another part has been taken since.
+
+        So a program that lists its parts first and uses them later draws the same numbers.
+        """
         if not self._begun and self._parts.seeded_slot != self.slot:
             self._parts.seed_for(self.slot)
         self._begun = True

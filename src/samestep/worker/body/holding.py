@@ -33,7 +33,7 @@ class Holding:
         self.spans, self.complete = tree.joined((*self.spans, *more.spans)), more.last
 
     def all_ranks_in(self, slots: range) -> bool:
-        """Whether every rank of the job has one of these, which begin at 0. All ranks agree."""
+        """Whether every rank holds one of `slots`, which must begin at 0. All ranks agree on it."""
         if self._last_rank is None:
             return self._all_work and len(slots) == self._slots
         return self._last_rank.start in slots

@@ -1,8 +1,8 @@
 """Copying one worker's small contributions into packs, and taking their results out.
 
 Keys go in as they come. A pack ends when it is full, when another slot contributes, or when the
-rank is about to wait. So ranks that run the same code make the same packs with no talk, and a
-blocked rank holds back no key.
+rank is about to wait. So ranks that run the same code make the same packs without exchanging
+messages, and a rank that waits has sent all its keys.
 """
 
 from collections import deque
@@ -17,11 +17,13 @@ from samestep.core.reduce.packing import Field, Kind, Pack, Series
 from samestep.core.reduce.spec import Name
 from samestep.transport.memory import Bytes, Pool
 
-_PACK_BYTES = 4 << 20  # Then a pack is being summed while the next is filled.
-_OWN_COPY_BYTES = 16 << 10  # Such results are often kept, and cheap to copy.
+_PACK_BYTES = 4 << 20  # With this limit, one pack is being summed while the next is filled.
+# A smaller result is copied out of its pack. That is cheap, and programs often keep these.
+_OWN_COPY_BYTES = 16 << 10
 _MAX_REMEMBERED = 1024
 
-# By its first key, the bytes that each pack came to last time. A wrong guess only costs a copy.
+# The size that each pack had last time, by its first key. It is a guess of how much to allocate,
+# and a wrong guess only costs a copy.
 _sizes: dict[str, int] = {}
 # By step and name, the packs' results that the program still refers to.
 _in_use: WeakValueDictionary[tuple[int, Name], Bytes] = WeakValueDictionary()
@@ -44,7 +46,7 @@ class Packer:
         self._pool = pool
         self._slot = -1
         self._open: dict[Kind, _Open] = {}
-        self._last: dict[tuple[int, Series], Pack] = {}  # By slot too.
+        self._last: dict[tuple[int, Series], Pack] = {}  # The latest pack of each slot and series.
 
     def add(self, slot: int, kind: Kind, field: Field, array: NDArray[Any]) -> None:
         if slot != self._slot:
@@ -62,7 +64,10 @@ class Packer:
             self._end(kind)
 
     def _with_room(self, kind: Kind, key: str, length: int, dtype: np.dtype[Any]) -> _Open:
-        """Where packs end must not depend on `_sizes`, which a new worker lacks."""
+        """The open pack of this kind, grown or begun anew so that `length` more values fit.
+
+        Where packs end must not depend on `_sizes`, since a new worker has none and must agree.
+        """
         if pack := self._open.get(kind):
             if (pack.used + length) * dtype.itemsize <= _PACK_BYTES:
                 pack.move_to(self._pool.allocate(_PACK_BYTES))
@@ -87,8 +92,8 @@ class Packer:
 def unpack(pack: Pack, data: Bytes, step: int) -> dict[Name, tuple[NDArray[Any], bool]]:
     """Each key's result, and whether it is to be a tensor.
 
-    A view keeps its whole pack. So once the program is seen to keep one, it gets copies, and at
-    most two steps' packs are ever kept for the sake of a small part.
+    A result that is a view keeps its whole pack in memory. So once the program is seen to keep such
+    a view, it gets copies instead. Small results then hold on to at most two steps' packs.
     """
     least_shared = _OWN_COPY_BYTES
     if len(pack.places) > 1 and len(data) > least_shared:

@@ -22,7 +22,10 @@ class _Block:
 
 
 class Rows:
-    """It is used like `Subtrees`. `send(span, data)` gets each subtree once it has all its rows."""
+    """Collects rows, with the same methods as `Subtrees` has for sums.
+
+    `send(span, data)` is called for each subtree of slots once all its rows have come.
+    """
 
     def __init__(
         self, spec: Spec, own: Spans, pool: Pool, send: Callable[[Span, Bytes], None]
@@ -38,7 +41,7 @@ class Rows:
             self._blocks |= dict.fromkeys(range(*span), _Block(span))
 
     def add(self, leaf: int, array: NDArray[Any], frozen: Bytes | None) -> None:
-        """It copies even a `frozen` array."""
+        """Copies the array into its row. `frozen` is ignored, since rows must lie end to end."""
         block = self._blocks.pop(leaf, None) or _Block((leaf, leaf + 1))
         count = block.span[1] - block.span[0]
         if block.data is None:
@@ -49,7 +52,7 @@ class Rows:
             self._send(block.span, block.data)
 
     def give_up(self) -> None:
-        """Sends the rows that wait for a slot that will not come, so the step cannot commit."""
+        """Sends each row of an unfinished subtree by itself, without waiting for the rest."""
         blocks, self._blocks = dict.fromkeys(self._blocks.values()), {}
         for block in blocks:
             for leaf in block.filled:

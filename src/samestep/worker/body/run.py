@@ -45,7 +45,8 @@ from samestep.worker.session import Abandoned, Session
 
 MAX_BYTES = 64 << 30
 MAX_KEY_LENGTH = 1000
-MAX_KEYS = 100_000  # In a step. The leader must merge them all between two heartbeats.
+# The limit for one step. The leader must merge all the keys between two heartbeats.
+MAX_KEYS = 100_000
 _POOLED_BYTES = 64 << 10  # A smaller buffer is a plain array.
 _DTYPE_NAMES = {dtype: name for name, dtype in DTYPES.items()}
 
@@ -70,27 +71,33 @@ class BodyRun:
         self.held = Holding(go)
         self.open = True
         self.read_s = 0.0
-        self.work: dict[str, int] | None = None  # If set, it gathers a digest of each key.
+        # If it is set, as for a proof, it collects a digest of what is contributed to each key.
+        self.work: dict[str, int] | None = None
         self._session, self._number = session, go.run
         self._lock = threading.RLock()
         self._abandoned = self._more_results = False
         self._sorter = Sorter(go.assignment.step, session.pool)
         self._comparison = PackComparison()  # Between the slots of this worker.
-        self._sums: dict[Name, list[_Sum]] = {}  # Several, if its own slots disagree.
-        self._unmatched: set[Name] = set()  # Sums of packed keys, since the last wait.
-        self._given: defaultdict[Name, set[int]] = defaultdict(set)  # The slots, by key.
+        # A key has several only if this worker's slots disagree on its shape, dtype or operation.
+        self._sums: dict[Name, list[_Sum]] = {}
+        # The packs and packed keys since the last wait. Their sums may be waiting for a slot that
+        # packed its keys differently.
+        self._unmatched: set[Name] = set()
+        # For each key, the slots that have contributed to it.
+        self._given: defaultdict[Name, set[int]] = defaultdict(set)
         self._buffers: dict[tuple[int, int], Bytes] = {}  # By address and size.
-        self._results: dict[Name, tuple[NDArray[Any], bool]] = {}  # And if it is a tensor.
+        # Each result, and whether the program gets it as a tensor.
+        self._results: dict[Name, tuple[NDArray[Any], bool]] = {}
         packing.enter_step(go.assignment.step)
 
     def has_slot(self, index: int) -> bool:
-        """Whether the rank gets as many slots as that. With `balance`, it asks for more."""
+        """Whether this rank has a slot at `index`. With `balance`, it asks for more to find out."""
         while index >= len(self.held.slots) and not self.held.complete:
             self._claim(settle=False)
         return index < len(self.held.slots)
 
     def all_slots(self) -> Sequence[int]:
-        """With `balance`, the rank settles for its own share."""
+        """All of this rank's slots. With `balance`, it takes the rest of its share and no more."""
         if not self.held.complete:
             self._claim(settle=True)
         return self.held.slots
@@ -104,7 +111,9 @@ class BodyRun:
                 )
             if size < _POOLED_BYTES:
                 return np.empty(shape, dtype)
-            if size < SMALL_BYTES:  # It will be copied, so the next of about its size can reuse it.
+            if size < SMALL_BYTES:
+                # It will be copied into a pack. Rounding its size up lets the next buffer of about
+                # this size reuse the memory.
                 raw = self._session.pool.allocate(1 << (size - 1).bit_length())[:size]
             else:
                 raw = self._session.pool.allocate(size)
@@ -120,7 +129,11 @@ class BodyRun:
         members: tuple[tuple[int, int], ...],
         leaves: range,
     ) -> None:
-        """Takes the value of one of `leaves`, which count the group's slots from 0."""
+        """Adds a slot's value to a reduction.
+
+        `members` has the group's slots as ranges, and is empty if the group is all slots. `leaves`
+        are the slots that contribute, numbered from 0 within the group.
+        """
         with self._lock:
             self._check_open()
             given = self._given[name]
@@ -205,7 +218,7 @@ class BodyRun:
                 pass
 
     def release(self) -> None:
-        """The program may keep a step, but that must not keep its memory."""
+        """Drops the run's memory, since the program may keep its `Step` for a long time."""
         self.open = False
         self._sums, self._buffers, self._results = {}, {}, {}
         self._sorter = Sorter(self.assignment.step, self._session.pool)
@@ -233,7 +246,8 @@ class BodyRun:
             slot, pack, data = self._sorter.ended.popleft()
             leaf = pack.spec.members_below(slot)
             if self._comparison.is_apart(pack.series, pack.number):
-                values = data.view(DTYPES[pack.spec.dtype])  # Key by key, its slots can be added.
+                # This worker's slots made different packs, so add their keys one by one.
+                values = data.view(DTYPES[pack.spec.dtype])
                 for spec, start, stop in pack.places.values():
                     self._sum(spec).parts.add(leaf, values[start:stop], None)
                 self._unmatched.update(pack.places)
@@ -244,7 +258,9 @@ class BodyRun:
             parts.take(leaf, data)
             if not self._comparison.matches(pack.series, pack.number, pack.spec):
                 self._comparison.set_apart(pack.series, pack.number)
-                self._give_up([*self._unmatched])  # So the agent sees both, and does likewise.
+                # Send both versions of the pack, so that the agent sees the difference and also
+                # sums key by key.
+                self._give_up([*self._unmatched])
 
     def _sum(self, spec: Spec, listing: bytes = b"") -> _Sum:
         variants = self._sums.setdefault(spec.name, [])
@@ -263,12 +279,14 @@ class BodyRun:
         return variants[-1]
 
     def _give_up(self, names: Iterable[Name]) -> None:
+        """Sends these keys' partial sums as they are, without waiting for the missing slots."""
         for name in names:
             for _, parts in self._sums.get(name, ()):
                 parts.give_up()
         self._unmatched.clear()
 
     def _frozen(self, array: NDArray[Any]) -> Bytes | None:
+        """If the array is a large one from `buffer`, seals its memory so that it needs no copy."""
         if not self._buffers or not array.flags.c_contiguous:
             return None
         raw = self._buffers.pop((array.ctypes.data, array.nbytes), None)
@@ -286,18 +304,19 @@ class BodyRun:
         return message
 
     def _unpack(self, result: Result, data: Bytes) -> None:
-        """At once, since the rank is waiting anyway."""
+        """Stores a result. A pack is unpacked right away, since the rank is waiting anyway."""
         spec = result.spec
         if spec.packed:
             self._results |= unpack(packing.described(result.listing), data, self.assignment.step)
             return
         array = data.view(spec.result_dtype).reshape(spec.result_shape)
         self._results[spec.name] = array, spec.tensor
-        if packing.is_small(spec.op, spec.leaf_bytes):  # So its pack was taken apart.
+        # A small key comes alone only if the ranks' packs differed.
+        if packing.is_small(spec.op, spec.leaf_bytes):
             self._sorter.sort_from_next_step()
 
     def _check_open(self) -> None:
-        if self._abandoned:  # The program swallowed it.
+        if self._abandoned:  # The program caught `Abandoned`, so raise it again.
             raise Abandoned
         if not self.open:
             raise UsageError(

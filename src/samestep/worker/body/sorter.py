@@ -1,11 +1,11 @@
-"""The order in which small keys are packed: that of the calls, unless it has served badly.
+"""The order in which small keys are packed: that of the calls, or by name if ranks differ in it.
 
 Packs that differ are summed key by key, which is about ten times slower. Every worker sees when
 that has happened, since it gets the result of a small key alone. In the following steps they all
 hold each slot's small keys back until its packs would end, and then pack them by name. That costs a
 copy, and the sum no longer overlaps the compute, so it is not done from the start.
 
-A worker that chooses otherwise than the rest, as a new one does, only makes one more step slow.
+A new worker does not know that the others sort. That only makes one more step slow.
 """
 
 from collections import Counter
@@ -20,7 +20,9 @@ from samestep.transport.memory import Bytes, Pool
 from samestep.worker.body.packer import Packer
 
 _RETRY_STEPS = 1000  # At each multiple of this, all workers try the order of the calls again.
-_MANY_TURNS = 16  # Slots that take turns more often than this make packs that are too small.
+# A slot gets a new turn when it contributes after another slot has. More turns than this make packs
+# too small, so then keys are sorted too.
+_MANY_TURNS = 16
 _BLOCK_BYTES = 2 * packing.SMALL_BYTES
 _HELD_BYTES = 256 << 20  # The most that is held back for slots that may have another turn.
 _NO_MEMORY: Bytes = np.empty(0, np.uint8)
@@ -29,7 +31,7 @@ _NO_MEMORY: Bytes = np.empty(0, np.uint8)
 class _SeenSoFar:
     """What the program has been seen to do in earlier runs of its body."""
 
-    sorts_until = 0  # A step.
+    sorts_until = 0  # Keys are sorted in the steps before this one.
     slots_take_turns = False
 
 
@@ -43,7 +45,8 @@ class Sorter:
         self._turns: Counter[int] = Counter()  # By slot, since the last wait.
         self._held: dict[int, list[tuple[Field, Kind, NDArray[Any]]]] = {}  # By slot.
         self._held_bytes = 0
-        self._free = _NO_MEMORY  # It is pooled memory, which needs no page faults.
+        # Where the next held key is copied to. It comes from the pool, to avoid page faults.
+        self._free = _NO_MEMORY
 
     def add(self, slot: int, kind: Kind, field: Field, array: NDArray[Any]) -> None:
         if slot != self._slot:

@@ -1,6 +1,7 @@
 """A second run of the body, with another rank's slots, whose contributions are only hashed.
 
-It is how a restored worker and its witness compute the same work. See `protocol.proofs`.
+A restored worker proves itself in this way: it and a witness, which is another worker, compute the
+same rank's work, and their digests are compared. See `protocol.leader.proofs`.
 """
 
 from typing import Any
@@ -15,11 +16,11 @@ from samestep.worker.session import Session
 
 
 class OutOfReach(BaseException):
-    """Ends the run at the result of a group that this worker is not in."""
+    """Ends the run when the body asks for the result of a group that this worker is not in."""
 
 
 class StandIn(BodyRun):
-    """It reads the results of `real`, this worker's own run of the same step.
+    """Runs as `rank`, and reads the results of `real`, this worker's own run of the same step.
 
     With `balance`, no rank's slots are fixed, so it computes slot 0.
     """
@@ -29,7 +30,7 @@ class StandIn(BodyRun):
         super().__init__(session, Go(0, replace(real.assignment, rank=rank), first=first))
         self.work: dict[str, int] = {}
         self._real = real
-        self._reachable = {""}  # The names of groups.
+        self._reachable = {""}  # The names of the groups whose results this worker gets.
 
     def contribute(
         self,

@@ -1,9 +1,10 @@
 """Modules that the template loads sooner than the program would, so that no worker waits for them.
 
 An optimizer imports `torch._dynamo`, and a model of `transformers` imports most of that library.
-Every worker gets them from the template, first workers and replacements alike. They read variables
-as they load, and a program may set those in time for plain Python but too late for the template.
-So the names are noted, and a program that sets one does without the template's copy.
+The template is the process that every worker is forked from, so loading them there serves first
+workers and replacements alike. But they read environment variables as they load, and a program may
+set one of those before its own import, which is too late for the template. So the variables that
+they read are noted, and a program that sets one runs without the template's copy.
 
 This module imports only the standard library. See journal/starting-workers.md.
 """
@@ -34,7 +35,10 @@ class TooEarly(BaseException):
 
 
 def groups_for(script: list[ast.stmt], libraries: Sequence[str]) -> list[Sequence[str]]:
-    """What the script is going to need, to judge by the `libraries` that open it and its words."""
+    """The groups of modules that the script is likely to need.
+
+    It judges by the `libraries` that the script imports first, and by the names in its code.
+    """
     if "torch" in libraries and "transformers" in libraries:
         return [_FOR_OPTIMIZERS, _FOR_TRANSFORMERS]
     optimizes = any("optim" in word.lower() for word in _words(script))
@@ -42,7 +46,10 @@ def groups_for(script: list[ast.stmt], libraries: Sequence[str]) -> list[Sequenc
 
 
 def load(modules: Sequence[str], script: list[ast.stmt]) -> set[str]:
-    """Returns the names of the variables that they read. Raises `TooEarly`."""
+    """Imports the modules, and returns the names of the environment variables that they read.
+
+    Raises `TooEarly` if the program's own import of them might have had another result.
+    """
     with _variables_read() as names, _no_own_code():
         try:
             for module in modules:
@@ -75,12 +82,12 @@ def watch(names: set[str], on_change: Callable[[str], None]) -> None:
 
 
 def stop_watching() -> None:
-    """Call at `join`. The program has made its model and optimizer, and so its imports, by then."""
+    """Ends `watch`. Call at `join`, when the program has built its model and made its imports."""
     os.putenv, os.unsetenv = _PUTENV, _UNSETENV
 
 
 def _words(script: list[ast.stmt]) -> set[str]:
-    """Its names, attributes, keywords and strings."""
+    """All the names, attributes, keywords and strings in the script."""
     fields = (value for node in ast.walk(ast.Module(script, [])) for value in vars(node).values())
     return {value for value in fields if isinstance(value, str)}
 
@@ -96,7 +103,9 @@ def _variables_read() -> Iterator[set[str]]:
             return super().__getitem__(key)
 
         def __iter__(self) -> NoReturn:
-            raise TooEarly  # It would have seen the rank, and whatever else the program sets.
+            # A module that lists all variables would see those that are set later, such as the
+            # rank.
+            raise TooEarly
 
     os.environ.__class__ = os.environb.__class__ = Noting
     try:
@@ -107,7 +116,10 @@ def _variables_read() -> Iterator[set[str]]:
 
 @contextmanager
 def _no_own_code() -> Iterator[None]:
-    """A file beside the script may have the name of a module that a library imports."""
+    """Raises `TooEarly` if an import inside the block would run one of the program's own files.
+
+    That happens if a file beside the script has the name of a module that a library imports.
+    """
     from_disk = SourceFileLoader.get_code
 
     def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:

@@ -1,8 +1,9 @@
 """What an agent runs: a template, which loads NumPy and PyTorch once and forks every worker.
 
 A fork becomes the agent's own child, waits for a rank, and runs the user's program as `__main__`.
-It must not be able to tell that it was forked: the template itself runs none of the program, and
-if an import has left it with a thread or an open file, each fork starts a new interpreter.
+The program must behave as it would in a new process. So the template runs none of the program, and
+if an import has left the template with a thread or an open file, each fork starts a new
+interpreter.
 """
 
 import faulthandler
@@ -22,7 +23,8 @@ from samestep.system.linux import die_with
 from samestep.worker.start import ahead, imports
 from samestep.worker.start.program import Program
 
-# A process tells these to the new interpreter with which it replaces itself.
+# A process sets these variables when it replaces itself with a new interpreter. The first says to
+# run the program at once, and the second how many groups of modules to load ahead.
 _NEW_INTERPRETER = "SAMESTEP_RESTARTED"
 _GROUPS_AHEAD = "SAMESTEP_GROUPS_AHEAD"
 
@@ -30,7 +32,8 @@ _GROUPS_AHEAD = "SAMESTEP_GROUPS_AHEAD"
 def main() -> None:
     _, agent, *sys.argv = sys.argv
     die_with(int(agent))
-    # A scheduler sends SIGTERM to every process. The agent answers it, with a checkpoint.
+    # A batch scheduler sends SIGTERM to every process. Workers ignore it, so that the agent can
+    # save a checkpoint before it stops them.
     signal.signal(signal.SIGTERM, lambda *_: None)
     faulthandler.enable()
     faulthandler.register(signal.SIGUSR2)
@@ -38,7 +41,7 @@ def main() -> None:
     program = Program(sys.argv, sources.Sources(log))
     if not os.environ.pop(_NEW_INTERPRETER, None):
         _run_template(program, int(agent), log)
-    del os.environ[sources.VARIABLE]  # What the program starts is no part of this job.
+    del os.environ[sources.VARIABLE]  # A process that the program starts is not part of this job.
     os.set_inheritable(log, False)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     try:
@@ -56,7 +59,7 @@ def _end(error: BaseException | None) -> None:
 
 
 def _run_template(program: Program, agent: int, log: int) -> None:
-    """Returns only in a fork, once it has its rank."""
+    """Loads the libraries and forks workers. It returns only in a fork, once that has its rank."""
     groups = int(os.environ.pop(_GROUPS_AHEAD, sys.maxsize))
     first_variables, at_start = dict(os.environ), _count_files_and_threads()
     libraries = imports.opening_libraries(program.statements)
@@ -68,9 +71,12 @@ def _run_template(program: Program, agent: int, log: int) -> None:
             watched |= ahead.load(modules, program.statements)
             if _count_files_and_threads() != at_start:
                 raise ahead.TooEarly
-        except ahead.TooEarly:  # No import can be undone.
+        except ahead.TooEarly:
+            # An import cannot be undone, so start again and load only the earlier groups.
             os.execve(sys.executable, sys.orig_argv, first_variables | {_GROUPS_AHEAD: str(count)})
-    gc.freeze()  # Or each fork's first collection would write to, and so copy, every object.
+    # Otherwise each fork's first garbage collection would write to every object, and so copy its
+    # page.
+    gc.freeze()
     own_variables = {"SAMESTEP_AGENT_FD": str(_fork_on_request(agent))}
     own_variables |= json.loads(sys.stdin.read() or "{}")  # Empty if the agent has gone.
     os.environ.update(own_variables)
@@ -94,7 +100,8 @@ def _run_template(program: Program, agent: int, log: int) -> None:
         start_again()
     if watched:
         ahead.watch(watched, on_change)
-    # Each process would have seeded these from the system. Python reseeds its own.
+    # A new process would seed these from the system, so each fork does too. Python reseeds its own
+    # generator after a fork.
     if numpy_random := sys.modules.get("numpy.random"):
         numpy_random.seed()
     if torch := sys.modules.get("torch"):
@@ -121,7 +128,7 @@ def _fork_on_request(agent: int) -> int:
 
 
 def _end_children() -> None:
-    """Those that the program has started so far, since it is going to start them again."""
+    """Kills the processes that the program has started, since it is about to start them again."""
     for listing in Path("/proc/self/task").glob("*/children"):
         with suppress(OSError):
             for child in map(int, listing.read_text().split()):
@@ -130,13 +137,16 @@ def _end_children() -> None:
 
 
 def _count_files_and_threads() -> int:
-    """Open files and threads, less those that a library stops for a fork, as OpenBLAS does."""
+    """Counts this process's open files and threads.
+
+    It forks first, so as not to count threads that a library stops for a fork, as OpenBLAS does.
+    """
     os.waitpid(os.fork() or os._exit(0), 0)
     return len(os.listdir("/proc/self/fd")) + len(os.listdir("/proc/self/task"))
 
 
 def _fork_for(agent: int) -> bool:
-    """Makes an orphan for the agent to adopt, and returns True in it."""
+    """Forks twice, so that the agent adopts the new process. Returns True in that process."""
     if parent := os.fork():
         os.waitpid(parent, 0)
         return False

@@ -1,4 +1,4 @@
-"""What decides the bits of a user's compute. The ledger keeps it, to explain a mismatch."""
+"""The code, libraries and CPU that a program runs with. The ledger keeps them to explain drift."""
 
 import os
 import platform

@@ -14,8 +14,11 @@ from itertools import takewhile
 from samestep.system.own_code import is_own_file
 
 SHARED = "numpy", "torch"
-"""With samestep itself. Any other library might keep a file, a random name or its rank from the
-time of its import, so each worker imports its own, but for those that `ahead` checks."""
+"""The template loads only these and samestep.
+
+Any other library might keep an open file, a random name or a rank from the time of its import. So
+each worker imports those itself, except for the ones that `ahead` loads and checks.
+"""
 
 
 def opening_libraries(script: list[ast.stmt]) -> list[str]:
@@ -30,7 +33,8 @@ def opening_libraries(script: list[ast.stmt]) -> list[str]:
 def load_shared(libraries: list[str]) -> None:
     if shared := [name for name in libraries if name in SHARED]:
         for name in *shared, "numpy.random", "samestep.worker.job":
-            with suppress(Exception, SystemExit):  # The program will meet it too, and report it.
+            # The program's own import will fail too, and report it.
+            with suppress(Exception, SystemExit):
                 importlib.import_module(name)
 
 

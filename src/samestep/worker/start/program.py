@@ -27,14 +27,14 @@ class Program:
     def __init__(self, command: list[str], sources: Sources) -> None:
         """Prepares this process for the program, and runs none of it."""
         self.command, self.directory, script = tuple(command), os.getcwd(), command[0]
-        self.digests: dict[str, int] = {}  # Of each file that has been run so far.
+        self.digests: dict[str, int] = {}  # A digest of each own file that has been run so far.
         self._script, self._sources = script, sources
         self._path = os.path.abspath(script)
         self._loaded: set[tuple[str, str]] = set()
         name_script(script)
         try:
             self.statements = ast.parse(sources.read("__main__", self._path)).body
-        except (OSError, SyntaxError, ValueError):  # `run` will meet it again, and report it.
+        except (OSError, SyntaxError, ValueError):  # `run` will hit the same error, and report it.
             self.statements = []
         self._package = _set_search_path(Path(script).resolve().parent, self.statements)
 
@@ -64,7 +64,10 @@ class Program:
         return None
 
     def _take_over_imports(self) -> None:
-        """Changing the loader's class also reaches the modules that a program loads by path."""
+        """Makes imports of the program's own modules read from `Sources`.
+
+        It patches the loader's class, so that it also covers modules that are loaded by path.
+        """
         from_disk = SourceFileLoader.get_code
 
         def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
@@ -93,7 +96,10 @@ class Program:
 
 
 def _set_search_path(folder: Path, script: list[ast.stmt]) -> str:
-    """Returns the script's package, if a relative import shows that it must run as part of one."""
+    """Sets up `sys.path` for the script, and returns the package that it runs in, or "".
+
+    It runs in a package only if it has a relative import.
+    """
     levels = max((each.level for each in script if isinstance(each, ast.ImportFrom)), default=0)
     root = folder
     while root != root.parent and (
@@ -105,5 +111,6 @@ def _set_search_path(folder: Path, script: list[ast.stmt]) -> str:
         return ".".join(folder.relative_to(root).parts)
     sys.path.insert(0, str(folder))
     if root != folder:
-        sys.path.append(str(root))  # It may import its package by name. Last, this hides nothing.
+        # The script may import its own package by name. At the end of the path, this hides nothing.
+        sys.path.append(str(root))
     return ""
