@@ -13,17 +13,17 @@ from samestep.protocol.member.dealer import Dealer
 
 
 def play(dealer, slots, costs, began=0.0):
-    """One step. Returns each seat's slots, and how long the last took."""
+    """One step. Returns each worker's slots, and how long the last took."""
     dealer.deal(slots, {}, ())
-    done, ready, end = [[] for _ in costs], [(began, seat) for seat in range(len(costs))], began
+    done, ready, end = [[] for _ in costs], [(began, worker) for worker in range(len(costs))], began
     while ready:
-        now, seat = heapq.heappop(ready)
-        spans, last = dealer.claim(seat, now)
-        done[seat] += [slot for span in spans for slot in range(*span)]
-        now += tree.size(spans) * costs[seat]
+        now, worker = heapq.heappop(ready)
+        spans, last = dealer.claim(worker, now)
+        done[worker] += [slot for span in spans for slot in range(*span)]
+        now += tree.size(spans) * costs[worker]
         end = max(end, now)
         if not last:
-            heapq.heappush(ready, (now, seat))
+            heapq.heappush(ready, (now, worker))
     return done, end - began
 
 

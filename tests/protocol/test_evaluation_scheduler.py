@@ -17,7 +17,7 @@ from samestep.protocol.history import History
 from samestep.protocol.leader.evaluations import EvaluationScheduler
 from samestep.protocol.leader.stored_sums import MAX_RESULTS
 from samestep.protocol.member.evaluations import EvaluationRelay
-from samestep.protocol.member.local_workers import Worker
+from samestep.protocol.member.worker import Worker
 
 DEADLINE_S = 60.0
 
@@ -33,7 +33,7 @@ def value(number):
 
 
 class Cluster:
-    """Real farms and errands. `faults` scales the chance of each fault, and 0 means none."""
+    """A real scheduler and relays. `faults` scales the chance of each fault, and 0 means none."""
 
     def __init__(self, seed, machines, workers, faults=1.0):
         self.random, self.faults, self.time = Random(seed), faults, 0.0
@@ -45,7 +45,7 @@ class Cluster:
         self.launch()
         self.commit()
 
-    # The farm's port.
+    # The scheduler's port.
 
     def date(self):
         return self.time
@@ -98,15 +98,15 @@ class Cluster:
         self.agents, self.inbox = {}, []
         for place in range(self.machines):
             agent = next(self._ids)
-            seats = [Worker(at, place * self.workers + at) for at in range(self.workers)]
+            workers = [Worker(at, place * self.workers + at) for at in range(self.workers)]
             port = SimpleNamespace(
                 now=self.date,
                 network=SimpleNamespace(to_leader=lambda ask: self.wire.append((None, ask))),
                 workers=SimpleNamespace(
-                    send=lambda at, reply, seats=seats: self.inbox.append((seats[at], reply))
+                    send=lambda at, reply, workers=workers: self.inbox.append((workers[at], reply))
                 ),
             )
-            self.agents[agent] = EvaluationRelay(port, SimpleNamespace(seats=seats), agent), seats
+            self.agents[agent] = EvaluationRelay(port, SimpleNamespace(all=workers), agent), workers
         machines = tuple(Machine(agent, "", self.workers, "") for agent in self.agents)
         self.append(View(1, machines, 0, StateSource.CHECKPOINT, None, (), (), (), "", 0.0))
 
@@ -126,7 +126,9 @@ class Cluster:
         step, answers, calls = self.history.cursor, {}, {}
         self.all_are_stored = bool(tasks) or self.world_size <= MAX_RESULTS
         evaluations = {
-            seat.rank: (each, seat) for each, seats in self.agents.values() for seat in seats
+            worker.rank: (each, worker)
+            for each, workers in self.agents.values()
+            for worker in workers
         }
         for rank in evaluations if ranks is None else ranks:
             alone = None if tasks else rank
@@ -140,25 +142,25 @@ class Cluster:
             if self.queued and self.random.random() < 0.1:
                 self.append(self.queued.pop(0))
             if late and self.random.random() < 0.05:
-                agent, seat = evaluations[late.pop()]
-                agent.want(seat, Wanted(calls[seat.rank], tasks or 1))
+                agent, worker = evaluations[late.pop()]
+                agent.want(worker, Wanted(calls[worker.rank], tasks or 1))
             if tick % 20 == 0:
                 for agent, _ in self.agents.values():
                     agent.repeat()
             for _ in range(min(len(self.wire), 4)):
                 self.deliver()
             if self.inbox and self.random.random() < 0.5:
-                seat, reply = self.inbox.pop(0)
+                worker, reply = self.inbox.pop(0)
                 if isinstance(reply, Answer):
-                    assert answers.setdefault(seat.rank, reply.sums) == reply.sums
+                    assert answers.setdefault(worker.rank, reply.sums) == reply.sums
                 elif self.chance(0.05):
-                    seat.ask = None
-                    late.append(seat.rank)
+                    worker.set_ask(None)
+                    late.append(worker.rank)
                 else:
                     self.computed += 1
-                    sums = function(seat.rank, reply.task)
-                    wanted = Wanted(calls[seat.rank], tasks or 1, reply.task, sums)
-                    evaluations[seat.rank][0].want(seat, wanted)
+                    sums = function(worker.rank, reply.task)
+                    wanted = Wanted(calls[worker.rank], tasks or 1, reply.task, sums)
+                    evaluations[worker.rank][0].want(worker, wanted)
             if len(answers) == len(calls):
                 return answers
         pytest.fail("some ranks never got an answer")

@@ -10,8 +10,8 @@ from .world import require
 
 
 class Scribe(Coordinator):
-    def __init__(self, ledger, seat):
-        super().__init__(ledger, seat)
+    def __init__(self, ledger, host):
+        super().__init__(ledger, host)
         self.count = 0
         self.expected = None  # While leading: what it has appended and not yet learned.
         self.after(0, self._work)

@@ -31,8 +31,8 @@ class Faults:
     def end(self):
         self.budget = 0
         self.world.calm()
-        for seat in self.ledger.seats.values():
-            seat.sync_s = 0.001
+        for host in self.ledger.hosts.values():
+            host.sync_s = 0.001
         self.ledger.start()
 
     def addresses(self):
@@ -73,12 +73,12 @@ class Faults:
         self._partition(side, [each for each in self.addresses() if each not in side])
 
     def slow_disk(self, victim):
-        if seat := self.ledger.seats.get(victim):
+        if host := self.ledger.hosts.get(victim):
             self.world.note("slow disk", victim)
-            seat.sync_s = self.world.duration()
+            host.sync_s = self.world.duration()
 
     def challenge(self, victim):
-        if victim in self.ledger.seats:
+        if victim in self.ledger.hosts:
             self.world.note("challenge", victim)
             coordinator = self.world.processes[victim]
             coordinator.after(0, coordinator.node.challenge)

@@ -180,10 +180,16 @@ class JobFaults(Faults):
     def stray_agent(self, _victim):
         """A spare is restarted with other options, while the job's members live."""
         agents = self.job.agents()
-        spares = [each for each in agents if each.member.place is None and each.member._enlisted]
+        spares = [
+            each
+            for each in agents
+            if each.member.context.place is None and each.member.heartbeats.enlisted
+        ]
         for agent in spares[:1]:
             self.world.note("stray agent", agent.address)
-            agent.member._own_policy = replace(self.job.policy, machines=1, keep_checkpoints=99)
+            agent.member.heartbeats.own_policy = replace(
+                self.job.policy, machines=1, keep_checkpoints=99
+            )
 
     def rot(self, victim):
         if (home := self.job.homes.get(victim)) and home.files:

@@ -10,14 +10,14 @@ from .world import Process, require
 EMPTY = Write(0, Outline(), False)
 
 
-class Seat:
-    """What outlives a coordinator's process: its disk, and the mark in its machine's memory."""
+class Host:
+    """What outlives a coordinator's process: its disk, and the rollback guard in memory."""
 
     def __init__(self, address):
         self.address = address
         self.database_id, self.head, self.rows = 0, EMPTY, {}
         self.backups = []
-        self.mark = None
+        self.rollback_guard = None
         self.damaged = False
         self.sync_s = 0.001
 
@@ -48,8 +48,8 @@ class Seat:
         self.rows = dict(rows)
         self.damaged = True
 
-    def mark_vouches(self):
-        database_id, promised, position = self.mark or (None, 0, 0)
+    def guard_vouches(self):
+        database_id, promised, position = self.rollback_guard or (None, 0, 0)
         return (
             database_id == self.database_id
             and self.head.promised >= promised
@@ -60,19 +60,19 @@ class Seat:
 class Coordinator(Process):
     """The host and the disk of a node, as `Replica` is in production. Subclasses are the user."""
 
-    def __init__(self, ledger, seat):
-        super().__init__(ledger.world, seat.address)
-        self.ledger, self.seat = ledger, seat
+    def __init__(self, ledger, host):
+        super().__init__(ledger.world, host.address)
+        self.ledger, self.host = ledger, host
         self._unsynced, self._syncing = [], False
-        voter = seat.mark_vouches()
+        voter = host.guard_vouches()
         if voter:
-            seat.damaged = False
+            host.damaged = False
         else:
-            seat.mark = None
+            host.rollback_guard = None
         self.node = Node(
             me=self.address,
             coordinators=ledger.addresses,
-            found=Write(seat.head.promised, seat.head.outline, voter),
+            found=Write(host.head.promised, host.head.outline, voter),
             disk=self,
             host=self,
             listener=self,
@@ -87,7 +87,7 @@ class Coordinator(Process):
     def die(self):
         super().die()
         for write in self._unsynced[: self.world.random.randint(0, len(self._unsynced))]:
-            self.seat.apply(write)  # It reached the disk, but not the mark.
+            self.host.apply(write)  # It reached the disk, but not the rollback guard.
 
     def _tick(self):
         self.after(self._tick_s, self._tick)
@@ -102,7 +102,7 @@ class Coordinator(Process):
         self.after(0, callback)
 
     def read(self, term, start, stop):
-        return [self.seat.rows[term, index] for index in range(start, stop)]
+        return [self.host.rows[term, index] for index in range(start, stop)]
 
     def write(self, write):
         self._unsynced.append(write)
@@ -120,17 +120,17 @@ class Coordinator(Process):
     def _sync(self):
         if self._unsynced and not self._syncing:
             self._syncing = True
-            self.after(self.seat.sync_s * self.world.random.random(), self._synced)
+            self.after(self.host.sync_s * self.world.random.random(), self._synced)
 
     def _synced(self):
-        seat, count = self.seat, self.world.random.randint(1, len(self._unsynced))
+        host, count = self.host, self.world.random.randint(1, len(self._unsynced))
         for write in self._unsynced[:count]:
-            seat.apply(write)
+            host.apply(write)
             self.ledger.check_write(self, write)
         del self._unsynced[:count]
-        if seat.head.voter:
-            seat.mark = (seat.database_id, seat.head.promised, seat.head.outline.position)
-            seat.damaged = False
+        if host.head.voter:
+            host.rollback_guard = (host.database_id, host.head.promised, host.head.outline.position)
+            host.damaged = False
         self.ledger.check_disks()
         self._syncing = False
         self._sync()
@@ -143,7 +143,7 @@ class Ledger:
     def __init__(self, world, size, program):
         self.world = world
         self.addresses = [f"c{number}" for number in range(size)]
-        self.seats = {address: Seat(address) for address in self.addresses}
+        self.hosts = {address: Host(address) for address in self.addresses}
         self.reported = []
         self._program = program
         self._winners = {}
@@ -159,26 +159,26 @@ class Ledger:
         running = [each.address for each in self.running()]
         for address in addresses or self.addresses:
             if address not in running:
-                self._program(self, self.seats[address])
+                self._program(self, self.hosts[address])
 
     def crash(self, address, *, reboot=False, damage=False):
-        world, seat = self.world, self.seats[address]
+        world, host = self.world, self.hosts[address]
         if world.processes[address].alive:
             world.processes[address].die()
             world.note("coordinator crash", address)
         if reboot:
-            seat.mark = None
+            host.rollback_guard = None
             world.note("coordinator reboot", address)
         else:  # Its kernel closes its sockets.
             for peer in self.running():
                 if (address, peer.address) not in world.cuts:
                     peer.after(0.002, peer.node.peer_closed, address)
-        damaged = {each.address for each in self.seats.values() if each.damaged} | {address}
-        if damage and len(damaged) <= len(self.seats) // 2:
-            seat.damage(world.random)
-            world.note("disk rollback", address, seat.head)
+        damaged = {each.address for each in self.hosts.values() if each.damaged} | {address}
+        if damage and len(damaged) <= len(self.hosts) // 2:
+            host.damage(world.random)
+            world.note("disk rollback", address, host.head)
         elif world.random.random() < 0.5:
-            seat.back_up()
+            host.back_up()
 
     def check_write(self, coordinator, write):
         if write.voter and write.block is None and isinstance(coordinator.node.role, LogLeader):
@@ -202,12 +202,12 @@ class Ledger:
 
         This fails one or two faults sooner than an entry would be seen to be lost.
         """
-        sound = [seat for seat in self.seats.values() if not seat.damaged]
-        spare = len(self.seats) // 2
+        sound = [host for host in self.hosts.values() if not host.damaged]
+        spare = len(self.hosts) // 2
         term = max(self._winners, default=0)
-        forgetful = sum(seat.head.promised < term for seat in sound)
+        forgetful = sum(host.head.promised < term for host in sound)
         require(forgetful <= spare, f"term {term} was won, but a majority has not promised it")
         if self.reported:
             last = len(self.reported) - 1
-            lacking = sum(not seat.holds(last, self.reported[last]) for seat in sound)
+            lacking = sum(not host.holds(last, self.reported[last]) for host in sound)
             require(lacking <= spare, f"entry {last} was reported, but a majority lacks it")

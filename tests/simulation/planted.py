@@ -15,9 +15,10 @@ from samestep.protocol.leader.roster import Roster
 from samestep.protocol.leader.running import Running
 from samestep.protocol.leader.term import Term
 from samestep.protocol.member.attempt import Attempt
+from samestep.protocol.member.follower import Follower
 from samestep.protocol.member.local_workers import LocalWorkers
-from samestep.protocol.member.member import Member
 from samestep.protocol.member.packs import Packs
+from samestep.protocol.member.peer_router import PeerRouter
 from samestep.protocol.tally import Tally
 
 LEDGER_BUGS = {
@@ -46,13 +47,13 @@ LEDGER_BUGS = {
 
 JOB_BUGS = {
     "no fence on frames": (
-        Member.from_peer,
+        PeerRouter.receive,
         "(message.view, message.step)",
-        "(self.directive.view, self.step)",
+        "(context.directive.view, context.step)",
     ),
     "no fence on votes": (Tally.add, "(vote.view, vote.step) != (self.view, self.step)", "False"),
     "no fence on the leader's word": (
-        Member._hear,
+        Follower._hear,
         "<= (old.term, old.serial)",
         "== (old.term, old.serial)",
     ),
@@ -68,7 +69,7 @@ JOB_BUGS = {
         "history.slots",
     ),
     "an unchecked retry": (Attempt._completed, ".checksum != outcome.checksum", " is None"),
-    "a worker of another step is kept": (LocalWorkers.arrange, "and seat.step == view.start", ""),
+    "a worker of another step is kept": (LocalWorkers.arrange, "and worker.step == view.start", ""),
     "a pack's keys stay pending": (Attempt._completed, "difference_update(specs)", "discard(spec)"),
     "machines never compare their packs": (Packs.add, "ring.ahead[:1]", "()"),
     "an idle machine gets no listing": (Packs.add, "ring.idle", "()"),

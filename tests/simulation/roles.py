@@ -32,7 +32,7 @@ class Agent(Process):
         self.data = DataPath(self)
         self.member = Member(self, self.machine, job.policy)
         job.addresses_by_id[self.machine.id] = self.address
-        self.after(0, self.member.heartbeat)
+        self.after(0, self.member.heartbeats.send)
         self.after(_TICK_S * self.world.random.random(), self._tick)
 
     def die(self):
@@ -53,22 +53,23 @@ class Agent(Process):
             self.member.from_peer(message, payload)
 
     def from_worker(self, worker, message, *data):
-        if self.local_workers.get(worker.seat) is worker:
+        if self.local_workers.get(worker.local_rank) is worker:
             self.world.announce(worker.address, self.address, message)
-            self.member.from_worker(worker.seat, message, *data)
+            self.member.from_worker(worker.local_rank, message, *data)
 
     def exited(self, worker, how):
-        if self.local_workers.get(worker.seat) is worker:
-            self.local_workers.pop(worker.seat).die()
-            self.member.worker_exited(worker.seat, how, killed=how == "was killed")
+        if self.local_workers.get(worker.local_rank) is worker:
+            self.local_workers.pop(worker.local_rank).die()
+            self.member.worker_exited(worker.local_rank, how, killed=how == "was killed")
 
     def _tick(self):
         self.after(self.job.policy.heartbeat_s / 2, self._tick)
         self.member.tick()
 
     def _check_workers(self):
-        kept = {seat.step for seat in self.member.local_workers.seats if seat.can_donate}
-        require(kept <= {self.member.step}, f"{self.address} kept a worker of another step")
+        context = self.member.context
+        kept = {worker.step for worker in context.local_workers.all if worker.can_donate}
+        require(kept <= {context.step}, f"{self.address} kept a worker of another step")
 
     # MemberPort.
 
@@ -103,8 +104,8 @@ class Agent(Process):
         def lost():
             self.after(self.world.duration(1), self.member.unreachable, machine, "lost")
 
-        self.world.events["uneven counts"] += bool(self.member.directive.counts)
-        self.world.events["uneven shares"] += bool(self.member.directive.shares)
+        self.world.events["uneven counts"] += bool(self.member.context.directive.counts)
+        self.world.events["uneven shares"] += bool(self.member.context.directive.shares)
         payload = None if payload is None else payload.copy()
         self.world.send(
             self.address, machine.address, message, machine.id, payload, lost, lost=lost
@@ -115,17 +116,17 @@ class Agent(Process):
 
     # Workers.
 
-    def start(self, seat, rank, world_size):
-        self.local_workers[seat] = Worker(self, seat)
+    def start(self, local_rank, rank, world_size):
+        self.local_workers[local_rank] = Worker(self, local_rank)
 
-    def kill(self, seat, *, show_stack=False):
-        if seat in self.local_workers:
-            self.local_workers.pop(seat).die()
+    def kill(self, local_rank, *, show_stack=False):
+        if local_rank in self.local_workers:
+            self.local_workers.pop(local_rank).die()
         if show_stack:
-            self.world.note("eviction", self.address, seat)
+            self.world.note("eviction", self.address, local_rank)
 
-    def send(self, seat, message, data=None):
-        if worker := self.local_workers.get(seat):
+    def send(self, local_rank, message, data=None):
+        if worker := self.local_workers.get(local_rank):
             self.world.announce(self.address, worker.address, message)
             worker.after(0, worker.hear, message, data)
 
@@ -222,8 +223,8 @@ class Disk:
 
 
 class JobCoordinator(Coordinator):
-    def __init__(self, job, ledger, seat):
-        super().__init__(ledger, seat)
+    def __init__(self, job, ledger, host):
+        super().__init__(ledger, host)
         self.job, self.history, self.leader = job, History(), None
         self.after(_TICK_S, self._tick_leader)
 

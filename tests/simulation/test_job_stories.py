@@ -63,7 +63,7 @@ def test_the_wait_is_made_even_if_every_machine_that_saved_is_back_with_an_empty
 def test_that_wait_starts_anew_if_the_spare_is_lost_too():
     job = job_at_step_three(machines=1, spares=1)
     world = job.world
-    keeper, spare = sorted(job.agents(), key=lambda agent: agent.member.place is None)
+    keeper, spare = sorted(job.agents(), key=lambda agent: agent.member.context.place is None)
     keeper.die()
     assert world.run(5, lambda: waiting_for(job) == ["a machine that holds a checkpoint"])
     world.run(0.1)
@@ -80,7 +80,7 @@ def test_that_wait_starts_anew_if_the_spare_is_lost_too():
 def test_a_silent_machine_is_replaced_in_one_round_trip_from_its_time_out():
     job = job_at_step_three(machines=2, spares=1)
     world, leader = job.world, next(iter(job.ledger.running())).leader
-    victim = next(agent for agent in job.agents() if agent.member.place == 1)
+    victim = next(agent for agent in job.agents() if agent.member.context.place == 1)
     victim.pause(20)
     assert world.run(5, lambda: victim.machine.id not in leader.term.roster.heartbeats)
     leader.tick = lambda: None  # The survivor's answer must be enough.
@@ -114,7 +114,7 @@ def test_the_leader_knows_when_the_next_time_out_ends():
 
 def test_a_spare_that_slept_through_the_end_does_not_resume_the_job():
     job = job_at_step_three(machines=1, spares=1)
-    (spare,) = (agent for agent in job.agents() if agent.member.place is None)
+    (spare,) = (agent for agent in job.agents() if agent.member.context.place is None)
     spare.pause(20)
     assert job.world.run(19, job.ended)
     job.world.run(30)

@@ -38,7 +38,7 @@ def a_promise_is_forgotten():
     ledger.crash(b, damage=True)
     ledger.start(b)
     world.run(2)
-    assert ledger.seats[b].head.voter and ledger.seats[b].head.promised < 50
+    assert ledger.hosts[b].head.voter and ledger.hosts[b].head.promised < 50
     world.cut(both_ways(c, [b, d, e]), 9)
     world.processes[c].receive(a.address, prepares[0])
     world.run(0.01)
@@ -55,8 +55,8 @@ def test_a_forgotten_promise_wins_no_term():
 def test_a_slow_disk_causes_no_election():
     world, ledger, leader, _ = settled(3)
     ballot, before = leader.node.role.ballot, len(ledger.reported)
-    for seat in ledger.seats.values():
-        seat.sync_s = 3
+    for host in ledger.hosts.values():
+        host.sync_s = 3
     world.run(60)
     assert leader.node.role.ballot == ballot
     assert len(ledger.reported) > before
@@ -64,11 +64,11 @@ def test_a_slow_disk_causes_no_election():
 
 def test_an_election_finishes_on_slow_disks():
     world, ledger, leader, _ = settled(3)
-    for seat in ledger.seats.values():
-        seat.sync_s = 3
+    for host in ledger.hosts.values():
+        host.sync_s = 3
     ledger.crash(leader.address)
     assert world.run(20, lambda: world.events["lead"] == 2)
-    assert max(seat.head.promised for seat in ledger.seats.values()) == 2
+    assert max(host.head.promised for host in ledger.hosts.values()) == 2
 
 
 def test_a_pause_of_the_whole_machine_causes_no_election():
@@ -96,7 +96,7 @@ def test_a_leader_that_is_cut_off_either_way_is_replaced(direction):
 
 def test_a_leader_with_a_hung_disk_gives_way():
     world, ledger, leader, _ = settled(3)
-    leader.seat.sync_s = 1e6
+    leader.host.sync_s = 1e6
     world.run(15)
     assert "synced nothing" in leader.node.waiting_for
     assert ledger.leaders() not in ([], [leader])

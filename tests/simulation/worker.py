@@ -31,9 +31,9 @@ from .world import Process, require
 
 
 class Worker(Process):
-    def __init__(self, agent, seat):
-        super().__init__(agent.world, f"{agent.address}/{seat}")
-        self.agent, self.seat, self.job = agent, seat, agent.job
+    def __init__(self, agent, local_rank):
+        super().__init__(agent.world, f"{agent.address}/{local_rank}")
+        self.agent, self.local_rank, self.job = agent, local_rank, agent.job
         self.state = program.initial_state(self.job.unseeded * self.world.random.getrandbits(8))
         self.step = self.go = self._body = None
         self.noise = 0  # Set by a fault, to make it compute other bits.
@@ -82,7 +82,7 @@ class Worker(Process):
                         self.noise = 1
                     if data is not None:
                         self.state = data.view(np.float32).copy()
-                case Donate() if self.left and self.seat:
+                case Donate() if self.left and self.local_rank:
                     pass  # Only the first worker keeps its state after the loop.
                 case Donate():
                     require(message.step == self.step, f"{self.address} lacks the state asked for")
@@ -136,7 +136,7 @@ class Worker(Process):
             self.crash("exited with code 1")
         elif fresh and self.step == habits.breaks_at:
             self.left = True
-            self._say(Leaving(can_donate=not self.seat))
+            self._say(Leaving(can_donate=not self.local_rank))
             self._work(self.world.duration(0.3), self._say, Left())
         else:
             self._say(Began())

@@ -61,7 +61,7 @@ def serve(
             loop,
             data,
             TcpNetwork(loop, coordinators, secret, listen, policy, data.stripes),
-            WorkerProcesses(loop, command, seats=workers, threads=threads),
+            WorkerProcesses(loop, command, count=workers, threads=threads),
             BackgroundDisk(loop, folder, checkpoint_dir),
         )
         host = agent.network.address.rpartition(":")[0]
@@ -102,7 +102,7 @@ class Agent:
         try:
             while not self._exit_order.done():
                 await asyncio.wait(
-                    [self._exit_order], timeout=min(member.policy.heartbeat_s / 2, 0.1)
+                    [self._exit_order], timeout=min(member.context.policy.heartbeat_s / 2, 0.1)
                 )
                 self.now()
                 member.tick()

@@ -35,7 +35,7 @@ class TcpNetwork:
         self._stripes = stripes
         self._loop, self._coordinators, self._secret = loop, coordinators, secret
         self._timeout_s = policy.machine_timeout_s
-        self._lines: list[RedialingLink] = []
+        self._coordinator_links: list[RedialingLink] = []
         self._leader = 0
         self._unanswered = 0
         self._links: dict[tuple[int, bool], Link] = {}  # By agent id, and whether for the state.
@@ -60,14 +60,14 @@ class TcpNetwork:
     ) -> None:
         """`complete` adds to each beat what only the real process knows."""
         self._member, self._me, self._complete = member, me, complete
-        self._lines = [
+        self._coordinator_links = [
             RedialingLink(
                 self._loop,
                 address,
                 self._secret,
                 FromLeader,
                 partial(self._from_leader, index),
-                hello=lambda: complete(member.report()),
+                hello=lambda: complete(member.heartbeats.build()),
                 timeout_s=self._timeout_s,
             )
             for index, address in enumerate(self._coordinators)
@@ -75,20 +75,21 @@ class TcpNetwork:
 
     def close(self) -> None:
         self._loop.remove_reader(self._server.fileno())
-        for line in self._lines:
-            line.close()
+        for redialing in self._coordinator_links:
+            redialing.close()
         for link in (*self._peers, *self._greeted):
             link.close()
 
     def to_leader(self, message: ToLeader) -> None:
         if not isinstance(message, Heartbeat):
-            self._lines[self._leader].send(message)
+            self._coordinator_links[self._leader].send(message)
             return
         self._unanswered += 1
         lost = self._unanswered > _MISSED_REPLIES
-        for line in self._lines if lost else [self._lines[self._leader]]:
-            if line.connected:
-                line.send(self._complete(message))
+        links = self._coordinator_links
+        for link in links if lost else [links[self._leader]]:
+            if link.connected:
+                link.send(self._complete(message))
 
     def to_peer(
         self, machine: Machine, message: OfAttempt | Directive, payload: Bytes | None = None
@@ -111,7 +112,10 @@ class TcpNetwork:
 
     def _from_leader(self, index: int, message: FromLeader) -> None:
         directive = message.directive if isinstance(message, HeartbeatReply) else message
-        if isinstance(directive, Directive) and directive.term >= self._member.directive.term:
+        if (
+            isinstance(directive, Directive)
+            and directive.term >= self._member.context.directive.term
+        ):
             self._leader, self._unanswered = index, 0
         self._member.from_leader(message)
 

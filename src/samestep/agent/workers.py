@@ -28,7 +28,7 @@ _GRACE_S = 5.0  # For workers to run their `finally` blocks when the job ends ea
 
 class _Worker:
     def __init__(self, process: WorkerProcess, link: Link) -> None:
-        self.process, self.link, self.post = process, link, ArrayLender(private=False)
+        self.process, self.link, self.lender = process, link, ArrayLender(private=False)
 
 
 class WorkerProcesses:
@@ -37,10 +37,10 @@ class WorkerProcesses:
         loop: asyncio.AbstractEventLoop,
         command: list[str],
         *,
-        seats: int,
+        count: int,
         threads: int,
     ) -> None:
-        self._loop, self._seats, self._threads = loop, seats, threads
+        self._loop, self._count, self._threads = loop, count, threads
         self._new_template = partial(
             Template, loop, command, threads=threads, source_log=inherited_log()
         )
@@ -56,39 +56,39 @@ class WorkerProcesses:
 
     @property
     def pids(self) -> tuple[int, ...]:
-        processes = (self._workers[seat].process for seat in sorted(self._workers))
+        processes = (self._workers[local_rank].process for local_rank in sorted(self._workers))
         return tuple(0 if process.exited.done() else process.pid for process in processes)
 
-    def start(self, seat: int, rank: int, world_size: int) -> None:
+    def start(self, local_rank: int, rank: int, world_size: int) -> None:
         process = self._fork()
         link = Link(
             self._loop,
             process.socket,
             Envelope[FromWorker],
-            partial(self._receive, seat),
+            partial(self._receive, local_rank),
             lambda link, reason: None,  # Its exit will tell more.
         )
-        self._workers[seat] = _Worker(process, link)
-        process.label = lambda: f"rank {self._rank(seat, process, rank)}"
-        process.on_exit = partial(self._exited, seat)
-        places = {"RANK": rank, "LOCAL_RANK": seat, "WORLD_SIZE": world_size}
+        self._workers[local_rank] = _Worker(process, link)
+        process.label = lambda: f"rank {self._rank(local_rank, process, rank)}"
+        process.on_exit = partial(self._exited, local_rank)
+        places = {"RANK": rank, "LOCAL_RANK": local_rank, "WORLD_SIZE": world_size}
         process.begin(
             {name: str(value) for name, value in places.items()},
-            lambda pid: confine(pid, seat, self._seats, threads=self._threads),
+            lambda pid: confine(pid, local_rank, self._count, threads=self._threads),
         )
 
-    def kill(self, seat: int, *, show_stack: bool = False) -> None:
-        worker = self._workers.pop(seat)
+    def kill(self, local_rank: int, *, show_stack: bool = False) -> None:
+        worker = self._workers.pop(local_rank)
         worker.process.kill(show_stack=show_stack)
         worker.link.close()
-        worker.post.close()
+        worker.lender.close()
         if show_stack and not worker.process.pid and worker.process.template is self._template:
             self._replace_template()  # It is late too, and would hold up the next worker.
 
-    def send(self, seat: int, message: ToWorker, data: Bytes | None = None) -> None:
-        worker = self._workers[seat]
+    def send(self, local_rank: int, message: ToWorker, data: Bytes | None = None) -> None:
+        worker = self._workers[local_rank]
         if not worker.link.closed:
-            envelope, region = worker.post.wrap(message, data)
+            envelope, region = worker.lender.wrap(message, data)
             worker.link.send(envelope, file=region)
 
     def tend(self) -> None:
@@ -100,8 +100,8 @@ class WorkerProcesses:
     async def close(self, exit_order: ExitOrder) -> None:
         self._closing = True
         running = [worker.process for worker in self._workers.values()]
-        for seat in self._workers:
-            self.send(seat, exit_order)
+        for local_rank in self._workers:
+            self.send(local_rank, exit_order)
         if running and exit_order.code is not Exit.INTERRUPTED:
             await asyncio.wait([process.exited for process in running], timeout=_GRACE_S)
         for child in self._children:
@@ -133,12 +133,16 @@ class WorkerProcesses:
                     return
                 os.waitpid(ended.si_pid, 0)
 
-    def _receive(self, seat: int, link: Link, envelope: Envelope[FromWorker], _: object) -> None:
+    def _receive(
+        self, local_rank: int, link: Link, envelope: Envelope[FromWorker], _: object
+    ) -> None:
         if isinstance(words := envelope.message, Crashing) and words.traceback:
-            self._log_crash(self._workers[seat].process.label(), words)
+            self._log_crash(self._workers[local_rank].process.label(), words)
         if not self._closing:
-            data = self._workers[seat].post.unwrap(envelope, link.descriptors)
-            self._member.from_worker(seat, envelope.message, NOTHING if data is None else data)
+            data = self._workers[local_rank].lender.unwrap(envelope, link.descriptors)
+            self._member.from_worker(
+                local_rank, envelope.message, NOTHING if data is None else data
+            )
 
     def _log_crash(self, who: str, words: Crashing) -> None:
         """Every rank and every retry tends to crash alike, and one traceback says it all."""
@@ -151,18 +155,20 @@ class WorkerProcesses:
             headline = next((line for line in lines if not line.startswith(" ")), "")
             log.error("%s crashed in the same place: %s", who, headline)
 
-    def _exited(self, seat: int, code: int) -> None:
-        worker = self._workers[seat]
+    def _exited(self, local_rank: int, code: int) -> None:
+        worker = self._workers[local_rank]
         worker.link.drain()  # For its last words.
-        if self._closing or self._workers.get(seat) is not worker:
+        if self._closing or self._workers.get(local_rank) is not worker:
             return
         how = f"was killed ({signal.strsignal(-code)})" if code < 0 else f"exited with code {code}"
         if code < 0:
             log.warning("%s %s", worker.process.label(), how)
-        self._member.worker_exited(seat, how if code else None, killed=code == -signal.SIGKILL)
+        self._member.worker_exited(
+            local_rank, how if code else None, killed=code == -signal.SIGKILL
+        )
 
-    def _rank(self, seat: int, process: Process, first_rank: int) -> int:
+    def _rank(self, local_rank: int, process: Process, first_rank: int) -> int:
         """A worker's rank changes when the job shrinks."""
-        worker, seats = self._workers.get(seat), self._member.local_workers.seats
-        current = worker is not None and worker.process is process and seat < len(seats)
-        return seats[seat].rank if current else first_rank
+        worker, known = self._workers.get(local_rank), self._member.context.local_workers.all
+        current = worker is not None and worker.process is process and local_rank < len(known)
+        return known[local_rank].rank if current else first_rank

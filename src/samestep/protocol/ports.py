@@ -88,14 +88,14 @@ class DataPath(Protocol):
 
 
 class Workers(Protocol):
-    """A seat is a worker's number on its machine."""
+    """The machine's worker processes, each known by its local rank."""
 
-    def start(self, seat: int, rank: int, world_size: int) -> None: ...
+    def start(self, local_rank: int, rank: int, world_size: int) -> None: ...
 
-    def kill(self, seat: int, *, show_stack: bool = False) -> None:
+    def kill(self, local_rank: int, *, show_stack: bool = False) -> None:
         """Nothing more is heard from that process, not even its exit."""
 
-    def send(self, seat: int, message: ToWorker, data: Bytes | None = None) -> None: ...
+    def send(self, local_rank: int, message: ToWorker, data: Bytes | None = None) -> None: ...
 
 
 class Disk(Protocol):

@@ -18,9 +18,10 @@ from samestep.core.reduce.spec import Name, Spec, label, spell
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import vote_team
 from samestep.protocol.member.exchange import Exchange
-from samestep.protocol.member.local_workers import LocalWorkers, Worker
+from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.packs import Packs
 from samestep.protocol.member.plans import Plans
+from samestep.protocol.member.worker import Worker
 from samestep.protocol.ports import MemberPort
 from samestep.protocol.tally import Tally
 
@@ -49,12 +50,8 @@ class Attempt:
         self.vote: Vote | None = None
         self.exchange = Exchange(port, plans, step, self._reduced)
         self.packs = Packs(port.network, layout, step, self.exchange, self._pack_reduced)
-        self._port, self._local_workers, self._earlier, self._fail = (
-            port,
-            local_workers,
-            earlier,
-            fail,
-        )
+        self._port, self._local_workers = port, local_workers
+        self._earlier, self._fail = earlier, fail
         self._complete: set[Name] = set()
         self._outcomes: dict[Spec, ResultDigest] = {}
         self._undelivered: list[list[_Result]] = [[] for _ in layout.ranks]
@@ -70,23 +67,25 @@ class Attempt:
         if reduces:
             specs = (old.spec for old in self._earlier.values())
             self._pending.update(spec for spec in specs if spec.reaches(self.layout.own_slots))
-        runs = [seat.run for seat in self._local_workers.seats if seat.run is not None]
+        runs = [worker.run for worker in self._local_workers.all if worker.run is not None]
         kept = [each for run in runs for each in run.contributions]
         self._pending.update(*(_specs(contribution) for contribution, _ in kept))
         for contribution, data in kept:
             self._contribute(contribution, data)
         self.try_vote()
 
-    def began(self, seat: Worker) -> None:
-        self._recomputed.append(seat)
+    def began(self, worker: Worker) -> None:
+        self._recomputed.append(worker)
 
-    def from_body(self, seat: Worker, message: Contribution | Waiting | Done, data: Bytes) -> None:
-        """The seat's run has noted the message already."""
+    def from_body(
+        self, worker: Worker, message: Contribution | Waiting | Done, data: Bytes
+    ) -> None:
+        """The worker's run has noted the message already."""
         match message:
             case Contribution():
                 self._contribute(message, data)
             case Waiting():
-                self._deliver_if_awaited(seat)
+                self._deliver_if_awaited(worker)
             case Done():
                 self.try_vote()
 
@@ -98,28 +97,29 @@ class Attempt:
         else:
             self.exchange.contribute(contribution.spec, contribution.span, data)
 
-    def _deliver_if_awaited(self, seat: Worker) -> None:
-        run = seat.run
+    def _deliver_if_awaited(self, worker: Worker) -> None:
+        run = worker.run
         if run is not None and run.waiting is not None:
             if run.waiting in self._complete:
-                self.deliver(seat)
-            if run.waiting in run.delivered:
-                run.waiting = None
+                self.deliver(worker)
+            run.end_wait_if_delivered()
 
-    def deliver(self, seat: Worker) -> None:
+    def deliver(self, worker: Worker) -> None:
         """Results wait until a worker needs one, so that it is woken no more than it must be."""
-        assert seat.run is not None
-        ready, self._undelivered[seat.index] = self._undelivered[seat.index], []
-        fresh = [result for result in ready if not result.names <= seat.run.delivered]
+        assert worker.run is not None
+        ready, self._undelivered[worker.local_rank] = self._undelivered[worker.local_rank], []
+        fresh = [result for result in ready if not result.names <= worker.run.delivered]
         for result in fresh:
-            seat.run.delivered |= result.names
+            worker.run.note_delivery(result.names)
             message = Result(result.spec, result is not fresh[-1], result.listing)
-            self._port.workers.send(seat.index, message, result.data)
+            self._port.workers.send(worker.local_rank, message, result.data)
 
     def try_vote(self) -> None:
         if self.vote is not None or self._pending:
             return
-        dones = [seat.run.done for seat in self._local_workers.seats if seat.run and seat.run.done]
+        dones = [
+            worker.run.done for worker in self._local_workers.all if worker.run and worker.run.done
+        ]
         if len(dones) < len(self.layout.ranks):
             return
         own = Tally(self._tally.view, self.step)
@@ -139,10 +139,9 @@ class Attempt:
             self.collect(self.vote)
         else:
             self._port.network.to_peer(self.layout.view.machines[self._team[0]], self.vote)
-        for (
-            seat
-        ) in self._local_workers.seats:  # They can unpack the results while the ledger syncs.
-            self.deliver(seat)
+        # The workers can unpack their results while the ledger is syncing the commit.
+        for worker in self._local_workers.all:
+            self.deliver(worker)
 
     def collect(self, vote: Vote) -> None:
         """Merges a vote of this machine's team, and tells the leader when it has them all."""
@@ -157,9 +156,11 @@ class Attempt:
     def stall(self) -> Stall:
         contributed: dict[Spec, dict[int, bool]] = {}
         awaited: dict[Name, set[int]] = {spec.name: set() for spec in self._pending}
-        seats = self._local_workers.seats
-        held = {seat.rank: self._local_workers.slots_of(seat) for seat in seats}
-        for rank, run in ((seat.rank, seat.run) for seat in seats if seat.run is not None):
+        workers = self._local_workers.all
+        held = {worker.rank: self._local_workers.slots_of(worker) for worker in workers}
+        for rank, run in (
+            (worker.rank, worker.run) for worker in workers if worker.run is not None
+        ):
             slots = held[rank]
             sent: Counter[Spec] = Counter()
             for contribution, _ in run.contributions:
@@ -171,9 +172,9 @@ class Attempt:
         return Stall(
             tuple(contributed.items()),
             tuple((name, tuple(ranks)) for name, ranks in awaited.items()),
-            returned=tuple(seat.rank for seat in seats if seat.run and seat.run.done),
-            exited=tuple(seat.rank for seat in seats if seat.exited or seat.left),
-            awaiting_state=any(seat.run is None and not seat.exited for seat in seats),
+            returned=tuple(worker.rank for worker in workers if worker.run and worker.run.done),
+            exited=tuple(worker.rank for worker in workers if worker.exited or worker.left),
+            awaiting_state=any(worker.run is None and not worker.exited for worker in workers),
             held=held,
         )
 
@@ -201,14 +202,14 @@ class Attempt:
         self._completed_at = self._port.now()
         self._complete |= result.names
         self._pending.difference_update(specs)
-        for seat, slots in zip(self._local_workers.seats, self.layout.slots_by_seat, strict=True):
+        for worker, slots in zip(self._local_workers.all, self.layout.slots_by_seat, strict=True):
             if spec.reaches(slots):
-                self._undelivered[seat.index].append(result)
-                self._deliver_if_awaited(seat)
+                self._undelivered[worker.local_rank].append(result)
+                self._deliver_if_awaited(worker)
         self.try_vote()
 
     def _not_reproducible(self, name: Name) -> MustHalt:
-        spans = (span for seat in self._recomputed if seat.run for span in seat.run.slots)
+        spans = (span for worker in self._recomputed if worker.run for span in worker.run.slots)
         slots = [slot for span in spans for slot in range(*span)]
         where = f" Slots computed again on this machine: {spell(slots)}." if slots else ""
         return MustHalt(

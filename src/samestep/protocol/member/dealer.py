@@ -20,77 +20,79 @@ _SLOW = 1.5  # A worker whose slots take this many times the usual may be told t
 
 
 class Dealer:
-    def __init__(self, seats: int) -> None:
-        self._costs: dict[int, float] = {}  # Seconds for a slot, by seat.
-        self._shares: list[deque[int]] = [deque() for _ in range(seats)]
-        self._open: set[int] = set()  # Seats that will ask again.
-        self._unserved: set[int] = set()  # Seats that are owed a first slot.
-        self._latest: dict[int, tuple[float, int]] = {}  # When a seat got slots, and how many.
+    def __init__(self, workers: int) -> None:
+        self._costs: dict[int, float] = {}  # Seconds for a slot, by worker.
+        self._shares: list[deque[int]] = [deque() for _ in range(workers)]
+        self._open: set[int] = set()  # Workers that will ask again.
+        self._unserved: set[int] = set()  # Workers that are owed a first slot.
+        self._latest: dict[int, tuple[float, int]] = {}  # When a worker got slots, and how many.
 
     def deal(self, slots: Spans, taken: Mapping[int, Spans], closed: Collection[int]) -> None:
-        """Shares out the slots that no seat has `taken`. The `closed` seats will take no more."""
+        """Shares out the slots that are not `taken`. The `closed` workers will take no more."""
         gone = {slot for spans in taken.values() for span in spans for slot in range(*span)}
         free = [slot for span in slots for slot in range(*span) if slot not in gone]
-        seats = range(len(self._shares))
-        self._open = set(seats).difference(closed)
+        workers = range(len(self._shares))
+        self._open = set(workers).difference(closed)
         self._unserved, self._latest = self._open - taken.keys(), {}
-        self._shares = [deque() for _ in seats]
-        order = sorted(self._open, key=lambda seat: (seat in taken, seat))
-        for turn, seat in enumerate(order):
-            self._shares[seat].extend(free[at] for at in tree.cut(len(free), len(order), turn))
+        self._shares = [deque() for _ in workers]
+        order = sorted(self._open, key=lambda worker: (worker in taken, worker))
+        for turn, worker in enumerate(order):
+            self._shares[worker].extend(free[at] for at in tree.cut(len(free), len(order), turn))
 
-    def share(self, seat: int) -> Spans:
+    def share(self, worker: int) -> Spans:
         """What is left of it."""
-        return runs(self._shares[seat])
+        return runs(self._shares[worker])
 
-    def likely(self, seat: int) -> Span:
-        return max(self.share(seat), key=lambda span: span[1] - span[0], default=(0, 0))
+    def likely(self, worker: int) -> Span:
+        return max(self.share(worker), key=lambda span: span[1] - span[0], default=(0, 0))
 
-    def claim(self, seat: int, now: float, *, settle: bool = False) -> tuple[Spans, bool]:
-        """The seat's next slots, and whether they are its last."""
+    def claim(self, worker: int, now: float, *, settle: bool = False) -> tuple[Spans, bool]:
+        """The worker's next slots, and whether they are its last."""
         if not settle:
-            self._note_speed(seat, now)
-        first = seat in self._unserved
-        self._unserved.discard(seat)
+            self._note_speed(worker, now)
+        first = worker in self._unserved
+        self._unserved.discard(worker)
         if settle:
-            sources = [at for at in range(len(self._shares)) if at == seat or at not in self._open]
+            sources = [
+                at for at in range(len(self._shares)) if at == worker or at not in self._open
+            ]
             slots = [slot for at in sources for slot in self._take_all(at)]
-        elif not first and self._would_end_last(seat):
+        elif not first and self._would_end_last(worker):
             slots = []
         else:
-            slots = self._take_block(seat)
+            slots = self._take_block(worker)
         last = settle or not slots or not any(map(self._spare, range(len(self._shares))))
         if last:
-            self._open.discard(seat)
-        self._latest[seat] = now, len(slots)
+            self._open.discard(worker)
+        self._latest[worker] = now, len(slots)
         return runs(slots), last
 
-    def _note_speed(self, seat: int, now: float) -> None:
-        since, count = self._latest.get(seat, (now, 0))
+    def _note_speed(self, worker: int, now: float) -> None:
+        since, count = self._latest.get(worker, (now, 0))
         if count:
             cost = max(now - since, 1e-6) / count
-            self._costs[seat] = _MEMORY * self._costs.get(seat, cost) + (1 - _MEMORY) * cost
+            self._costs[worker] = _MEMORY * self._costs.get(worker, cost) + (1 - _MEMORY) * cost
 
-    def _cost(self, seat: int) -> float:
-        return self._costs.get(seat) or min(self._costs.values(), default=1.0)
+    def _cost(self, worker: int) -> float:
+        return self._costs.get(worker) or min(self._costs.values(), default=1.0)
 
-    def _spare(self, seat: int) -> int:
-        """How many of a seat's slots another may take."""
-        return max(len(self._shares[seat]) - (seat in self._unserved), 0)
+    def _spare(self, worker: int) -> int:
+        """How many of a worker's slots another may take."""
+        return max(len(self._shares[worker]) - (worker in self._unserved), 0)
 
-    def _would_end_last(self, seat: int) -> bool:
-        """Whether the others would be through with every slot before this seat was with one."""
-        rates = [1 / self._cost(other) for other in self._open - {seat}]
+    def _would_end_last(self, worker: int) -> bool:
+        """Whether the others would be through with every slot before this worker was with one."""
+        rates = [1 / self._cost(other) for other in self._open - {worker}]
         if not rates:
             return False
         left, usual_s = sum(map(len, self._shares)), len(rates) / sum(rates)
-        return self._cost(seat) > max(_SLOW * usual_s, left / sum(rates) + usual_s)
+        return self._cost(worker) > max(_SLOW * usual_s, left / sum(rates) + usual_s)
 
-    def _take_block(self, seat: int) -> list[int]:
+    def _take_block(self, worker: int) -> list[int]:
         """A whole subtree, from its own share or else from the one that would take longest."""
-        rate = sum(1 / self._cost(each) for each in self._open | {seat})
-        most = max(int(sum(map(len, self._shares)) / self._cost(seat) / rate * _BLOCK), 1)
-        if own := self._shares[seat]:
+        rate = sum(1 / self._cost(each) for each in self._open | {worker})
+        most = max(int(sum(map(len, self._shares)) / self._cost(worker) / rate * _BLOCK), 1)
+        if own := self._shares[worker]:
             size = 1
             while 2 * size <= min(most, len(own)) and _is_subtree(
                 own[0], own[2 * size - 1], 2 * size
@@ -104,8 +106,8 @@ class Dealer:
             size *= 2
         return [share.pop() for _ in range(size)]
 
-    def _take_all(self, seat: int) -> deque[int]:
-        taken, self._shares[seat] = self._shares[seat], deque()
+    def _take_all(self, worker: int) -> deque[int]:
+        taken, self._shares[worker] = self._shares[worker], deque()
         return taken
 
 

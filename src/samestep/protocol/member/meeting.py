@@ -7,7 +7,8 @@ are never let go, and `LocalWorkers.replace` replaces them all.
 
 from samestep.core.messages.meeting import Meet, Met
 from samestep.core.reduce.combine import Bytes
-from samestep.protocol.member.local_workers import LocalWorkers, Worker
+from samestep.protocol.member.local_workers import LocalWorkers
+from samestep.protocol.member.worker import Worker
 from samestep.protocol.ports import MemberPort
 
 
@@ -16,24 +17,26 @@ class Meetings:
         self._port, self._local_workers = port, local_workers
         self._brought: tuple[Worker, Bytes] | None = None
 
-    def arrive(self, seat: Worker, meet: Meet, memory: Bytes) -> None:
-        seat.meeting = meet
+    def arrive(self, worker: Worker, meet: Meet, memory: Bytes) -> None:
+        worker.begin_meeting(meet)
         if memory.size:
-            self._brought = seat, memory
+            self._brought = worker, memory
         self.review()
 
     def review(self) -> None:
         """Call whenever a worker may have gone, since the others may be waiting only for it."""
-        seats = self._local_workers.seats
-        expected = [seat for seat in seats if seat.writing or (seat.in_pass and not seat.exited)]
-        meets = [seat.meeting for seat in expected if seat.meeting is not None]
+        workers = self._local_workers.all
+        expected = [
+            worker for worker in workers if worker.writing or (worker.in_pass and not worker.exited)
+        ]
+        meets = [worker.meeting for worker in expected if worker.meeting is not None]
         if len(meets) < len(expected):
             return
         (bringer, memory), self._brought = self._brought or (None, None), None
-        if not any(seat is bringer for seat in expected):
+        if not any(worker is bringer for worker in expected):
             memory = None
         notes, writing = tuple(meet.note for meet in meets), all(meet.writing for meet in meets)
-        for index, seat in enumerate(expected):
-            seat.meeting, seat.writing = None, writing
+        for index, worker in enumerate(expected):
+            worker.end_meeting(writing=writing)
             met = Met(notes, index, writing)
-            self._port.workers.send(seat.index, met, None if seat is bringer else memory)
+            self._port.workers.send(worker.local_rank, met, None if worker is bringer else memory)

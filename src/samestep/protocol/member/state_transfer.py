@@ -1,7 +1,7 @@
 """Getting the state of the current step onto this machine, for whoever needs it.
 
 There is one path. The state comes from a live worker, a checkpoint file or other machines, as the
-view says, and goes to new workers, to other machines and to disk. A healer serves one attempt.
+view says, and goes to new workers, to other machines and to disk. Each attempt has its own.
 """
 
 from collections.abc import Callable
@@ -15,7 +15,8 @@ from samestep.core.reduce.arithmetic import checksum
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.tree import cut
 from samestep.protocol.halt import MustHalt
-from samestep.protocol.member.local_workers import LocalWorkers, Worker
+from samestep.protocol.member.local_workers import LocalWorkers
+from samestep.protocol.member.worker import Worker
 from samestep.protocol.ports import MemberPort
 
 PIECE_BYTES = 1 << 20
@@ -47,13 +48,8 @@ class StateTransfer:
     ) -> None:
         self.loading = False
         self._reading_since: float | None = None
-        self._port, self._local_workers, self._me, self._view, self._step = (
-            port,
-            local_workers,
-            me,
-            view,
-            step,
-        )
+        self._port, self._local_workers = port, local_workers
+        self._me, self._view, self._step = me, view, step
         self._changed = changed
         self._state: Bytes | None = None
         self._digest = 0
@@ -78,16 +74,18 @@ class StateTransfer:
     def advance(self, *, admit: bool) -> None:
         """`admit` if the workers that have joined may run. Raises `MustHalt`."""
         newcomers = [
-            seat for seat in self._local_workers.seats if seat.step is None and not seat.exited
+            worker
+            for worker in self._local_workers.all
+            if worker.step is None and not worker.exited
         ]
         if self._state is None:
             if (newcomers or self._takers) and not self._asked:
                 self._asked = self._ask(admit)
             return
         self._check(self._digest)
-        for seat in newcomers:
-            if admit and seat.start is not None and seat.step is None:
-                self._admit(seat, self._state)
+        for worker in newcomers:
+            if admit and worker.start is not None and worker.step is None:
+                self._admit(worker, self._state)
 
     def ask_again(self) -> None:
         """The worker that was asked for the state can no longer give it."""
@@ -164,18 +162,18 @@ class StateTransfer:
 
     def _ask(self, admit: bool) -> bool:
         """Returns whether the state is on its way."""
-        view, seats = self._view, self._local_workers.seats
+        view, workers = self._view, self._local_workers.all
         at_start = self._step == view.start
         if at_start and view.source is StateSource.FRESH and self._me in view.donors:
-            if not admit or seats[0].start is None:
+            if not admit or workers[0].start is None:
                 return False
-            self._admit(seats[0], None)
-        holders = [seat for seat in seats if seat.can_donate and seat.step == self._step]
+            self._admit(workers[0], None)
+        holders = [worker for worker in workers if worker.can_donate and worker.step == self._step]
         if holders:
-            holders = [seat for seat in holders if seat.proven] or holders
-            donor = next((seat for seat in holders if seat.blocked), holders[-1])
-            donor.donating = True
-            self._port.workers.send(donor.index, Donate(self._step))
+            holders = [worker for worker in holders if worker.proven] or holders
+            donor = next((worker for worker in holders if worker.blocked), holders[-1])
+            donor.set_donating(True)
+            self._port.workers.send(donor.local_rank, Donate(self._step))
         elif at_start and self._me.id in view.needy:
             machines = suppliers(view, self._me.id)
             for share, machine in enumerate(machines):
@@ -205,9 +203,7 @@ class StateTransfer:
                 "back a machine or folder that holds a checkpoint.",
             )
 
-    def _admit(self, seat: Worker, state: Bytes | None) -> None:
-        seat.step = self._step
-        if not self._step:  # It has missed nothing.
-            seat.proofs_due = 0
-        order = Admit(self._step, seat.rank, self._view.world_size)
-        self._port.workers.send(seat.index, order, state)
+    def _admit(self, worker: Worker, state: Bytes | None) -> None:
+        worker.admit(self._step)
+        order = Admit(self._step, worker.rank, self._view.world_size)
+        self._port.workers.send(worker.local_rank, order, state)

@@ -1,0 +1,108 @@
+"""Turns the leader's directive into an order for each of a machine's workers.
+
+A worker whose assignment has not changed gets no new order. So when an attempt is aborted and the
+step is tried again, only the workers that were replaced or given other slots run the body again.
+"""
+
+from msgspec.structs import replace
+
+from samestep.core.messages.agents import Action, Directive
+from samestep.core.messages.workers import Assignment, Go, SlotClaim, Slots
+from samestep.protocol.layout import Layout
+from samestep.protocol.member.local_workers import LocalWorkers
+from samestep.protocol.member.worker import Worker
+from samestep.protocol.member.worker_run import WorkerRun
+from samestep.protocol.ports import MemberPort
+
+
+class Assignments:
+    def __init__(self, port: MemberPort, local_workers: LocalWorkers) -> None:
+        self._port, self._local_workers = port, local_workers
+        self._runs = 0
+
+    def can_prove(self, directive: Directive, *, witness: bool) -> bool:
+        """Whether the directive lets each restored worker prove itself. If not, none may run.
+
+        `witness` means that this machine must supply the proven worker to compare them with.
+        """
+        if directive.task is not Action.RUN or directive.vouched:
+            return True
+        if directive.proof is None:
+            return not any(worker.needs_witness for worker in self._local_workers.all)
+        return not witness or any(worker.proven for worker in self._local_workers.all)
+
+    def assign(
+        self,
+        step: int,
+        directive: Directive,
+        layout: Layout,
+        *,
+        thorough: bool,
+        saves_soon: bool,
+        witness: bool,
+        fresh: bool,
+    ) -> list[Worker]:
+        """Starts the body on each worker at this step that needs a new run, and returns those.
+
+        With `witness`, one proven worker of this machine takes part in the directive's proof.
+        `fresh` means that the attempt is only now beginning.
+        """
+        workers, dealer, now = self._local_workers.all, self._local_workers.dealer, self._port.now()
+        chosen = next((worker for worker in workers if worker.proven), None) if witness else None
+        donors = [worker for worker in workers if worker.proven][-1:] if saves_soon else []
+        claims = layout.counts is not None and directive.task is Action.RUN
+        world_size = layout.view.world_size
+        due: list[tuple[Worker, Assignment]] = []
+        for worker in workers:
+            if worker.step != step or worker.exited or worker.finished:
+                continue
+            assignment = Assignment(
+                step,
+                directive.task,
+                directive.slots,
+                worker.rank,
+                world_size,
+                directive.replayed,
+                directive.pass_done,
+                directive.last,
+                directive.proof if worker.needs_witness or worker is chosen else None,
+                layout.own_slots if claims else None,
+                claims and layout.all_work,
+            )
+            if worker.run is None or not _serves(worker.run.assignment, assignment):
+                fresh |= worker.run is not None
+                worker.set_run(None)
+                due.append((worker, assignment))
+        if claims and fresh:
+            runs = {worker.local_rank: worker.run for worker in workers if worker.run is not None}
+            closed = [local_rank for local_rank, run in runs.items() if not run.claiming]
+            dealer.deal(layout.own_slots, {at: run.slots for at, run in runs.items()}, closed)
+        for worker, assignment in due:
+            self._runs += 1
+            slots = () if claims else layout.slots_by_seat[worker.local_rank]
+            worker.set_run(WorkerRun(self._runs, assignment, slots))
+            go = Go(self._runs, assignment, directive.check, thorough, save=directive.save)
+            if donors and worker is donors[0]:
+                go = replace(go, saves_soon=True)
+            if claims:
+                likely = dealer.likely(worker.local_rank)
+                go = replace(go, first=self._grant(worker, now, settle=False), likely=likely)
+            self._port.workers.send(worker.local_rank, go)
+        return [worker for worker, _ in due]
+
+    def claim(self, worker: Worker, claim: SlotClaim) -> None:
+        """With `balance`, answers a worker that is ready for more slots."""
+        if worker.run is not None and worker.run.number == claim.run:
+            slots = self._grant(worker, self._port.now(), settle=claim.settle)
+            self._port.workers.send(worker.local_rank, slots)
+
+    def _grant(self, worker: Worker, now: float, *, settle: bool) -> Slots:
+        assert worker.run is not None
+        spans, last = self._local_workers.dealer.claim(worker.local_rank, now, settle=settle)
+        worker.run.add_slots(spans, last=last)
+        return Slots(worker.run.number, spans, last)
+
+
+def _serves(old: Assignment, new: Assignment) -> bool:
+    """Whether a run of `old` will do for `new`. It will even if its proof is no longer wanted."""
+    return new in (old, replace(old, proof=None))

@@ -1,0 +1,102 @@
+"""Follows the leader: takes each new directive, enters each new view, and obeys other orders.
+
+Directives may be lost, repeated or reordered, so only one that is newer than the last is heeded.
+There is no separate message for a commit. When a directive of the same view names the next step,
+the step that this machine voted for is in the ledger, and only then do the workers move on.
+"""
+
+from samestep.core.entries import View
+from samestep.core.messages.agents import (
+    Action,
+    Directive,
+    Evict,
+    ExitOrder,
+    FromLeader,
+    HeartbeatReply,
+)
+from samestep.core.messages.evaluation import Answer, Grant
+from samestep.protocol.layout import ranks_by_place, vote_team
+from samestep.protocol.member.context import Context
+from samestep.protocol.member.heartbeats import Heartbeats
+from samestep.protocol.member.steps import Steps
+
+
+class Follower:
+    def __init__(self, context: Context, heartbeats: Heartbeats, steps: Steps) -> None:
+        self._context, self._port = context, context.port
+        self._heartbeats, self._steps = heartbeats, steps
+
+    def receive(self, message: FromLeader) -> None:
+        context = self._context
+        match message:
+            case Directive():
+                self._hear(message, None, relay=True)
+            case HeartbeatReply():
+                self._hear(message.directive, message.view, relay=False)
+                if message.discard and message.directive == context.directive:
+                    self._port.disk.discard(message.discard)
+            case Evict() if context.view and message.view == context.view.number:
+                self._evict(message.ranks)
+            case Grant() | Answer():
+                context.evaluations.hear(message)
+            case ExitOrder():
+                self._port.leave(message)
+
+    def _hear(self, directive: Directive, view: View | None, *, relay: bool) -> None:
+        context, local_workers = self._context, self._context.local_workers
+        old = context.directive
+        if (directive.term, directive.serial) <= (old.term, old.serial):
+            return
+        new_view = directive.view != old.view
+        if new_view:
+            if view is None or view.number != directive.view:
+                self._heartbeats.send()  # The reply will bring the view.
+                return
+            self._enter(view)
+        context.directive = directive
+        self._heartbeats.enlisted |= not new_view and directive.step > old.step
+        for worker in local_workers.all:
+            if worker.rank == directive.restart and worker.step is not None:
+                local_workers.replace(worker)
+        if relay:
+            self._relay(directive)
+        attempt = context.attempt
+        if attempt is not None and attempt.vote is not None and directive.step == context.step + 1:
+            self._steps.commit(attempt, replayed=old.replayed)
+        self._steps.advance()
+        context.meetings.review()  # A new view or the self-test may have replaced a worker.
+        # In each view, the leader admits no worker until it has heard what all passed to `join`.
+        awaited = new_view and local_workers.start is not None
+        if directive.task is Action.WAIT or directive.inquire or awaited:
+            self._heartbeats.send()
+
+    def _relay(self, directive: Directive) -> None:
+        """The first machine of each voting team passes directives on to the rest of its team."""
+        view, place = self._context.view, self._context.place
+        if view is not None and place is not None:
+            team = vote_team(place, len(view.machines))
+            if place == team[0]:
+                for other in team[1:]:
+                    self._port.network.to_peer(view.machines[other], directive)
+
+    def _enter(self, view: View) -> None:
+        context, me = self._context, self._context.me
+        last = context.view.number if context.view and context.place is not None else None
+        continuous = last == view.number - 1
+        context.view, context.policy = view, view.policy or context.policy
+        context.place = place = view.machines.index(me) if me in view.machines else None
+        self._heartbeats.forget_trouble()
+        self._port.network.enter(view)
+        self._steps.begin_view(view, continuous=continuous)
+        if place is None:
+            context.local_workers.dismiss()
+            self._heartbeats.failure = None
+        elif self._heartbeats.failure is None:
+            self._port.disk.claim(view.job)
+            context.local_workers.arrange(view, ranks_by_place(view)[place], continuous=continuous)
+
+    def _evict(self, ranks: tuple[int, ...]) -> None:
+        local_workers = self._context.local_workers
+        for worker in [each for each in local_workers.all if each.rank in ranks]:
+            local_workers.replace(worker, show_stack=True)
+            self._heartbeats.abort(f"rank {worker.rank} stayed late and was replaced")

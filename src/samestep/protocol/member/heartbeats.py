@@ -1,0 +1,138 @@
+"""All that a member tells the leader about itself, and when it does so.
+
+Each heartbeat repeats the member's whole condition, so losing one costs only time. They are sent at
+a steady rate, and also at once when something happens that the leader should act on.
+"""
+
+from samestep.core.entries import Machine, Policy
+from samestep.core.messages.agents import ExitOrder, Heartbeat, Saved
+from samestep.protocol.halt import MustHalt
+from samestep.protocol.member.context import Context
+
+IDLE_S = 0.5  # A machine is idle once all of its workers have waited this long with no progress.
+
+
+class Heartbeats:
+    def __init__(self, context: Context, own_policy: Policy) -> None:
+        self.own_policy = own_policy  # The options that this agent was started with.
+        self.trouble = ""  # Why this view cannot go on.
+        self.failure: ExitOrder | None = None  # Why the job cannot go on.
+        self.enlisted = False  # Whether this agent has seen the job commit a step.
+        self._context, self._port = context, context.port
+        self._unreachable: set[int] = set()
+        self._saved: Saved | None = None
+        self._stop = self._was_idle = False
+        self._slow_disk = (
+            False  # It stays set, or the leader could try slow disks in turn for ever.
+        )
+        self._number, self._sent_at = 0, self._port.now()
+
+    def tick(self) -> None:
+        """Sends a heartbeat if one is due, or if the machine has just become idle."""
+        policy, transfer = self._context.policy, self._context.transfer
+        if transfer is not None and transfer.reading_s > policy.deadline_s:
+            self._slow_disk = True
+        period_s = min(policy.heartbeat_s, self.own_policy.heartbeat_s)
+        if self._port.now() - self._sent_at >= period_s or (self._idle() and not self._was_idle):
+            self.send()
+
+    def send(self) -> None:
+        self._sent_at, self._was_idle = self._port.now(), self._idle()
+        self._port.network.to_leader(self.build())
+        self._context.evaluations.repeat()
+
+    # News for the leader.
+
+    def abort(self, trouble: str) -> None:
+        """Asks for a new view. Only the first trouble in each view is reported."""
+        self._context.meetings.review()  # The trouble may be that a worker has gone.
+        if not self.trouble:
+            self.trouble = trouble
+            self.send()
+
+    def fail(self, halt: MustHalt) -> None:
+        """Asks the leader to halt the job."""
+        if self.failure is None:
+            self.failure = halt.exit_order
+            self.send()
+
+    def unreachable(self, machine: Machine, reason: str) -> None:
+        view, me, workers = self._context.view, self._context.me, self._context.local_workers.all
+        if workers and all(worker.finished for worker in workers):
+            return  # These workers need no peer any more, and their peers may well have exited.
+        needed = view.machines + view.donors if view else ()
+        if machine in needed and me in needed:  # A link that is left from an old view may fail.
+            self._unreachable.add(machine.id)
+            self.abort(f"{me.address} cannot reach {machine.address}: {reason}")
+
+    def damaged(self, view: int, step: int) -> None:
+        if view >= self._context.directive.view:
+            self.abort(f"a chunk of a reduction of step {step} was damaged on its way")
+
+    def report_saved(self, saved: Saved) -> None:
+        self._saved = saved
+        self.send()
+
+    def request_stop(self) -> None:
+        self._stop = True
+        self.send()
+
+    def forget_trouble(self) -> None:
+        """Call on entering a new view."""
+        self.trouble, self._unreachable = "", set()
+
+    # The message itself.
+
+    def build(self) -> Heartbeat:
+        self._number += 1
+        context, local_workers = self._context, self._context.local_workers
+        workers, attempt, idle = local_workers.all, context.attempt, self._idle()
+        waited_s = self._waited_s() if any(worker.blocked for worker in workers) else 0.0
+        starting = [worker for worker in workers if worker.start is None]
+        return Heartbeat(
+            context.me,
+            self.own_policy,
+            self._number,
+            heard=(context.directive.term, context.directive.serial),
+            view=context.view.number if context.view else 0,
+            holds=local_workers.holds,
+            files=tuple(self._port.disk.files()),
+            start=local_workers.start,
+            trouble=self.trouble,
+            unreachable=tuple(self._unreachable),
+            failure=self.failure,
+            busy=tuple(worker.rank for worker in workers if worker.busy),
+            starting=bool(starting),
+            waited_s=waited_s,
+            idle=idle,
+            stall=attempt.stall() if attempt and idle and context.directive.inquire else None,
+            vote=attempt.vote if attempt and idle else None,
+            saved=self._saved,
+            exited=bool(workers) and not self.failure and all(each.exited for each in workers),
+            stop=self._stop,
+            unhurried=any(worker.unhurried for worker in workers),
+            slow_disk=self._slow_disk,
+            job=self._port.disk.job,
+            enlisted=self.enlisted,
+            preparing=bool(starting) and all(worker.first for worker in starting),
+            holders=sum(worker.proven for worker in workers),
+            witness=next((worker.local_rank for worker in workers if worker.proven), 0),
+            unproven=any(worker.needs_witness or worker.exited for worker in workers),
+            cut_short=tuple(local_workers.cut_short),
+            rewind=local_workers.rewind,
+            left=any(worker.left for worker in workers),
+            all_left_at=context.step if workers and all(each.left for each in workers) else None,
+            looping=any(worker.looping for worker in workers),
+        )
+
+    def _waited_s(self) -> float:
+        context = self._context
+        if self._port.data.has_moved() or (context.transfer and context.transfer.loading):
+            context.note_progress()
+        return self._port.now() - context.progress_at
+
+    def _idle(self) -> bool:
+        workers = self._context.local_workers.all
+        if not workers or self._waited_s() < IDLE_S:
+            return False
+        return all(worker.blocked or worker.exited for worker in workers)

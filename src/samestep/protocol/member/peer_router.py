@@ -1,0 +1,60 @@
+"""Hands each message from another agent to the part of the member that it is meant for.
+
+Every such message names the view and step of its attempt. One from an older attempt is dropped, so
+that it can never enter a later result. One from a newer attempt waits until this member gets there.
+"""
+
+from collections.abc import Callable
+
+from samestep.core.messages.agents import Packed, StateRequest, Vote
+from samestep.core.messages.peers import Chunk, OfAttempt, Started, StatePiece
+from samestep.core.reduce.combine import Bytes
+from samestep.protocol.halt import MustHalt
+from samestep.protocol.member.context import Context
+from samestep.protocol.member.heartbeats import Heartbeats
+from samestep.protocol.member.reduction import Garbled
+
+
+class PeerRouter:
+    """`advance` is called when a peer has asked for the state, so that the state is obtained."""
+
+    def __init__(
+        self, context: Context, heartbeats: Heartbeats, advance: Callable[[], None]
+    ) -> None:
+        self._context, self._heartbeats, self._advance = context, heartbeats, advance
+        self._early: list[tuple[OfAttempt, Bytes]] = []
+
+    def receive(self, message: OfAttempt, payload: Bytes) -> None:
+        context = self._context
+        theirs, ours = (message.view, message.step), (context.directive.view, context.step)
+        if theirs < ours:
+            return
+        attempt, transfer = context.attempt, context.transfer
+        current = theirs == ours
+        try:
+            match message:
+                case Chunk() | Started() if current and attempt:
+                    attempt.exchange.receive(message, payload)
+                case Packed() if current and attempt:
+                    attempt.packs.hear(message)
+                case Vote() if current and attempt:
+                    attempt.collect(message)
+                case StatePiece() if current and transfer:
+                    transfer.receive(message, payload)
+                case StateRequest() if current and transfer:
+                    transfer.serve(message)
+                    self._advance()
+                case _:
+                    self._early.append((message, payload))
+                    return
+        except Garbled:
+            self._heartbeats.damaged(*theirs)
+        except MustHalt as halt:
+            self._heartbeats.fail(halt)
+        context.note_progress()
+
+    def retry_early(self) -> None:
+        """Offers the messages that came too early again. Call it when the member has moved on."""
+        early, self._early = self._early, []
+        for message, payload in early:
+            self.receive(message, payload)

@@ -1,0 +1,223 @@
+"""What an agent knows of one worker process, and the life cycle that the worker goes through.
+
+A worker is given the job's state once, when it is admitted at the end of `join`. From then on it
+only moves forward, by one step at each commit. It is never rewound. If it falls out of step, its
+process is replaced, and a new `Worker` begins at `Phase.STARTING`.
+
+A *pass* is the code in the program's `for` loop, which runs once for each committed step. A process
+can exit in any phase. It then keeps that phase, because the leader needs to know how far it got.
+"""
+
+from enum import Enum, auto
+
+from samestep.core.entries import Start
+from samestep.core.messages.agents import Action
+from samestep.core.messages.evaluation import Ask
+from samestep.core.messages.meeting import Meet
+from samestep.core.messages.workers import Crashing
+from samestep.protocol.member.worker_run import WorkerRun
+
+PROVING_STEPS = 2  # The first step proves a restored worker's compute, and the second its update.
+
+
+class Phase(Enum):
+    STARTING = auto()  # It runs the code before `join`.
+    JOINING = auto()  # It waits in `join` for the job's state.
+    READY = auto()  # It has the state, and has run no pass for the step before the current one.
+    IN_PASS = auto()  # It runs the pass for the step that was committed last.
+    PASS_ENDED = auto()  # It has ended that pass, and works on the current step.
+    LEAVING = auto()  # A `break` or an exception has ended its loop. It is not yet known which.
+    LEFT = auto()  # It has left the loop without failing, and waits for the job to end.
+
+
+class Event(Enum):
+    JOINED = auto()  # The worker has called `join`.
+    ADMITTED = auto()  # The agent has sent it the state.
+    STEP_COMMITTED = auto()  # The ledger has the step that the worker computed.
+    STEP_SKIPPED = auto()  # The ledger has the step, but it is empty and so has no pass.
+    PASS_ENDED = auto()  # The worker has asked the loop for the next step.
+    LOOP_BROKEN = auto()  # The worker has dropped its loop in the middle of a pass.
+    LOOP_LEFT = auto()  # The worker's program is done with the job.
+
+
+TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
+    Phase.STARTING: {Event.JOINED: Phase.JOINING},
+    Phase.JOINING: {Event.ADMITTED: Phase.READY},
+    Phase.READY: {
+        Event.STEP_COMMITTED: Phase.IN_PASS,
+        Event.STEP_SKIPPED: Phase.READY,
+        Event.LOOP_LEFT: Phase.LEFT,  # The body called `sys.exit(0)`.
+    },
+    Phase.IN_PASS: {
+        Event.PASS_ENDED: Phase.PASS_ENDED,
+        Event.LOOP_BROKEN: Phase.LEAVING,
+        Event.LOOP_LEFT: Phase.LEFT,
+    },
+    Phase.PASS_ENDED: {
+        Event.STEP_COMMITTED: Phase.IN_PASS,
+        Event.STEP_SKIPPED: Phase.READY,
+        Event.LOOP_LEFT: Phase.LEFT,
+    },
+    Phase.LEAVING: {Event.LOOP_LEFT: Phase.LEFT},
+    Phase.LEFT: {
+        # A signal handler can make the program leave while it waits for a commit.
+        Event.STEP_COMMITTED: Phase.LEFT,
+        Event.STEP_SKIPPED: Phase.LEFT,
+        Event.PASS_ENDED: Phase.LEFT,  # It used the loop's iterator after its `with` block.
+    },
+}
+
+
+class IllegalTransition(RuntimeError):
+    """An event came in a phase that does not allow it, which is a bug in samestep."""
+
+
+class Worker:
+    """Other classes read these fields, but change them only through the methods."""
+
+    def __init__(self, local_rank: int, rank: int, *, first: bool = False) -> None:
+        self.local_rank, self.rank = local_rank, rank
+        self.first = first  # Whether it is among the first workers that this agent started.
+        self.phase = Phase.STARTING
+        self.exited = False
+        self.start: Start | None = None  # What it passed to `join`.
+        self.step: int | None = None  # The step whose state it has, once it is admitted.
+        self.run: WorkerRun | None = None
+        self.meeting: Meet | None = None  # Set while it waits for the machine's other workers.
+        self.writing = False  # Whether it is writing to the memory that those workers share.
+        self.donating = False  # Whether it has been asked for its state and has yet to send it.
+        self.ask: Ask | None = None  # Set while it takes part in an evaluation.
+        self.last_words: Crashing | None = None
+        self._proofs_due = PROVING_STEPS
+        self._keeps_state = True
+        self._unhurried = False
+
+    # The life cycle.
+
+    def join(self, start: Start) -> None:
+        self._move(Event.JOINED)
+        self.start = start
+
+    def admit(self, step: int) -> None:
+        self._move(Event.ADMITTED)
+        self.step = step
+        if not step:  # It has missed no step, so it has nothing to prove.
+            self._proofs_due = 0
+
+    def commit(self, step: int, *, resumed: bool) -> None:
+        """Moves on from `step`. `resumed` means that the view did not begin with a live state."""
+        assert self.run is not None
+        ran = self.run.assignment.task is Action.RUN
+        self._move(Event.STEP_COMMITTED if ran else Event.STEP_SKIPPED)
+        # After a resume, the ranks that had slots have shown for all that the restore is sound.
+        if ran and self._proofs_due and (resumed or not self.needs_witness or self.run.computes):
+            self._proofs_due -= 1
+        self.step, self.run = step + 1, None
+
+    def end_pass(self) -> None:
+        self._move(Event.PASS_ENDED)
+
+    def break_loop(self, *, keeps_state: bool) -> None:
+        """`keeps_state` means that it has kept a copy of the state, which it can still donate."""
+        self._move(Event.LOOP_BROKEN)
+        self._keeps_state = keeps_state
+        self.donating &= keeps_state
+
+    def leave_loop(self) -> None:
+        self._move(Event.LOOP_LEFT)
+
+    def exit(self) -> None:
+        self.exited = True
+
+    def _move(self, event: Event) -> None:
+        phase = TRANSITIONS[self.phase].get(event)
+        if phase is None:
+            raise IllegalTransition(
+                f"rank {self.rank}: {event.name} cannot happen in the phase {self.phase.name}"
+            )
+        self.phase = phase
+
+    # What may change within a phase.
+
+    def take_rank(self, rank: int) -> None:
+        self.rank = rank
+
+    def set_run(self, run: WorkerRun | None) -> None:
+        self.run = run
+
+    def set_donating(self, donating: bool) -> None:
+        self.donating = donating
+
+    def set_unhurried(self, unhurried: bool) -> None:
+        self._unhurried = unhurried
+
+    def set_ask(self, ask: Ask | None) -> None:
+        self.ask = ask
+
+    def begin_meeting(self, meet: Meet) -> None:
+        self.meeting = meet
+
+    def end_meeting(self, *, writing: bool) -> None:
+        self.meeting, self.writing = None, writing
+
+    def note_crash(self, last_words: Crashing) -> None:
+        self.last_words = last_words
+
+    # What follows from all of that.
+
+    @property
+    def in_pass(self) -> bool:
+        """Whether it has begun a pass that, as far as the agent knows, may yet fail."""
+        return self.phase is Phase.IN_PASS or self.phase is Phase.LEAVING
+
+    @property
+    def looping(self) -> bool:
+        """Whether it began the pass for the last committed step, and has not left the loop."""
+        return self.in_pass or self.phase is Phase.PASS_ENDED
+
+    @property
+    def left(self) -> bool:
+        return self.phase is Phase.LEFT
+
+    @property
+    def finished(self) -> bool:
+        """Whether it has been told that the job is over, so that it may run on to its exit."""
+        return self.run is not None and self.run.assignment.task is Action.FINISH
+
+    @property
+    def can_donate(self) -> bool:
+        return self.step is not None and self._keeps_state and not self.finished and not self.exited
+
+    @property
+    def proven(self) -> bool:
+        """Whether its state is known to be the job's, so that others may be compared with it."""
+        return self.step is not None and not self._proofs_due and not self.exited
+
+    @property
+    def needs_witness(self) -> bool:
+        """Whether it has yet to show that it computes the same bits as a proven worker."""
+        return self._proofs_due == PROVING_STEPS
+
+    @property
+    def unhurried(self) -> bool:
+        """Whether it is at work that no deadline applies to, such as the code after a `break`."""
+        exempt = self._unhurried or self.ask is not None or self.phase is Phase.LEAVING
+        return exempt and not self.exited
+
+    @property
+    def blocked(self) -> bool:
+        """Whether it is waiting inside the library for other processes."""
+        if self.meeting is not None:
+            return True
+        if self.phase is Phase.STARTING or self.donating or self.exited:
+            return False
+        if self.left and not self.finished and not (self.run and self.run.assignment.last):
+            return True
+        if self.run is None:
+            return self.phase is Phase.JOINING
+        return self.run.waiting is not None or self.run.done is not None
+
+    @property
+    def busy(self) -> bool:
+        """Whether it is the one to blame if other workers have to wait."""
+        return not (self.blocked or self.unhurried or self.exited or self.finished)

@@ -1,0 +1,99 @@
+"""Hands each message from a worker to the part of the member that it is for, and handles exits."""
+
+from samestep.core.messages.evaluation import Evaluated, Wanted
+from samestep.core.messages.meeting import Meet
+from samestep.core.messages.workers import (
+    Began,
+    Contribution,
+    Crashing,
+    Donation,
+    Done,
+    FromWorker,
+    Joined,
+    Leaving,
+    Left,
+    SlotClaim,
+    Unhurried,
+    Waiting,
+)
+from samestep.core.reduce.combine import Bytes
+from samestep.protocol.halt import MustHalt
+from samestep.protocol.member.context import Context
+from samestep.protocol.member.heartbeats import Heartbeats
+from samestep.protocol.member.steps import Steps
+from samestep.protocol.member.worker import Worker
+
+
+class WorkerRouter:
+    def __init__(self, context: Context, heartbeats: Heartbeats, steps: Steps) -> None:
+        self._context, self._local_workers = context, context.local_workers
+        self._heartbeats, self._steps = heartbeats, steps
+
+    def receive(self, local_rank: int, message: FromWorker, data: Bytes) -> None:
+        context, worker = self._context, self._local_workers.all[local_rank]
+        context.note_progress()
+        match message:
+            case Contribution() | Waiting() | Done():
+                if worker.run is not None and worker.run.note(message, data) and context.attempt:
+                    context.attempt.from_body(worker, message, data)
+            case SlotClaim():
+                context.assignments.claim(worker, message)
+            case Meet():
+                context.meetings.arrive(worker, message, data)
+            case Began():
+                worker.end_pass()
+                context.meetings.review()
+            case Leaving():
+                self._leaving(worker, message)
+            case Left():
+                worker.leave_loop()
+                if not any(each.looping for each in self._local_workers.all):
+                    self._heartbeats.send()
+            case Joined():
+                self._joined(worker, message)
+            case Donation():
+                worker.set_donating(False)
+                if context.transfer is not None and message.step == context.step:
+                    context.transfer.obtained(data)
+            case Unhurried():
+                worker.set_unhurried(message.on)
+            case Wanted():
+                context.evaluations.want(worker, message)
+            case Evaluated():
+                worker.set_ask(None)
+            case Crashing():
+                worker.note_crash(message)
+
+    def exited(self, local_rank: int, how: str | None, *, killed: bool) -> None:
+        worker = self._local_workers.all[local_rank]
+        self._context.note_progress()
+        if how is None and (worker.looping or worker.left) and not worker.finished:
+            how = "exited in its loop without a word, as `os._exit(0)` does,"
+        if how is not None:
+            try:
+                self._heartbeats.abort(self._local_workers.died(worker, how, killed=killed))
+            except MustHalt as halt:
+                self._heartbeats.fail(halt)
+            return
+        worker.exit()
+        if worker.donating:
+            self._heartbeats.abort(f"rank {worker.rank} left the loop before it gave its state")
+        elif all(each.exited for each in self._local_workers.all):
+            self._heartbeats.send()
+
+    def _joined(self, worker: Worker, message: Joined) -> None:
+        first = self._local_workers.start is None
+        try:
+            self._local_workers.joined(worker, message.start)
+        except MustHalt as halt:
+            self._heartbeats.fail(halt)
+        self._steps.advance()
+        if first:
+            self._heartbeats.send()
+
+    def _leaving(self, worker: Worker, message: Leaving) -> None:
+        needs_another_donor = worker.donating and not message.can_donate
+        worker.break_loop(keeps_state=message.can_donate)
+        if needs_another_donor and self._context.transfer is not None:
+            self._context.transfer.ask_again()
+            self._steps.advance()

@@ -1,0 +1,54 @@
+"""One run of the program's body on one worker, as the agent sees it.
+
+A run can outlive the attempt in which it began. The agent keeps what the run contributed, so that
+another attempt at the same step can use it without running the body again.
+"""
+
+from dataclasses import dataclass, field
+
+from samestep.core.messages.workers import Assignment, Contribution, Done, Waiting
+from samestep.core.reduce.combine import Bytes
+from samestep.core.reduce.spec import Name
+from samestep.core.reduce.tree import Spans, joined
+
+
+@dataclass
+class WorkerRun:
+    number: int
+    assignment: Assignment
+    slots: Spans  # With `balance`, these are the slots that it has claimed so far.
+    claiming: bool = False  # Whether it will ask for more slots.
+    contributions: list[tuple[Contribution, Bytes]] = field(default_factory=list)
+    delivered: set[Name] = field(default_factory=set)  # The results that it has been sent.
+    waiting: Name | None = None  # The result that it is waiting for.
+    done: Done | None = None
+
+    @property
+    def computes(self) -> bool:
+        """Whether it has any slots to compute, either its own or those of a proof."""
+        return bool(self.slots) or self.assignment.proof is not None
+
+    def note(self, message: Contribution | Waiting | Done, data: Bytes) -> bool:
+        """Returns False if the message is from an abandoned run, or awaits a delivered result."""
+        if message.run != self.number:
+            return False
+        match message:
+            case Contribution():
+                self.contributions.append((message, data))
+            case Done():
+                self.done, self.waiting = message, None
+            case Waiting() if message.name in self.delivered:
+                return False
+            case Waiting():
+                self.waiting = message.name
+        return True
+
+    def add_slots(self, slots: Spans, *, last: bool) -> None:
+        self.slots, self.claiming = joined((*self.slots, *slots)), not last
+
+    def note_delivery(self, names: set[Name]) -> None:
+        self.delivered |= names
+
+    def end_wait_if_delivered(self) -> None:
+        if self.waiting in self.delivered:
+            self.waiting = None
