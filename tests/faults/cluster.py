@@ -14,11 +14,11 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from samestep.cli.client import Target
-from samestep.cli.run import reserve_port
+from samestep.client import Target
 from samestep.core import entries
 from samestep.core.errors import Exit, Unavailable
 from samestep.core.messages.agents import ResizeRequest, StopRequest
+from samestep.launcher.local import reserve_port
 from samestep.launcher.run_folder import RunFolder
 from samestep.storage.ledger import most_advanced_log
 

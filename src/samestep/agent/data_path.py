@@ -26,12 +26,15 @@ from samestep.protocol.member.plans import Parts, Plan
 from samestep.system.cores import CORES, confine
 from samestep.transport.memory import Bytes, Pool
 
-# Sixteen use up the memory's bandwidth. On a large machine each is confined to its own cores.
+# How many threads add chunks. Sixteen are enough to use up the memory's bandwidth. On a large
+# machine, each is confined to cores of its own.
 _ADDERS = min(len(CORES), max(len(CORES) // 2, 8), 16)
-_SAMPLE_BYTES = 4 << 20  # Less than this says little about a link, since buffers can hold it.
+_SAMPLE_BYTES = 4 << 20  # A smaller sample fits in buffers, and so hides a link's speed.
 
 
 class News(IntEnum):
+    """What the data threads can report to the event loop."""
+
     DONE = 0
     RELEASED = 1
     DAMAGED = 2
@@ -45,7 +48,7 @@ class DataListener(Protocol):
 
 
 class _Running:
-    """Refers to all the memory that the threads use for one reduction."""
+    """One reduction in progress. It keeps alive all the memory that the threads use for it."""
 
     def __init__(
         self, engine: "_data_path.Engine", plan: Plan, done: Callable[[Bytes, int], None]

@@ -31,15 +31,15 @@ class BackgroundDisk:
         self.admitted = False  # Whether this agent has been given a place in a view.
         self._thread = ThreadPoolExecutor(1, "checkpoints")
         self._files = set(self._checkpoints.paths())
-        self._old_drafts = self._checkpoints.drafts()  # Whoever wrote them, their view is over.
-        self._hidden: set[tuple[int, int]] = set()  # They are unsound, or cannot be deleted.
+        self._old_drafts = self._checkpoints.drafts()  # Nobody is still writing these.
+        self._hidden: set[tuple[int, int]] = set()  # Files that are damaged or cannot be deleted.
         self._leaving: set[tuple[int, int]] = set()
         self._queued: list[Bytes] = []
         self._timer = loop.call_later(_LOOK_EVERY_S, self._look)
 
     def claim(self, job: int) -> None:
         def work() -> None:
-            with suppress(DataError):  # The next save tries again, and tells what is wrong.
+            with suppress(DataError):  # The next save tries again, and reports what is wrong.
                 self._make_claims()
 
         if not self.admitted:
@@ -61,7 +61,7 @@ class BackgroundDisk:
         self._do(work, then)
 
     def save(self, step: int, state: Bytes, then: Callable[[int, str], None]) -> None:
-        """It displaces a save that has yet to begin, so states cannot pile up for a slow disk."""
+        """Drops any earlier save that has yet to begin, so states cannot pile up on a slow disk."""
         self._queued.clear()
         self._queued = queued = [state]
 
@@ -99,11 +99,11 @@ class BackgroundDisk:
     def _make_claims(self) -> None:
         if self._shared:
             claim_shared(self._shared, self.job)
-        with suppress(OSError):  # A disk that cannot take this takes no checkpoint either.
+        with suppress(OSError):  # If this fails, so will the save, which reports the error.
             self._claim.make(self.job)
 
     def _remove_abandoned_drafts(self, step: int) -> None:
-        """Other machines may be writing this step's checkpoint to a shared folder just now."""
+        """Deletes half-written files, except new ones of this step, which a peer may be writing."""
         for path, of_step in self._checkpoints.drafts().items():
             if of_step < step or path in self._old_drafts:
                 with suppress(OSError):

@@ -1,4 +1,4 @@
-"""The agent's process: it joins the pure `Member` to real workers, sockets, disks and threads."""
+"""The agent's process: it connects the `Member` to real workers, sockets, disks and threads."""
 
 import asyncio
 import ctypes
@@ -46,7 +46,7 @@ def serve(
     began_at: float,
     quiet_end: bool,
 ) -> Exit:
-    """Runs until the leader says farewell, and returns the code that it gave."""
+    """Runs until the leader sends an exit order, and returns that order's code."""
     lock_folder(folder, f"{folder} is in use by another agent; give each one a folder of its own")
     memory.raise_descriptor_limit()
     # Chunks come and go all the time. Keep their memory, rather than fault it in at every step.
@@ -76,7 +76,7 @@ def serve(
 
 
 class Agent:
-    """The member's port."""
+    """The real `MemberPort`, through which the member reaches the outside world."""
 
     def __init__(
         self,
@@ -109,7 +109,8 @@ class Agent:
                 self.workers.tend()
             exit_order = self._exit_order.result()
             failed = exit_order.code not in (Exit.FINISHED, Exit.STOPPED, Exit.INTERRUPTED)
-            # The parent prints what the ledger says, which is nothing of one that was turned away.
+            # With `quiet_end`, the launcher prints the reason that the ledger gives. The ledger
+            # knows nothing of an agent that was turned away, so that agent prints its own.
             turned_away = exit_order.code is Exit.USAGE and self.disk.job and not self.disk.admitted
             level = logging.ERROR if failed and (turned_away or not quiet_end) else logging.INFO
             log.log(level, "%s", without_traceback(exit_order.reason))

@@ -1,4 +1,4 @@
-"""An agent's connections: one line to each coordinator, and links to the peers that it sends to.
+"""An agent's connections: a redialing link to each coordinator, and links to its peers.
 
 Copies of the state have links of their own, so a vote or a small key never waits behind them, and a
 heartbeat shares a connection with neither. The links for large chunks belong to the data threads.
@@ -38,7 +38,7 @@ class TcpNetwork:
         self._coordinator_links: list[RedialingLink] = []
         self._leader = 0
         self._unanswered = 0
-        self._links: dict[tuple[int, bool], Link] = {}  # By agent id, and whether for the state.
+        self._links: dict[tuple[int, bool], Link] = {}  # By agent id, and whether it carries state.
         self._peers: dict[Link, Machine] = {}
         self._greeted: set[Link] = set()
         self._endpoint = Endpoint(
@@ -58,7 +58,7 @@ class TcpNetwork:
     def connect(
         self, member: Member, me: Machine, complete: Callable[[Heartbeat], Heartbeat]
     ) -> None:
-        """`complete` adds to each beat what only the real process knows."""
+        """`complete` adds to each heartbeat what only the real process knows."""
         self._member, self._me, self._complete = member, me, complete
         self._coordinator_links = [
             RedialingLink(
@@ -124,7 +124,7 @@ class TcpNetwork:
         if isinstance(message, Greeting) and message.recipient == self._me.id:
             self._greet(link, message)
         elif isinstance(message, Greeting) or link not in self._greeted:
-            link.close()  # It meant an agent that had this port before, perhaps in another job.
+            link.close()  # The peer wants an agent that used this port before this one.
         elif isinstance(message, Directive):
             self._member.from_leader(message)
         else:

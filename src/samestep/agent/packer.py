@@ -1,9 +1,9 @@
-"""Lossless packing of chunks, for links so slow that a core can pack faster than they can send.
+"""Lossless compression of chunks, for links that send more slowly than a core can compress.
 
 The bytes of 32-bit words are sorted into four planes, and each plane is coded by Zstandard. In
 float32 gradients only the plane of exponents shrinks. If they were computed in bfloat16, the low
 planes are mostly zeros too. A chunk's checksum is that of its plain bytes, and is checked after
-unpacking. Each machine decides for itself whether it packs what it sends.
+decompression. Each machine decides for itself whether it compresses what it sends.
 """
 
 import sys
@@ -19,7 +19,7 @@ else:
     from backports import zstd
 
 _MOST_RATIO = 0.95
-_FASTEST_LINK = 150e6  # Bytes a second. Beyond it, the cores are worth more than the bytes saved.
+_FASTEST_LINK = 150e6  # Bytes a second. On a faster link, compression is not worth its CPU time.
 _WIRE_OVER_CPU = 1.5  # One core must keep up with the link, and unpacking takes time too.
 _RETRY_SAMPLES = 64
 _GUESSED_CPU_S_A_BYTE = 2e-9
@@ -45,14 +45,14 @@ def unpack(packed: memoryview, out: memoryview) -> None:
 
 
 class ChunkCompressor:
-    """Packs on the data threads, and learns from each step whether that pays."""
+    """Compresses on the data threads, and learns from each step whether that pays."""
 
     def __init__(self) -> None:
         self.on = False
         self._cpu_s_a_byte = _GUESSED_CPU_S_A_BYTE
         self._packed: list[tuple[int, int, float]] = []  # Bytes before and after, and CPU seconds.
         self._pause = 0
-        # Threads that take turns do not spend their time passing the interpreter's lock around.
+        # One thread compresses at a time, or they would waste time competing for the GIL.
         self._turn = threading.Lock()
 
     def pack(self, data: memoryview) -> bytes:
@@ -68,15 +68,15 @@ class ChunkCompressor:
             unpack(packed, out)
 
     def review(self, wire_s_a_byte: float) -> None:
-        """Takes how long the links have lately needed for each byte that was sent."""
+        """Turns compression on or off, given the links' recent seconds for each byte sent."""
         packed, self._packed = self._packed, []
         before, after, cpu_s = map(sum, zip((0, 0, 0.0), *packed, strict=True))
         self._pause = max(self._pause - 1, 0)
         if before:
             self._cpu_s_a_byte = cpu_s / before
             if after > _MOST_RATIO * before:
-                self._pause = _RETRY_SAMPLES  # The data may be of another kind by then.
-        else:  # A busy spell must not keep packing off for ever.
+                self._pause = _RETRY_SAMPLES  # Try again later, when the data may have changed.
+        else:  # Let a high cost fade, or one busy spell would turn compression off for ever.
             self._cpu_s_a_byte += (_GUESSED_CPU_S_A_BYTE - self._cpu_s_a_byte) / 8
         worthwhile = max(1 / _FASTEST_LINK, _WIRE_OVER_CPU * self._cpu_s_a_byte)
         self.on = not self._pause and wire_s_a_byte > worthwhile

@@ -1,7 +1,8 @@
-"""The agent's children, a template and its forks: starting them, their output, and their end.
+"""Starts the agent's child processes, passes their output on, and notices when they end.
 
-A fork is an orphan that the agent adopts. The template may be busy with an import, so a fork's pid
-comes later, from the fork itself, and the agent never waits for it.
+The template is a process that has imported the program's libraries, and every worker is forked from
+it. A worker is orphaned on purpose, so that the agent adopts it and can see its exit. The template
+may be busy with an import, so the agent never waits for a fork. The worker sends its pid later.
 """
 
 import json
@@ -25,7 +26,7 @@ _LONGEST_LINE = 1 << 16
 
 
 class Process:
-    """Whoever makes one starts it with `_streams` as its standard three, and closes them."""
+    """A subclass starts the process with `_streams` as its standard streams, and closes them."""
 
     def __init__(self, loop: AbstractEventLoop, kind: socket.SocketKind) -> None:
         self.pid = 0
@@ -64,13 +65,13 @@ class Process:
 
     def _watch(self, pid: int) -> None:
         self.pid, pidfd = pid, pidfd_open(pid)
-        tie = tie_group(pid)  # What it starts must not outlive even an agent that is killed.
+        tie = tie_group(pid)  # Its process group must end even if the agent is killed.
 
         def reap() -> None:
             self._loop.remove_reader(pidfd)
             _close([pidfd, *tie])
             with suppress(ProcessLookupError):
-                os.killpg(pid, signal.SIGKILL)  # Whatever it started and left behind.
+                os.killpg(pid, signal.SIGKILL)  # End any children that it has left behind.
             self._end(self._wait())
 
         self._loop.add_reader(pidfd, reap)
@@ -84,7 +85,7 @@ class Process:
         self.on_exit(code)
 
     def _relay(self, source: int, target: int) -> None:
-        """On a thread, since whoever reads the agent's output may stop reading."""
+        """Labels and copies lines. It has a thread, since writing blocks if nobody is reading."""
         with open(source, "rb") as lines:
             while line := lines.readline(_LONGEST_LINE):
                 labelled = b"[%s] %s\n" % (self.label().encode(), line.removesuffix(b"\n"))
@@ -100,7 +101,7 @@ class Template(Process):
         super().__init__(loop, socket.SOCK_SEQPACKET)
         adopt_orphans()
         environment = {
-            "PYTHONHASHSEED": "0",  # Or a set of strings has another order in each process.
+            "PYTHONHASHSEED": "0",  # So that sets of strings have one order in every process.
             # Each step frees and allocates the same arrays. Keep their memory mapped.
             "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
             "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
@@ -124,7 +125,7 @@ class Template(Process):
         self._requests: list[list[int]] = []
 
     def request(self, descriptors: list[int]) -> None:
-        """Takes over the descriptors. If it dies first, they are closed with no fork."""
+        """Asks for a fork with these descriptors, and closes them even if the template has died."""
         self._requests.append(descriptors)
         self._send()
 
@@ -155,12 +156,12 @@ class WorkerProcess(Process):
         loop.add_reader(self._input, self._hear_pid)
 
     def begin(self, variables: dict[str, str], prepare: Callable[[int], None]) -> None:
-        """`prepare` is called with its pid first."""
+        """Calls `prepare` with the worker's pid, and then lets it run with these variables set."""
         if not self.pid:
             self._once_born = lambda: self.begin(variables, prepare)
             return
         prepare(self.pid)
-        with suppress(OSError), self._input:  # Its exit will tell more.
+        with suppress(OSError), self._input:  # If it has died, its exit is reported anyway.
             self._input.sendall(json.dumps(variables).encode())
 
     def kill(self, *, show_stack: bool = False) -> None:

@@ -1,9 +1,9 @@
 """The data threads' connections. A machine has a few to each peer, which are called stripes.
 
-With few peers every thread has a stripe to each, and a chunk stays on one thread from its first
-byte to its last. With many there is one stripe to each, and the threads share the peers out. All
-peers share one budget of unacknowledged bytes, so that many senders cannot flood one receiver.
-Each further stripe adds to that budget, and so they are used only on links that prove fast.
+With few peers, every thread has a stripe to each peer, and a chunk stays on one thread from its
+first byte to its last. With many peers, each gets one stripe, and the threads divide the peers
+among them. All peers share one budget of unacknowledged bytes, so that many senders cannot flood
+one receiver. Each further stripe adds to that budget, so more than one is used only on fast links.
 """
 
 import os
@@ -23,7 +23,7 @@ from samestep.transport.tcp import Endpoint, limit_in_flight
 
 THREADS = min(len(CORES), 8)
 _MOST_STRIPES = 8
-_MOST_LINKS = 32  # There are several stripes to each peer only while they add up to no more.
+_MOST_LINKS = 32  # Peers get several stripes each only if the total stays within this.
 _FAST, _SLOW = 400e6, 200e6  # Bytes a second. Between them, the stripes in use stay as they are.
 _IN_FLIGHT_BYTES = 4 << 20  # Enough for 4 GB/s at a round trip of a millisecond.
 _LEAST_SHARE_BYTES = 128 << 10
@@ -40,7 +40,7 @@ class Stripes:
         timeout_s: float,
         unreachable: Callable[[Machine, str], None],
     ) -> None:
-        self.count = 1  # How many go to each peer.
+        self.count = 1  # How many stripes go to each peer.
         self._fast = False
         self._engine, self._unreachable = engine, unreachable
         self._endpoint = Endpoint(
@@ -67,11 +67,11 @@ class Stripes:
         self._share_bytes = max(_IN_FLIGHT_BYTES // links, _LEAST_SHARE_BYTES)
 
     def review(self, wire_s_a_byte: float) -> None:
-        """Takes how long the links have lately needed for each byte that was sent."""
+        """Decides whether the links are fast, given their recent seconds for each byte sent."""
         self._fast = wire_s_a_byte * (_SLOW if self._fast else _FAST) < 1
 
     def sender(self, machine: Machine, stripe: int) -> "_data_path.Sender":
-        """It can be used at once. The connection is made and authenticated in the background."""
+        """A sender that can be used at once. It connects and authenticates in the background."""
         stripe, stripes = (stripe, self.count) if self._fast else (0, 1)
         if (machine.id, stripe) not in self._senders:
             number, thread = next(self._numbers), self._deal(stripe, stripes, incoming=False)
@@ -84,7 +84,7 @@ class Stripes:
         return self._senders[machine.id, stripe]
 
     def accept(self, link: Link, greeting: Greeting, stripe: int, stripes: int) -> None:
-        """Answers a peer that has proved itself, and gives its connection to a thread."""
+        """Answers an authenticated peer, and gives its connection to a thread."""
         link.send(greeting)
         link.flush()
         if not link.closed:
@@ -96,7 +96,7 @@ class Stripes:
             self._unreachable(machine, os.strerror(error) if error else "the connection was closed")
 
     def _deal(self, stripe: int, stripes: int, *, incoming: bool) -> int:
-        """Each further peer's stripes go to the next threads in turn. They start when needed."""
+        """Chooses the next thread in turn for a stripe, and starts that thread if it is new."""
         self._dealt[incoming, stripe] += 1
         thread = (stripe + stripes * self._dealt[incoming, stripe]) % THREADS
         if thread not in self._threads:

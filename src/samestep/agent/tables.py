@@ -1,6 +1,6 @@
 """A plan's routes and recipes as tables of integers, which is how the data threads read them.
 
-`_engine.h` names the columns. Nothing is decided here.
+`_engine.h` names the columns. This file only converts a plan, and makes no choices of its own.
 """
 
 from dataclasses import dataclass

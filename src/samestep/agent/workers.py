@@ -1,4 +1,4 @@
-"""A machine's worker processes. First ones and replacements are all forks of one template."""
+"""A machine's worker processes. All of them, replacements too, are forks of one template."""
 
 import asyncio
 import logging
@@ -22,8 +22,8 @@ from samestep.transport.memory import Bytes
 
 log = logging.getLogger(__name__)
 _FRAME = re.compile(r'File ".*", line \d+')
-_RETRY_S = 1.0  # Between templates, in case each one dies at once.
-_GRACE_S = 5.0  # For workers to run their `finally` blocks when the job ends early.
+_RETRY_S = 1.0  # The least time between two templates, in case each one dies at once.
+_GRACE_S = 5.0  # How long workers get to run their `finally` blocks when the job ends early.
 
 
 class _Worker:
@@ -66,7 +66,7 @@ class WorkerProcesses:
             process.socket,
             Envelope[FromWorker],
             partial(self._receive, local_rank),
-            lambda link, reason: None,  # Its exit will tell more.
+            lambda link, reason: None,  # The process's exit is reported instead.
         )
         self._workers[local_rank] = _Worker(process, link)
         process.label = lambda: f"rank {self._rank(local_rank, process, rank)}"
@@ -83,7 +83,8 @@ class WorkerProcesses:
         worker.link.close()
         worker.lender.close()
         if show_stack and not worker.process.pid and worker.process.template is self._template:
-            self._replace_template()  # It is late too, and would hold up the next worker.
+            # The template never forked this worker, so it is stuck and would hold up the next too.
+            self._replace_template()
 
     def send(self, local_rank: int, message: ToWorker, data: Bytes | None = None) -> None:
         worker = self._workers[local_rank]
@@ -124,10 +125,10 @@ class WorkerProcesses:
         self._children = [*(each for each in self._children if not each.done), self._template]
 
     def _reap_orphans(self) -> None:
-        """The agent adopts not only forks, but whatever a worker leaves behind."""
+        """Reaps the processes that workers have left behind, which the agent adopts as well."""
         ours = {each.pid for each in self._children if not each.exited.done()}
         with suppress(ChildProcessError):
-            while 0 not in ours:  # A fork that has yet to give its pid might be any of them.
+            while 0 not in ours:  # An unknown pid might be a worker that has yet to send its own.
                 ended = os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
                 if ended is None or ended.si_pid in ours:
                     return
@@ -145,7 +146,7 @@ class WorkerProcesses:
             )
 
     def _log_crash(self, who: str, words: Crashing) -> None:
-        """Every rank and every retry tends to crash alike, and one traceback says it all."""
+        """Logs each distinct traceback once, since all ranks and retries tend to crash alike."""
         site = tuple(_FRAME.findall(words.traceback))
         if site not in self._crash_sites:
             self._crash_sites.add(site)
@@ -157,7 +158,7 @@ class WorkerProcesses:
 
     def _exited(self, local_rank: int, code: int) -> None:
         worker = self._workers[local_rank]
-        worker.link.drain()  # For its last words.
+        worker.link.drain()  # It may have said why it was crashing.
         if self._closing or self._workers.get(local_rank) is not worker:
             return
         how = f"was killed ({signal.strsignal(-code)})" if code < 0 else f"exited with code {code}"
@@ -168,7 +169,7 @@ class WorkerProcesses:
         )
 
     def _rank(self, local_rank: int, process: Process, first_rank: int) -> int:
-        """A worker's rank changes when the job shrinks."""
+        """The worker's rank now, which may differ from its first if the job has been resized."""
         worker, known = self._workers.get(local_rank), self._member.context.local_workers.all
         current = worker is not None and worker.process is process and local_rank < len(known)
         return known[local_rank].rank if current else first_rank

@@ -1,7 +1,8 @@
 """All ranks must run one program, with the same arguments to `join` as when the job last ran.
 
-A resume may bring edited code or another command line. It is told what differs, and must then
-reproduce the job's last steps, as every resume must.
+`require_same` compares two programs. Each agent uses it on its own workers, and the leader uses it
+on the machines. A resumed job may have edited code or another command line. The user is told what
+differs, and the job must then reproduce its last steps, as every resumed job must.
 """
 
 import shlex
@@ -29,7 +30,7 @@ class Agreement:
         return bool(self._starts) and not self._unheard
 
     def hear(self, machine: Machine, start: Start) -> None:
-        """Raises `MustHalt`."""
+        """Raises `MustHalt` if this machine's program differs from the others or the ledger's."""
         if machine.id not in self._unheard:
             return
         first, elsewhere = self._first = self._first or (start, machine)
@@ -46,7 +47,7 @@ class Agreement:
         self._starts[machine.id] = start
 
     def to_record(self) -> Start | None:
-        """What the ledger does not know yet. Call it once the agreement is complete."""
+        """The program to record, if the ledger lacks it. Call this once all members have agreed."""
         view, recorded = self._history.view, self._history.start
         assert view is not None
         start = self._starts[view.machines[0].id]

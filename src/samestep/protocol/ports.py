@@ -1,6 +1,8 @@
-"""All that the pure state machines can do to the world. Real processes and the simulator fill it.
+"""The interfaces through which the leader and the member reach the outside world.
 
-No method may call back into a state machine before it returns.
+Those two state machines do no input or output of their own. The real processes implement these
+interfaces, and so does the simulator. No method may call back into a state machine before it has
+returned.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -24,28 +26,31 @@ class LeaderPort(Protocol):
         """Seconds since 1970. It may be wrong or jump."""
 
     def send(self, agent: int, message: FromLeader) -> None:
-        """The message may be lost."""
+        """Sends a message, which may be lost."""
 
     def append(self, entry: Entry) -> None:
-        """Once a majority has it, the history applies it, and then `Leader.learned` is called."""
+        """Adds an entry to the ledger.
+
+        Once a majority of coordinators has it, the history applies it and `Leader.learned` runs.
+        """
 
     def read(self, index: int) -> Entry: ...
 
     def warn(self, text: str) -> None:
-        """Tells the user."""
+        """Shows a warning to the user."""
 
 
 class Network(Protocol):
     def to_leader(self, message: ToLeader) -> None:
-        """The message may be lost."""
+        """Sends a message, which may be lost."""
 
     def to_peer(
         self, machine: Machine, message: OfAttempt | Directive, payload: Bytes | None = None
     ) -> None:
-        """If the message is lost, `Member.unreachable` is called in the end."""
+        """Sends a message. If it is lost, `Member.unreachable` is called sooner or later."""
 
     def enter(self, view: View) -> None:
-        """Whatever is still unsent belongs to an older view, and may be dropped."""
+        """A new view has begun. Messages that are still unsent are out of date, and may be lost."""
 
 
 class RunningReduction(Protocol):
@@ -53,10 +58,10 @@ class RunningReduction(Protocol):
 
     @property
     def heard_at(self) -> Iterable[float]:
-        """For each place, when its results last came, or 0. For this one, when it started."""
+        """When each machine's results last came, or 0. For this machine, when it started."""
 
     def cancel(self) -> None:
-        """Nothing more is heard of it, and it writes to no memory that anything else is given."""
+        """Stops it. It then reports no result, and never writes to memory that has been reused."""
 
 
 class DataPath(Protocol):
@@ -69,7 +74,7 @@ class DataPath(Protocol):
         """Memory for a result. It is not given out again while any view of it exists."""
 
     def move_to(self, view: int, step: int) -> None:
-        """Chunks of older attempts are dropped. Others wait until their reduction is started."""
+        """Drops the chunks of older attempts. Other chunks wait for their reduction to start."""
 
     def start(
         self,
@@ -78,9 +83,9 @@ class DataPath(Protocol):
         own: Parts,
         done: Callable[[Bytes, int], None],
     ) -> RunningReduction:
-        """`done` gets the result and its checksum.
+        """Starts a reduction. `done` is called with its result and the result's checksum.
 
-        If a chunk is lost, `Member.unreachable` is called in the end, or `Member.damaged`.
+        A lost chunk leads to a call of `Member.unreachable`, and a bad one to `Member.damaged`.
         """
 
     def has_moved(self) -> bool:
@@ -93,7 +98,7 @@ class Workers(Protocol):
     def start(self, local_rank: int, rank: int, world_size: int) -> None: ...
 
     def kill(self, local_rank: int, *, show_stack: bool = False) -> None:
-        """Nothing more is heard from that process, not even its exit."""
+        """Kills the process. The member hears nothing more of it, not even that it has exited."""
 
     def send(self, local_rank: int, message: ToWorker, data: Bytes | None = None) -> None: ...
 
@@ -110,10 +115,10 @@ class Disk(Protocol):
         """The step and digest of each checkpoint."""
 
     def load(self, step: int, digest: int, then: Callable[[Bytes | None], None]) -> None:
-        """Gives None if the file is unsound, and `files` no longer lists it."""
+        """Calls `then` with the state, or None for a damaged file, which `files` then omits."""
 
     def save(self, step: int, state: Bytes, then: Callable[[int, str], None]) -> None:
-        """Gives the digest once the file is synced, or else an error."""
+        """Calls `then(digest, error)` once the file is synced. The error is empty on success."""
 
     def discard(self, files: Sequence[tuple[int, int]]) -> None:
         """Deletes these checkpoints. It may be asked again until `files` no longer lists them."""
@@ -142,7 +147,7 @@ class MemberPort(Protocol):
         """Memory that can be sent to workers, for one use. Any thread may call this."""
 
     def compute(self, work: Callable[[], Value], then: Callable[[Value], None]) -> None:
-        """Runs `work` on another thread, and `then` where the member runs."""
+        """Runs `work` on another thread, and then calls `then` on the member's own thread."""
 
     def leave(self, exit_order: ExitOrder) -> None:
         """Ends this agent."""

@@ -1,1 +1,1 @@
-"""An agent's side of a job: its workers, and its attempt at each step."""
+"""An agent's side of a job, as a state machine with no I/O. Begin reading at `member.py`."""

@@ -1,7 +1,8 @@
 """One attempt at a step on one machine, from the workers' contributions to the machine's vote.
 
-The machine votes when every body has returned and it holds every result that it contributed to,
-or that it delivered in an earlier attempt at this step. Those must come out the same again.
+The machine votes when every worker's body has returned and it holds every result that it needs. It
+needs the results that it contributed to, and those that an earlier attempt at this step produced.
+The earlier ones must come out the same again, because a worker may already have used them.
 """
 
 from collections import Counter
@@ -29,12 +30,12 @@ from samestep.protocol.tally import Tally
 class _Result(NamedTuple):
     spec: Spec
     data: Bytes
-    names: set[Name]  # Several, for a pack.
+    names: set[Name]  # A pack holds several keys.
     listing: bytes = b""
 
 
 class Attempt:
-    """`earlier` is shared by all attempts at this step. `fail` is told if the job must stop."""
+    """All attempts at a step share `earlier`, the results so far. `fail` halts the job."""
 
     def __init__(
         self,
@@ -63,7 +64,10 @@ class Attempt:
         self._sent_up = False
 
     def resume(self, *, reduces: bool) -> None:
-        """Takes over from earlier attempts. Unless the task `reduces`, no result is awaited."""
+        """Contributes again what the workers gave to earlier attempts at this step.
+
+        `reduces` is False if the step runs no body, so that no earlier result is awaited.
+        """
         if reduces:
             specs = (old.spec for old in self._earlier.values())
             self._pending.update(spec for spec in specs if spec.reaches(self.layout.own_slots))
@@ -75,12 +79,13 @@ class Attempt:
         self.try_vote()
 
     def began(self, worker: Worker) -> None:
+        """Notes that the worker runs its body during this attempt."""
         self._recomputed.append(worker)
 
     def from_body(
         self, worker: Worker, message: Contribution | Waiting | Done, data: Bytes
     ) -> None:
-        """The worker's run has noted the message already."""
+        """Acts on a message from a worker's body, which its `WorkerRun` has already noted."""
         match message:
             case Contribution():
                 self._contribute(message, data)
@@ -105,7 +110,7 @@ class Attempt:
             run.end_wait_if_delivered()
 
     def deliver(self, worker: Worker) -> None:
-        """Results wait until a worker needs one, so that it is woken no more than it must be."""
+        """Sends the worker its results. They are held back until now so as to wake it less."""
         assert worker.run is not None
         ready, self._undelivered[worker.local_rank] = self._undelivered[worker.local_rank], []
         fresh = [result for result in ready if not result.names <= worker.run.delivered]
@@ -154,6 +159,7 @@ class Attempt:
             self._port.network.to_leader(self._tally.vote())
 
     def stall(self) -> Stall:
+        """What each rank has contributed and awaits, so that the leader can explain a stall."""
         contributed: dict[Spec, dict[int, bool]] = {}
         awaited: dict[Name, set[int]] = {spec.name: set() for spec in self._pending}
         workers = self._local_workers.all
@@ -191,7 +197,8 @@ class Attempt:
     def _completed(self, result: _Result, outcomes: list[ResultDigest]) -> None:
         spec, specs = result.spec, [outcome.spec for outcome in outcomes]
         if not self._complete.isdisjoint(result.names):
-            # Two specs under one name: never vote, and let the leader ask.
+            # Ranks have used one key in two ways, such as with two shapes. This machine then never
+            # votes, so the leader sees a stall, asks about it, and names the mistake.
             self._pending.update(specs)
             return
         for outcome in () if spec.internal else outcomes:

@@ -1,8 +1,9 @@
-"""With `balance`: one machine's slots, dealt out to its workers as they become free.
+"""With `balance`, deals one machine's slots out to its workers as they become free.
 
 Each worker has an equal share, which it works through from the front, so that it can read ahead.
-One that runs out takes from the back of the longest share. Slots go out in whole subtrees, large
-at first and then single, so that a worker can add most of its own and all end at about one time.
+One that runs out takes from the back of the longest share. Slots go out as whole subtrees of the
+sum, so that a worker can add them up by itself. The subtrees are large at first and shrink to
+single slots, so that all workers end at about the same time. Here a worker is just its local rank.
 """
 
 from collections import deque
@@ -13,15 +14,13 @@ from samestep.core.reduce.spec import runs
 from samestep.core.reduce.tree import Span, Spans
 
 _MEMORY = 0.8  # The weight of a worker's past speed, against that of its latest slots.
-_BLOCK = (
-    1 / 2
-)  # The most that one claim takes, of what the worker can expect to do in the time left.
+_BLOCK = 0.5  # One claim takes at most this part of the slots that the worker can still expect.
 _SLOW = 1.5  # A worker whose slots take this many times the usual may be told to stop early.
 
 
 class Dealer:
     def __init__(self, workers: int) -> None:
-        self._costs: dict[int, float] = {}  # Seconds for a slot, by worker.
+        self._costs: dict[int, float] = {}  # How many seconds a slot takes each worker.
         self._shares: list[deque[int]] = [deque() for _ in range(workers)]
         self._open: set[int] = set()  # Workers that will ask again.
         self._unserved: set[int] = set()  # Workers that are owed a first slot.
@@ -40,14 +39,18 @@ class Dealer:
             self._shares[worker].extend(free[at] for at in tree.cut(len(free), len(order), turn))
 
     def share(self, worker: int) -> Spans:
-        """What is left of it."""
+        """The slots that are left of the worker's share."""
         return runs(self._shares[worker])
 
     def likely(self, worker: int) -> Span:
+        """The slots that are most worth reading ahead: the longest stretch of its share."""
         return max(self.share(worker), key=lambda span: span[1] - span[0], default=(0, 0))
 
     def claim(self, worker: int, now: float, *, settle: bool = False) -> tuple[Spans, bool]:
-        """The worker's next slots, and whether they are its last."""
+        """The worker's next slots, and whether they are its last.
+
+        With `settle`, it takes the rest of its own share and of the closed workers' at once.
+        """
         if not settle:
             self._note_speed(worker, now)
         first = worker in self._unserved
@@ -81,7 +84,7 @@ class Dealer:
         return max(len(self._shares[worker]) - (worker in self._unserved), 0)
 
     def _would_end_last(self, worker: int) -> bool:
-        """Whether the others would be through with every slot before this worker was with one."""
+        """Whether the others would finish all the slots before this worker finished one."""
         rates = [1 / self._cost(other) for other in self._open - {worker}]
         if not rates:
             return False
@@ -89,7 +92,7 @@ class Dealer:
         return self._cost(worker) > max(_SLOW * usual_s, left / sum(rates) + usual_s)
 
     def _take_block(self, worker: int) -> list[int]:
-        """A whole subtree, from its own share or else from the one that would take longest."""
+        """Takes a subtree from its own share, or else from the share that would take longest."""
         rate = sum(1 / self._cost(each) for each in self._open | {worker})
         most = max(int(sum(map(len, self._shares)) / self._cost(worker) / rate * _BLOCK), 1)
         if own := self._shares[worker]:

@@ -12,9 +12,10 @@ from samestep.protocol.ports import MemberPort
 
 
 class EvaluationRelay:
-    """The agent's side. A worker is unhurried while it has an `ask`.
+    """No deadline applies to a worker while it has an open request, which is its `ask`.
 
-    The answer ends that even if the worker has not read it, so one that hangs is blamed as usual.
+    The leader's answer closes the request even if the worker never reads it. So a worker that hangs
+    after an evaluation is found late like any other.
     """
 
     def __init__(self, port: MemberPort, local_workers: LocalWorkers, agent: int) -> None:
@@ -44,7 +45,7 @@ class EvaluationRelay:
                 self._port.workers.send(worker.local_rank, reply)
             elif reply.overdue:
                 if not ask.free:
-                    worker.set_ask(None)  # Until the worker next speaks.
+                    worker.set_ask(None)  # Deadlines apply to it again until its next request.
             elif ask.free and (reply.seat, reply.done) == (worker.local_rank, ask.wanted.done):
                 wanted = replace(ask.wanted, sums=None)
                 worker.set_ask(replace(ask, wanted=wanted, free=reply.task is None))

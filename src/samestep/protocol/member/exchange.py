@@ -1,8 +1,8 @@
 """One attempt's reductions on one machine, as the rest of the protocol sees them.
 
-The exchange starts a reduction when this machine's leaves are all there, hears that it is done, and
-cancels it. A large one runs on the data threads meanwhile, and none of its chunks comes by here.
-A small one runs on the spot, since waking a thread would take longer than the work.
+The exchange starts a reduction once all of this machine's contributions to it have come, and passes
+its result on. A large reduction runs on the data threads, and none of its chunks comes through
+here. A small one runs in the calling thread, since waking another would take longer than the work.
 """
 
 from collections import Counter, defaultdict
@@ -40,7 +40,10 @@ class Exchange:
 
     @property
     def arrivals(self) -> dict[int, list[float]]:
-        """This machine's part of `balance.Arrivals`, if it took part in a large reduction."""
+        """How long into the attempt each machine's last result came, keyed by this one's place.
+
+        The leader sizes the machines' slices by these times. Only balanced reductions count.
+        """
         latest = [max(each) for each in zip(*(r.heard_at for r in self._balanced), strict=True)]
         if not latest or not all(latest):
             return {}
@@ -94,7 +97,7 @@ class Exchange:
             self._balanced.append(running)
 
     def _small_one(self, plan: Plan) -> Reduction:
-        """It exists from its first chunk, which may come before this machine's own leaves."""
+        """Makes it on first use, since a peer's chunk may come before our own contributions."""
         if plan.spec not in self._small:
             done = partial(self._done, plan.spec)
             self._small[plan.spec] = Reduction(self._port, self._attempt, plan, done)

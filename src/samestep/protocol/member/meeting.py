@@ -1,4 +1,6 @@
-"""The agent's side of its workers' meetings. It passes each worker's note to all of them.
+"""The agent's side of a meeting, at which a machine's workers wait for each other in the loop.
+
+They meet in order to share the work of an update. When all have come, each gets everyone's notes.
 
 A worker that is gone does not hold a meeting up. But if it goes while the workers are writing to
 the memory that they share, the one copy of the state there may be half updated. Then the others
@@ -24,7 +26,7 @@ class Meetings:
         self.review()
 
     def review(self) -> None:
-        """Call whenever a worker may have gone, since the others may be waiting only for it."""
+        """Ends the meeting if nobody is missing. Call it whenever a worker may have gone."""
         workers = self._local_workers.all
         expected = [
             worker for worker in workers if worker.writing or (worker.in_pass and not worker.exited)

@@ -1,15 +1,18 @@
-"""Whether each pack is reduced whole or key by key. Every machine comes to the same answer.
+"""Decides whether each pack is reduced whole or key by key. Every machine decides alike.
 
-Ranks may call in any order, so their packs may differ. Then those packs and all later ones of their
-series can never meet, and each machine feeds their keys to the exchange one by one. Nobody waits
-for the answer: a pack is offered whole at once, which is harmless if it turns out to differ.
+A pack is several small keys that a worker sends as one array. The packs of keys that have the same
+group and leaves are numbered in order, and make up a series.
 
-To find a difference, each machine compares its workers' packs, and tells the next in a ring of the
-machines that contribute to the series. Whoever finds one tells all of those. A machine that only
-receives the result is sent the pack's listing by one machine of the ring.
+Ranks may contribute their keys in any order, so their packs may differ. Those packs and all later
+ones of their series can then never be added to each other, so each machine feeds their keys to the
+exchange one by one. Nobody waits for this decision. A pack is offered whole at once, which does no
+harm if it turns out to differ.
+
+To find a difference, each machine compares its workers' packs, and describes them to the next in a
+ring of the machines that contribute to the series. Whoever finds a difference tells the whole ring.
+A machine that only receives the result is sent the pack's list of keys by one machine of the ring.
 """
 
-import math
 from collections.abc import Callable
 from functools import lru_cache
 from typing import NamedTuple
@@ -20,6 +23,7 @@ from samestep.core.entries import Machine
 from samestep.core.messages.agents import Packed
 from samestep.core.reduce import packing
 from samestep.core.reduce.combine import Bytes
+from samestep.core.reduce.pack_comparison import PackComparison
 from samestep.core.reduce.packing import Pack, Series
 from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.tree import Span
@@ -41,15 +45,14 @@ class Packs:
     ) -> None:
         self._network, self._layout, self._step, self._exchange = network, layout, step, exchange
         self._on_result = on_result
-        self._whole: dict[Spec, Pack] = {}  # Those that the exchange has, or may get a result of.
+        self._whole: dict[Spec, Pack] = {}  # The packs that are being reduced whole.
         self._unlisted: dict[Spec, Bytes] = {}  # Results that came ahead of their listings.
-        self._keys: dict[tuple[Series, int], str] = {}  # The first that was seen for each number.
-        self._differ_from: dict[Series, int] = {}
+        self._comparison = PackComparison()
         packing.enter_step(step)
 
     def add(self, pack: Pack, span: Span, data: Bytes) -> None:
         self._compare(pack.spec, pack.number, differs=False)
-        if self._is_apart(pack.series, pack.number):
+        if self._comparison.is_apart(pack.series, pack.number):
             self._take_apart(pack, span, data)
             return
         if pack.spec not in self._whole:
@@ -76,16 +79,13 @@ class Packs:
         else:
             self._unlisted[spec] = data
 
-    def _is_apart(self, series: Series, number: int) -> bool:
-        return number >= self._differ_from.get(series, math.inf)
-
     def _compare(self, spec: Spec, number: int, *, differs: bool) -> None:
         series = packing.series_of(spec)
-        if self._is_apart(series, number):
+        if self._comparison.is_apart(series, number):
             return
-        if not differs and self._keys.setdefault((series, number), spec.key) == spec.key:
+        if not differs and self._comparison.matches(series, number, spec.key):
             return
-        self._differ_from[series] = number
+        self._comparison.set_apart(series, number)
         news = Packed(self._layout.view.number, self._step, number, spec, differs=True)
         for machine in _ring(self._layout, series).ahead:
             self._network.to_peer(machine, news)  # They pass it on, so all hear in a few hops.
@@ -102,13 +102,13 @@ class Packs:
 
 
 class _Ring(NamedTuple):
-    ahead: list[Machine]  # Those that are 1, 2, 4 and so on places further round.
-    idle: list[Machine]  # This machine's share of those that get results and contribute nothing.
+    ahead: list[Machine]  # The machines that are 1, 2, 4 and so on places further round.
+    idle: list[Machine]  # Machines that contribute nothing, and get the listing from this one.
 
 
 @lru_cache(maxsize=256)
 def _ring(layout: Layout, series: Series) -> _Ring:
-    """As seen from this machine, which must contribute to the series."""
+    """The series' ring as seen from this machine, which must contribute to the series."""
     group, members, leaves = series
     any_key = Spec(group, "", "sum", "", (), False, members, 0, leaves)
     working: list[Machine] = []

@@ -15,7 +15,7 @@ LARGE_BYTES = 1 << 20  # Reading and writing less than this takes no longer than
 _FAN_OUT = 8
 
 Parts = Mapping[Span, Bytes]
-"""Contributions, by the leaves that they stand for."""
+"""Contributions, keyed by the range of the sum tree's leaves that each one covers."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -23,18 +23,18 @@ class Plan:
     """One machine's part in every reduction of one spec."""
 
     spec: Spec
-    machines: list[Machine]  # Those that get the result. Routes refer to places in this list.
-    me: int
+    machines: list[Machine]  # The machines that get the result. Routes refer to them by index.
+    me: int  # This machine's index in `machines`.
     own_leaves: int
     routes: list[schedule.Route]
     combiner: Adding | Copying
     balanced: bool  # Whether all the view's machines own a slice, sized by their shares.
     large: bool  # Whether it runs on the data threads. All machines agree on this.
-    to_tell: list[Machine]  # Those that contribute nothing, and learn of it from this machine.
+    to_tell: list[Machine]  # Machines that contribute nothing, and hear of its start from us.
     _recipes: dict[Spans, list[Recipe]] = field(default_factory=dict)
 
     def recipes(self, own: Spans) -> list[Recipe]:
-        """One for each chunk, given the leaves of each of this machine's contributions."""
+        """How to compute each chunk, given the leaves that each local contribution covers."""
         if own not in self._recipes:
             self._recipes.clear()
             self._recipes[own] = [self.combiner.recipe(route, own) for route in self.routes]
@@ -48,13 +48,13 @@ class Plans:
         self._shares = b""
 
     def share_out(self, shares: bytes) -> None:
-        """Call between attempts."""
+        """Sets each machine's weight as an owner of slices. Call it only between attempts."""
         if shares != self._shares:
             self._shares = shares
             self._plans = {spec: plan for spec, plan in self._plans.items() if not plan.balanced}
 
     def plan(self, spec: Spec) -> Plan:
-        """Only for a spec that reaches this machine."""
+        """The plan for a spec, whose result must be one that this machine gets."""
         plan = self._plans.get(spec)
         if plan is None:
             if len(self._plans) == _MAX_PLANS:
@@ -88,7 +88,11 @@ class Plans:
 
 
 def _to_tell(spans: list[Spans], me: int) -> list[int]:
-    """The news goes down a tree, from the first machine with leaves to all that have none."""
+    """Which machines this one tells that the reduction has begun.
+
+    A machine with no leaves cannot know that by itself. The news reaches all such machines down a
+    tree, whose root is the first machine that has leaves.
+    """
     first = next(place for place, held in enumerate(spans) if held)
     told = [first, *(place for place, held in enumerate(spans) if not held)]
     return told[1 + told.index(me) * _FAN_OUT :][:_FAN_OUT] if me in told else []

@@ -1,4 +1,4 @@
-"""One small reduction on one machine, run on the spot: which chunk to compute, and where it goes.
+"""One machine's part in one small reduction: which chunk to compute, and where to send it.
 
 A chunk is computed once, when this machine's leaves and each child's payload are there. Payloads
 are keyed by their senders, so a repeated one cannot count twice. Inputs are never written to, so
@@ -54,7 +54,7 @@ class Reduction:
             self._try((self._plan.me + 1 + turn) % count)
 
     def cancel(self) -> None:
-        """There is nothing to stop, since it works only while it is being called."""
+        """Does nothing, since a small reduction has no work going on in the background."""
 
     def receive(self, chunk: Chunk, payload: Bytes) -> None:
         route = self._plan.routes[chunk.index]
@@ -71,7 +71,7 @@ class Reduction:
 
     @cached_property
     def _result(self) -> Bytes:
-        """Made late, since workers give back an older result's memory as they contribute."""
+        """Allocated late, so that it can reuse memory that workers return as they contribute."""
         return self._port.data.allocate(self._plan.spec.result_bytes)
 
     def _result_of(self, route: Route) -> Bytes:

@@ -1,7 +1,7 @@
-"""Getting the state of the current step onto this machine, for whoever needs it.
+"""Gets the state of the current step onto this machine, for whoever needs it.
 
-There is one path. The state comes from a live worker, a checkpoint file or other machines, as the
-view says, and goes to new workers, to other machines and to disk. Each attempt has its own.
+The state comes from a live worker, a checkpoint file or other machines, as the view says. It goes
+to new workers, to other machines and to disk. Each attempt has a `StateTransfer` of its own.
 """
 
 from collections.abc import Callable
@@ -25,7 +25,10 @@ _FAN_OUT = 4
 
 
 def suppliers(view: View, machine: int) -> list[Machine]:
-    """Whom a needy machine asks. The first few ask donors, and pass it on down a tree."""
+    """The machines that one without the state asks for it.
+
+    The first few such machines ask the donors, and the rest get the state from those, down a tree.
+    """
     turn, roots = view.needy.index(machine), max(2, len(view.donors))
     if turn >= roots:
         parent = view.needy[(turn - roots) // _FAN_OUT]
@@ -61,7 +64,7 @@ class StateTransfer:
 
     @property
     def reading_s(self) -> float:
-        """For how long it has been waiting for a checkpoint file."""
+        """How long the current read of a checkpoint file has lasted, or 0 if there is none."""
         return 0.0 if self._reading_since is None else self._port.now() - self._reading_since
 
     def give(self, taker: Callable[[Bytes], None]) -> None:
@@ -72,7 +75,10 @@ class StateTransfer:
             taker(self._state)
 
     def advance(self, *, admit: bool) -> None:
-        """`admit` if the workers that have joined may run. Raises `MustHalt`."""
+        """Asks for the state if anyone needs it, and with `admit` gives it to joining workers.
+
+        Raises `MustHalt` if it is not the state that the view names.
+        """
         newcomers = [
             worker
             for worker in self._local_workers.all
@@ -88,11 +94,11 @@ class StateTransfer:
                 self._admit(worker, self._state)
 
     def ask_again(self) -> None:
-        """The worker that was asked for the state can no longer give it."""
+        """Call this when the worker that was asked for the state can no longer give it."""
         self._asked = False
 
     def obtained(self, state: Bytes, expected: int | None = None) -> None:
-        """`expected` is the digest that the state must have, if it came over the network."""
+        """Takes the state. If it came over the network, `expected` is the digest it must have."""
 
         def hashed(digest: int) -> None:
             self.loading = False
@@ -112,6 +118,8 @@ class StateTransfer:
             hashed(0)
 
     def serve(self, fetch: StateRequest) -> None:
+        """Sends another machine the share of the state that it asks for."""
+
         def send(state: Bytes) -> None:
             for index in cut(-(-len(state) // PIECE_BYTES), fetch.shares, fetch.share):
                 offset = index * PIECE_BYTES
@@ -161,7 +169,7 @@ class StateTransfer:
         self._port.compute(copy, copied)
 
     def _ask(self, admit: bool) -> bool:
-        """Returns whether the state is on its way."""
+        """Asks the nearest source for the state. Returns False if it is too early to ask."""
         view, workers = self._view, self._local_workers.all
         at_start = self._step == view.start
         if at_start and view.source is StateSource.FRESH and self._me in view.donors:
