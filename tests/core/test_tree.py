@@ -1,4 +1,5 @@
 from itertools import combinations, pairwise
+from random import Random
 
 import pytest
 
@@ -62,7 +63,28 @@ def test_every_placement_on_three_machines_rebuilds_the_same_tree():
             assert run(tree.merges(spans, leaves), values) == subtrees[0, leaves]
 
 
-@pytest.mark.parametrize("spans", [(), ((1, 2), (2, 3)), ((0, 1), (2, 4)), ((0, 2), (0, 2))])
+def test_leaves_in_any_order_merge_into_the_same_tree():
+    random = Random(1)
+    for leaves in range(1, 70):
+        subtrees, waiting = levels(leaves), {}
+        for leaf in random.sample(range(leaves), leaves):
+            span, siblings = tree.merge_siblings((leaf, leaf + 1), waiting, leaves)
+            value = leaf
+            for (start, _), other in siblings:
+                value = (other, value) if start < leaf else (value, other)
+            waiting[span] = value
+        assert waiting == {(0, leaves): subtrees[0, leaves]}
+
+
+def test_a_final_subtree_is_merged_no_further():
+    waiting = {(0, 1): "a", (2, 4): "b"}
+    assert tree.merge_siblings((1, 2), waiting, 4, final={(0, 2)}) == ((0, 2), [((0, 1), "a")])
+    assert waiting == {(2, 4): "b"}
+
+
+@pytest.mark.parametrize(
+    "spans", [(), ((1, 2), (2, 3)), ((0, 1), (2, 4)), ((0, 2), (0, 2)), ((2, 4), (0, 2))]
+)
 def test_spans_that_are_not_one_subtree_are_refused(spans):
     with pytest.raises(ValueError, match="do not make up one subtree"):
         tree.merges(spans, 4)

@@ -12,7 +12,8 @@ import pytest
 
 from samestep.core import entries
 from samestep.core.entries import Commit, Evaluation, Fork, Machine, StateSource, Timing, View
-from samestep.core.messages.evaluation import Answer, Ask, Call, Value, Wanted
+from samestep.core.messages.evaluation import Answer, Ask, Call, Wanted
+from samestep.core.reduce.tree_sum import Value
 from samestep.protocol.history import History
 from samestep.protocol.leader.evaluations import EvaluationScheduler
 from samestep.protocol.leader.stored_sums import MAX_RESULTS

@@ -16,12 +16,10 @@ from functools import cache
 from itertools import count
 
 import numpy as np
-from numpy.typing import NDArray
 
+from samestep.core.reduce.combine import Bytes as Bytes
 from samestep.system.linux import memfd_create
 from samestep.system.written_pages import Writes, can_tell_writes
-
-Bytes = NDArray[np.uint8]
 
 MIN_SHARED_BYTES = 8 << 10
 """Anything smaller is cheaper to copy through a socket."""

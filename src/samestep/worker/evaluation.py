@@ -22,8 +22,9 @@ from numpy.typing import NDArray
 
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
-from samestep.core.messages.evaluation import Answer, Call, Evaluated, Sums, TreeSum, Value, Wanted
+from samestep.core.messages.evaluation import Answer, Call, Evaluated, Wanted
 from samestep.core.reduce import arithmetic
+from samestep.core.reduce.tree_sum import Sums, TreeSum, Value
 from samestep.data.manifest import Manifest
 from samestep.data.reader import Reader
 from samestep.state.digest import changed_names, digests

@@ -1,35 +1,11 @@
-"""An evaluation's sums, and the messages that share its work out. None belongs to a view.
+"""The messages that share out the work of an evaluation. None of them belongs to a view.
 
 The data is cut into parts, which are the leaves of the sum tree. A task is a whole subtree of
 parts, so neither who does a task nor how large tasks are can change a bit of the total.
 """
 
-from typing import Any
-
-import numpy as np
-from numpy.typing import NDArray
-
 from samestep.core.entries import Record, digest_of
-from samestep.core.errors import UsageError
-from samestep.core.reduce import arithmetic, tree
-from samestep.core.reduce.tree import Span
-
-
-class Value(Record, frozen=True):
-    """One key's sum. The ledger stores it, so never reorder or remove a field."""
-
-    dtype: str  # As the function returned it. `data` has the partial dtype.
-    shape: tuple[int, ...]
-    tensor: bool
-    data: bytes
-
-    @property
-    def array(self) -> NDArray[Any]:
-        dtype = arithmetic.partial_dtype(arithmetic.DTYPES[self.dtype])
-        return np.frombuffer(self.data, dtype)
-
-
-Sums = dict[str, Value]
+from samestep.core.reduce.tree_sum import Sums
 
 
 class Call(Record, frozen=True):
@@ -91,49 +67,3 @@ class Answer(Record, frozen=True, tag=True):
     key: int
     sums: Sums
     error: str = ""
-
-
-class TreeSum:
-    """Adds two subtrees as soon as both are there, so leaves may come in any order."""
-
-    def __init__(self, leaves: int) -> None:
-        self.total: Sums | None = None
-        self._leaves = leaves
-        self._starting: dict[int, tuple[Span, Sums]] = {}
-        self._stopping: dict[int, tuple[Span, Sums]] = {}
-
-    def add(self, leaf: int, sums: Sums) -> None:
-        """Each leaf once. Raises `UsageError` if it does not fit the others."""
-        span = leaf, leaf + 1
-        while span != (0, self._leaves):
-            left, right = self._stopping.get(span[0]), self._starting.get(span[1])
-            if left and tree.siblings(left[0], span, self._leaves):
-                taken, span, sums = left[0], (left[0][0], span[1]), _added(left[1], sums)
-            elif right and tree.siblings(span, right[0], self._leaves):
-                taken, span, sums = right[0], (span[0], right[0][1]), _added(sums, right[1])
-            else:
-                self._starting[span[0]] = self._stopping[span[1]] = span, sums
-                return
-            del self._starting[taken[0]], self._stopping[taken[1]]
-        self.total = sums
-
-
-def _added(left: Sums, right: Sums) -> Sums:
-    sums = {}
-    for key in sorted(left.keys() | right.keys()):
-        kinds = _kind(left.get(key)), _kind(right.get(key))
-        if kinds[0] != kinds[1]:
-            raise UsageError(
-                f"key {key!r} of the evaluation is {kinds[0]} in one part and {kinds[1]} in "
-                "another. Return the same keys, dtypes and shapes from every part"
-            )
-        one, out = left[key], np.empty_like(left[key].array)
-        arithmetic.fold(out, (one.array, right[key].array), b"\0\1", "sum")
-        sums[key] = Value(one.dtype, one.shape, one.tensor, out.tobytes())
-    return sums
-
-
-def _kind(value: Value | None) -> str:
-    if value is None:
-        return "absent"
-    return f"{value.dtype}{list(value.shape)}" + (" (a tensor)" if value.tensor else "")

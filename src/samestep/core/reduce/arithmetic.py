@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from samestep.core.reduce import _kernels
 
-Bytes = bytes | bytearray | memoryview | mmap | NDArray[Any]
+Buffer = bytes | bytearray | memoryview | mmap | NDArray[Any]
 """Any contiguous memory."""
 
 # Both are in the order of the enums in _loops.h.
@@ -81,7 +81,7 @@ def fold(
     return _kernels.fold(out, tuple(inputs), merges, op_code, leaves, offset, DTYPE_CODES)
 
 
-def checksum(buffer: Bytes, offset: int = 0) -> int:
+def checksum(buffer: Buffer, offset: int = 0) -> int:
     """64 bits for a piece that starts at byte `offset`, a multiple of 8, of a longer vector.
 
     Word i of the vector (8 bytes, little-endian, the last padded with zeros) adds
@@ -91,18 +91,18 @@ def checksum(buffer: Bytes, offset: int = 0) -> int:
     return _kernels.checksum(buffer, offset)
 
 
-def checksums(buffer: Bytes, bounds: NDArray[np.uint64]) -> list[int]:
+def checksums(buffer: Buffer, bounds: NDArray[np.uint64]) -> list[int]:
     """The `checksum` of `buffer[start:stop]`, in bytes, for each row of `bounds`."""
     found = np.empty(len(bounds), np.uint64)
     _kernels.checksums(found, buffer, bounds)
     return list(found.tolist())
 
 
-def scan(buffer: Bytes, dtype: np.dtype[Any], offset: int = 0) -> tuple[int, bool]:
+def scan(buffer: Buffer, dtype: np.dtype[Any], offset: int = 0) -> tuple[int, bool]:
     """In one pass, the `checksum` of these values of type `dtype`, and whether any is a NaN."""
     return _kernels.scan(buffer, offset, *_SIGNS_AND_FRACTIONS.get(dtype, (0, 0)))
 
 
-def copy(out: Bytes, source: Bytes) -> None:
+def copy(out: Buffer, source: Buffer) -> None:
     """Copy between buffers of the same size in bytes. Big copies go around the cache."""
     _kernels.copy(out, source)

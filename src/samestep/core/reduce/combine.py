@@ -18,6 +18,8 @@ from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.tree import Span, Spans
 
 Bytes = NDArray[np.uint8]
+"""Raw memory as a flat array. Contributions, results and states all travel in this form."""
+
 _BYTE = np.dtype(np.uint8)
 
 

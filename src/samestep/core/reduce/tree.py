@@ -5,8 +5,12 @@ repeats until one value is left. So a subtree is a run of leaves that starts at 
 power of two and spans that many, or ends early at the last leaf.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from functools import lru_cache
+from itertools import pairwise
+from typing import TypeVar
+
+T = TypeVar("T")
 
 Span = tuple[int, int]
 """The half-open run of leaves `[start, stop)`."""
@@ -54,9 +58,27 @@ def size(spans: Iterable[Span]) -> int:
     return sum(stop - start for start, stop in spans)
 
 
-def siblings(left: Span, right: Span, leaves: int) -> bool:
-    """Whether the tree adds these two subtrees to each other."""
-    return left[1] == right[0] and len(cover(left[0], right[1], leaves)) == 1
+def sibling(span: Span, leaves: int) -> Span:
+    """The subtree to which the tree adds this one. For the whole tree, it is an empty span."""
+    start, stop = span
+    # A subtree that ends at the last leaf may be short, and is always the right one of its pair.
+    width = start & -start if stop == leaves else stop - start
+    return (start - width, start) if start & width else (stop, min(stop + width, leaves))
+
+
+def merge_siblings(
+    span: Span, waiting: dict[Span, T], leaves: int, final: Container[Span] = ()
+) -> tuple[Span, list[tuple[Span, T]]]:
+    """Joins a subtree to its sibling, and that pair to its sibling, for as long as one is waiting.
+
+    Returns the subtree that results, and the items that it took out of `waiting`, in the order in
+    which the caller must add them. A subtree that is in `final` is joined no further.
+    """
+    taken = []
+    while span not in final and (other := sibling(span, leaves)) in waiting:
+        taken.append((other, waiting.pop(other)))
+        span = (other[0], span[1]) if other < span else (span[0], other[1])
+    return span, taken
 
 
 @lru_cache(maxsize=4096)
@@ -65,13 +87,12 @@ def merges(spans: Sequence[Span], leaves: int) -> bytes:
 
     Push input `i`, then `merges[i]` times replace the top two values by (lower op upper).
     """
-    stack: list[Span] = []
-    counts = bytearray(len(spans))
-    for index, span in enumerate(spans):
-        while stack and siblings(stack[-1], span, leaves):
-            span = (stack.pop()[0], span[1])
-            counts[index] += 1
-        stack.append(span)
-    if len(stack) != 1:
+    waiting: dict[Span, None] = {}
+    counts = bytearray()
+    for span in spans:
+        merged, taken = merge_siblings(span, waiting, leaves)
+        waiting[merged] = None
+        counts.append(len(taken))
+    if len(waiting) != 1 or any(left[1] != right[0] for left, right in pairwise(spans)):
         raise ValueError(f"{spans} do not make up one subtree of {leaves} leaves")
     return bytes(counts)

@@ -13,7 +13,8 @@ from typing import Protocol
 
 from samestep.core.entries import Commit, Entry, Evaluation, Halt, View
 from samestep.core.errors import UsageError
-from samestep.core.messages.evaluation import Answer, Ask, Grant, TreeSum, Wanted
+from samestep.core.messages.evaluation import Answer, Ask, Grant, Wanted
+from samestep.core.reduce.tree_sum import TreeSum
 from samestep.protocol.history import History
 from samestep.protocol.leader.stored_sums import LedgerPort, StoredSums
 

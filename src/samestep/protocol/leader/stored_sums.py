@@ -15,7 +15,8 @@ import msgspec
 
 from samestep.core import entries
 from samestep.core.entries import Entry, Evaluation, Record
-from samestep.core.messages.evaluation import Call, Sums
+from samestep.core.messages.evaluation import Call
+from samestep.core.reduce.tree_sum import Sums
 from samestep.protocol.history import History
 
 MAX_RESULTS = 8

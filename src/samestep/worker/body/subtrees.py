@@ -50,7 +50,7 @@ class Subtrees:
         self._spec, self._pool, self._send = spec, pool, send
         self._dtype = arithmetic.DTYPES[spec.dtype]
         self._final = set(tree.cover_all(own, spec.leaves))
-        self._waiting: list[_Node] = []
+        self._waiting: dict[Span, _Node] = {}
 
     def expect(self, more: Spans) -> None:
         """The worker has been given these leaves too."""
@@ -67,41 +67,33 @@ class Subtrees:
 
     def draft(self, leaf: int) -> PartialSum:
         """Takes the place of `add` in a sum of float32, and needs no memory for the leaf itself."""
-        span, siblings = (leaf, leaf + 1), []
-        while sibling := self._take_sibling(span):
-            span = min(span[0], sibling.span[0]), max(span[1], sibling.span[1])
-            siblings.append(sibling)
-        memory = next((each.memory for each in reversed(siblings) if each.scratch), None)
+        span, siblings = self._take_siblings((leaf, leaf + 1))
+        memory = next((each.memory for _, each in reversed(siblings) if each.scratch), None)
         if memory is None:
             memory = self._pool.allocate(self._spec.leaf_bytes)
         node = _Node(span, memory.view(np.float32), memory, True)
-        return PartialSum(node, [each.values for each in siblings], self._add)
+        return PartialSum(node, [each.values for _, each in siblings], self._add)
 
     def give_up(self) -> None:
         """Sends what still waits for a slot that will not come, so that the step cannot commit."""
         while self._waiting:
-            node = self._waiting.pop()
+            _, node = self._waiting.popitem()
             assert node.memory is not None
             self._send(node.span, node.memory)
 
     def _add(self, node: _Node) -> None:
-        while sibling := self._take_sibling(node.span):
-            node = self._added(*sorted((sibling, node), key=lambda each: each.span))
+        _, siblings = self._take_siblings(node.span)
+        for span, other in siblings:
+            node = self._added(other, node) if span < node.span else self._added(node, other)
         node = self._kept(node)
         assert node.memory is not None
-        if self._is_final(node.span):
+        if self._spec.copies or node.span in self._final:
             self._send(node.span, node.memory)
         else:
-            self._waiting.append(node)
+            self._waiting[node.span] = node
 
-    def _is_final(self, span: Span) -> bool:
-        return self._spec.copies or span in self._final
-
-    def _take_sibling(self, span: Span) -> _Node | None:
-        for index, each in enumerate(() if self._is_final(span) else self._waiting):
-            if tree.siblings(min(each.span, span), max(each.span, span), self._spec.leaves):
-                return self._waiting.pop(index)
-        return None
+    def _take_siblings(self, span: Span) -> tuple[Span, list[tuple[Span, _Node]]]:
+        return tree.merge_siblings(span, self._waiting, self._spec.leaves, self._final)
 
     def _kept(self, node: _Node) -> _Node:
         if node.memory is not None:
