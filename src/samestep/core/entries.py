@@ -11,7 +11,7 @@ from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import DataError, Exit
 
-MAX_MARKS = 256
+MAX_SHORT_DIGESTS = 256
 MAX_SCALARS = 16
 
 
@@ -126,7 +126,7 @@ class StateCheck(Record, frozen=True):
     """What the ranks agreed their whole state to be, on entering a step."""
 
     digest: int
-    marks: bytes  # Two bytes of each part's digest, as in `Commit.marks`.
+    part_digests: bytes  # Two bytes for each part of the state, laid out as `Commit.key_digests`.
     nans: tuple[str, ...]  # The state's keys that hold a NaN.
     unsaved: tuple[str, ...] = ()  # Variables outside the state on which training may depend.
 
@@ -141,7 +141,9 @@ class Commit(Record, frozen=True, tag=3):
     chain: int  # Of every step's digest so far.
     state_sample: int  # Zero, except in version 0.2, which had no `state`.
     keys: tuple[str, ...] | None  # The results' names in order. None: as at the step before.
-    marks: bytes  # Two bytes of each result's digest. Key i shares mark i % MAX_MARKS.
+    # Two bytes of each result's digest, which is enough to name the key on which two runs differ.
+    # Key i has pair i % MAX_SHORT_DIGESTS, and the keys that share a pair are XORed into it.
+    key_digests: bytes
     scalars: dict[int, int | float]  # The first few scalar results, by their place in `keys`.
     timing: Timing
     time: float

@@ -5,8 +5,8 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from samestep.core.entries import (
-    MAX_MARKS,
     MAX_SCALARS,
+    MAX_SHORT_DIGESTS,
     Commit,
     Entry,
     StateCheck,
@@ -41,7 +41,7 @@ def make_commit(
         chained(history.chain, tally.step, digest),
         0,
         keys if keys != history.keys else None,
-        _marks(digests),
+        _short_digests(digests),
         dict(scalars[:MAX_SCALARS]),
         replace(tally.timing or Timing(), commit_us=commit_us),
         time,
@@ -53,8 +53,8 @@ def state_check(tally: Tally) -> StateCheck | None:
     if not tally.checked:
         return None
     digests = sorted(tally.findings.state.items())
-    marks = _marks([digest for _, digest in digests])
-    return StateCheck(digest_of(digests), marks, tally.findings.nans, tally.findings.unsaved)
+    parts = _short_digests([digest for _, digest in digests])
+    return StateCheck(digest_of(digests), parts, tally.findings.nans, tally.findings.unsaved)
 
 
 def differing_keys(
@@ -63,7 +63,7 @@ def differing_keys(
     """The keys on which two commits part. Rarely none, although their digests differ."""
     if first_keys != second_keys:
         return sorted(set(first_keys) ^ set(second_keys))
-    return _marked(first_keys, first.marks, second.marks)
+    return _differing_names(first_keys, first.key_digests, second.key_digests)
 
 
 def state_mismatch(recorded: StateCheck | None, tally: Tally) -> str:
@@ -71,8 +71,8 @@ def state_mismatch(recorded: StateCheck | None, tally: Tally) -> str:
     found = recorded and state_check(tally)
     if recorded is None or found is None or found.digest == recorded.digest:
         return ""
-    same_parts = len(recorded.marks) == len(found.marks)
-    names = _marked(sorted(tally.findings.state), recorded.marks, found.marks) if same_parts else []
+    old, new = recorded.part_digests, found.part_digests
+    names = _differing_names(sorted(tally.findings.state), old, new) if len(old) == len(new) else []
     what = f"the state's key {_listed(names)}" if names else "the state"
     return f"{what} is not what it was when the job first came to this step"
 
@@ -93,16 +93,17 @@ def result_mismatch(
     return f"the replay gave other bits{named} than the ledger holds"
 
 
-def _marks(digests: Sequence[int]) -> bytes:
-    marks = [0] * min(len(digests), MAX_MARKS)
+def _short_digests(digests: Sequence[int]) -> bytes:
+    """Two bytes of each digest, in the form of `Commit.key_digests`."""
+    pairs = [0] * min(len(digests), MAX_SHORT_DIGESTS)
     for index, each in enumerate(digests):
-        marks[index % MAX_MARKS] ^= each & 0xFFFF
-    return b"".join(mark.to_bytes(2, "little") for mark in marks)
+        pairs[index % MAX_SHORT_DIGESTS] ^= each & 0xFFFF
+    return b"".join(pair.to_bytes(2, "little") for pair in pairs)
 
 
-def _marked(names: Sequence[str], first: bytes, second: bytes) -> list[str]:
-    """The names whose marks differ."""
-    places = (2 * (index % MAX_MARKS) for index in range(len(names)))
+def _differing_names(names: Sequence[str], first: bytes, second: bytes) -> list[str]:
+    """The names whose short digests differ between `first` and `second`."""
+    places = (2 * (index % MAX_SHORT_DIGESTS) for index in range(len(names)))
     pairs = zip(names, places, strict=True)
     return [name for name, at in pairs if first[at : at + 2] != second[at : at + 2]]
 
