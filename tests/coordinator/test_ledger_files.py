@@ -1,4 +1,4 @@
-"""The ledger's database and the mark, without a cluster."""
+"""The ledger's database and the rollback guard, without a cluster."""
 
 import shutil
 import sqlite3
@@ -116,14 +116,14 @@ def addresses():
 
 
 def vouches(address, folder, name="id", promised=5, position=(4, 10)):
-    """Starts with this disk, and leaves a mark if it is the default one."""
+    """Starts with this disk, and leaves a note if it is the default one."""
     database_id = xxh3_128_digest(f"{name}{folder}".encode())
     with closing(
         RollbackGuard(address, folder, database_id, promised, Position(*position))
-    ) as mark:
+    ) as guard:
         if (name, promised, position) == ("id", 5, (4, 10)):
-            mark.write(promised, Position(*position))
-        return mark.vouches
+            guard.write(promised, Position(*position))
+        return guard.vouches
 
 
 @pytest.mark.parametrize(
@@ -137,19 +137,21 @@ def vouches(address, folder, name="id", promised=5, position=(4, 10)):
         ({"position": (3, 99)}, False),
     ],
 )
-def test_a_mark_vouches_only_for_a_disk_that_is_not_behind_it(tmp_path, addresses, disk, trusted):
+def test_the_guard_vouches_only_for_a_disk_that_is_not_behind_it(
+    tmp_path, addresses, disk, trusted
+):
     assert not vouches(addresses[0], tmp_path)
     assert vouches(addresses[0], tmp_path, **disk) == trusted
     assert vouches(addresses[0], tmp_path) == trusted  # One mismatch deletes it.
 
 
-def test_a_folder_that_has_served_another_address_loses_its_old_mark(tmp_path, addresses):
+def test_a_folder_that_has_served_another_address_loses_its_old_note(tmp_path, addresses):
     vouches(addresses[0], tmp_path)
     vouches(addresses[1], tmp_path)
     assert not vouches(addresses[0], tmp_path)
 
 
-def test_marks_of_deleted_folders_are_swept(tmp_path, addresses):
+def test_notes_of_deleted_folders_are_swept(tmp_path, addresses):
     gone = tmp_path / "gone"
     gone.mkdir()
     vouches(addresses[0], gone)

@@ -11,7 +11,7 @@ def play(slowness, *, workers, slots, balance, cores=None, noise=0.0, steps=120,
     """Returns the pace afterwards, and each step's time. A slot usually takes a second."""
     machines = tuple(Machine(at, f"m{at}", workers, f"home{at}") for at in range(len(slowness)))
     pace, draw, took = Pace(), np.random.default_rng(seed), []
-    pace.seat(View(1, machines, 0, StateSource.FRESH, None, (), (), (), "", 0.0))
+    pace.enter_view(View(1, machines, 0, StateSource.FRESH, None, (), (), (), "", 0.0))
     for _ in range(steps):
         counts = np.array(pace.counts or [slots // len(machines)] * len(machines))
         rounds = np.ceil(counts / (cores or workers))
@@ -48,7 +48,7 @@ def test_only_a_machine_that_holds_the_job_up_is_swapped(seed):
 def test_a_slow_machine_stays_if_the_steps_would_end_as_late_without_it():
     machines = tuple(Machine(at, f"m{at}", 1, f"home{at}") for at in range(8))
     pace = Pace()
-    pace.seat(View(1, machines, 0, StateSource.FRESH, None, (), (), (), "", 0.0))
+    pace.enter_view(View(1, machines, 0, StateSource.FRESH, None, (), (), (), "", 0.0))
     for step in range(40):
         busy = dict.fromkeys(range(7), 1.0) | {7: 1.5, step % 7: 1.6}
         pace.learn(busy, 1.7, 0.1, 1.7 * step, slots=8, balance=False)

@@ -9,7 +9,7 @@ from samestep.protocol.leader.slice_shares import SliceShares
 
 def seated(count):
     balance = SliceShares()
-    balance.seat([Machine(place, f"host:{place}", 1, "") for place in range(count)])
+    balance.enter_view([Machine(place, f"host:{place}", 1, "") for place in range(count)])
     return balance
 
 
@@ -49,5 +49,5 @@ def test_a_machine_keeps_its_share_in_a_new_view():
     for _ in range(8):
         step(balance, speeds, speeds)
     slow = balance.shares[1]
-    balance.seat([Machine(agent, "", 1, "") for agent in (9, 0, 2, 1)])
+    balance.enter_view([Machine(agent, "", 1, "") for agent in (9, 0, 2, 1)])
     assert balance.shares[3] == slow == min(balance.shares) < balance.shares[0]

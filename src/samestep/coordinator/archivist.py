@@ -1,8 +1,9 @@
-"""Keeps the ledger and its copy in the shared checkpoint folder one history.
+"""Keeps the ledger in step with its copy in the shared checkpoint folder.
 
 Either may be ahead, and is then copied to the other. If neither is a prefix of the other, nothing
-is written. The disk is only touched from a thread, and the ledger only read a page at a time.
-A file holds one volume of entries at most, so memory does not grow with the history.
+is written. The disk is only touched from a thread, and the ledger only read a page at a time. One
+file holds a fixed number of entries at most, called a volume, so memory does not grow with the
+history.
 """
 
 import asyncio
@@ -33,7 +34,7 @@ class Archivist:
         self.checkpoint_dir, self._job = checkpoint_dir, job
         self._archive, self._read_range = Archive(checkpoint_dir), read_range
         self.learned = self._digest = 0
-        self._page_digests = array("Q", [0])  # Of the ledger's first 0, 1, 2, ... pages.
+        self._page_digests = array("Q", [0])  # The digests of the first 0, 1, 2, ... pages.
         self._turn = asyncio.Lock()
         self._audited = False
 
@@ -75,7 +76,8 @@ class Archivist:
         volume_start = start - start % _VOLUME
         if stop >= volume_start + _VOLUME:
             start = volume_start
-        # Swallowing every smaller neighbour keeps the last volume's files to a logarithm.
+        # The new file takes in each file before it that is no larger. So the number of files in the
+        # last volume grows only with the logarithm of its entries.
         for segment in reversed(segments):
             smaller = segment.stop - segment.start <= stop - start
             if segment.stop == start and smaller and segment.start >= volume_start:
@@ -84,13 +86,17 @@ class Archivist:
             last = min(first + _VOLUME, stop)
             segment = Segment(first, last, await self._digest_of_first(last))
             await asyncio.to_thread(self._archive.write, segment, await self._own(first, last))
-        # No one volume covers the long file that a fork begins with, which may be the damaged one.
+        # A fork begins with one file that may span several volumes. Writing a volume removes only
+        # the files inside it, so that long file, which may be the damaged one, is removed here.
         long = [old for old in segments if old.start >= start and _spans_volumes(old)]
         await asyncio.to_thread(self._archive.remove, long)
         self._audited = True
 
     async def _sound(self) -> bool:
-        """Reads the copy back once, while there is still a ledger to repair it from."""
+        """Whether the copy is undamaged.
+
+        It is read back once, while the ledger can still repair it.
+        """
         try:
             if not self._audited:
                 await asyncio.to_thread(self._archive.read, keep=False)
@@ -117,7 +123,9 @@ class Archivist:
             try:
                 payloads += (payload for _, payload in self._read_range(at, min(at + _PAGE, stop)))
             finally:
-                await asyncio.sleep(0)  # A corrupt ledger now costs the lead, which cancels this.
+                # If the read found the ledger corrupt, the lead is lost here, which cancels this
+                # task.
+                await asyncio.sleep(0)
         if len(payloads) != stop - start:
             raise DataError("this coordinator's own ledger is being repaired")
         return payloads

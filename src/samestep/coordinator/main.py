@@ -39,7 +39,9 @@ from samestep.transport.tcp import Endpoint
 log = logging.getLogger(__name__)
 _TICK_S = 0.05
 _LINGER_S = 30.0
-_EXIT_ORDER_S = 5.0  # A live agent has left by then. A dead machine's link stays open for longer.
+# How long to wait for agents to leave after a halt. A live agent has left by then, while a dead
+# machine's link stays open for longer.
+_EXIT_ORDER_S = 5.0
 _PAGE_ENTRIES = 512  # Few enough that commits and heartbeats pass between two pages.
 _READ_ENTRIES = 32
 _Inbound = Message | ToLeader | StatusRequest | PageRequest | StopRequest | ResizeRequest
@@ -53,7 +55,7 @@ def serve(
     secret: bytes,
     checkpoint_dir: Path | None,
 ) -> None:
-    """Runs until SIGINT, or until SIGTERM and then the last agent's leaving."""
+    """Runs until SIGINT, or after SIGTERM until the last agent has left."""
 
     async def main() -> None:
         loop = asyncio.get_running_loop()
@@ -78,7 +80,10 @@ def serve(
 
 
 class Coordinator:
-    """Joins the replica to the leader: it is the one's listener, and the other's port."""
+    """Joins the ledger's replica to the job's leader.
+
+    It passes on the entries that the replica learns, and gives the leader its network and clocks.
+    """
 
     def __init__(
         self,
@@ -107,7 +112,9 @@ class Coordinator:
         self._archivist = checkpoint_dir and Archivist(
             checkpoint_dir, self.replica.read_range, job=lambda: self._history.job
         )
-        self._chores: set[asyncio.Task[None]] = set()  # They end when the lead does.
+        self._archive_tasks: set[asyncio.Task[None]] = (
+            set()
+        )  # They are cancelled when the lead is lost.
         self._server = Endpoint(loop, secret, _Inbound, self._receive, self._closed).listen(address)
 
     @property
@@ -119,7 +126,7 @@ class Coordinator:
 
     @property
     def rest_s(self) -> float:
-        """Until the next tick, which comes early for a machine's time-out."""
+        """The seconds until the next tick, which comes early if a machine is about to time out."""
         if self._leader is None:
             return _TICK_S
         return min(max(self._leader.term.roster.next_expiry - self.now(), 0.0) + 0.001, _TICK_S)
@@ -147,11 +154,12 @@ class Coordinator:
         if self._leader is None:
             return
         if self._archivist and isinstance(entry, Halt):
-            # Machines may vanish once they hear of it, so lead in silence until it is shared.
+            # Machines may be shut down as soon as they hear of the halt. So the leader is set
+            # aside, and tells them nothing, until the halt is in the shared folder.
             leader, self._leader = self._leader, None
             self._begin(self._share_halt(self._archivist, leader, entry))
             return
-        if self._archivist and isinstance(entry, Checkpoint) and len(self._chores) < 2:
+        if self._archivist and isinstance(entry, Checkpoint) and len(self._archive_tasks) < 2:
             self._begin(self._archivist.save())
         self._leader.learned(entry)
         if isinstance(entry, View):
@@ -164,16 +172,16 @@ class Coordinator:
         if self._archivist:
             self._begin(self._catch_up(self._archivist, term))
         else:
-            self._take_office(term)
+            self._become_leader(term)
 
     def follow(self) -> None:
         self._leader = None
         self._resizers.clear()
         self._evaluations.start_over()
-        for chore in self._chores:
-            chore.cancel()
+        for task in self._archive_tasks:
+            task.cancel()
 
-    def _take_office(self, term: int) -> None:
+    def _become_leader(self, term: int) -> None:
         self._leader = Leader(self, self._history, term)
         for agent in self.agents:
             self.send(agent, HeartbeatReply(self._leader.term.directive))
@@ -188,12 +196,12 @@ class Coordinator:
             self.replica.append(page)
             while self._learned < goal:
                 await asyncio.sleep(0.001)
-        # A fork always starts this way, and its own folder is the shared one. That is no news.
+        # A fork always starts from the shared folder, which is its own, so it needs no warning.
         if missing and not self._folder.is_relative_to(archivist.checkpoint_dir):
             log.warning("taking up the shared folder's history, at step %d", self._history.cursor)
         if self._history.halt and not missing:
-            await archivist.save()  # The last leader may have died before it could.
-        self._take_office(term)
+            await archivist.save()  # The last leader may have died before it saved the halt.
+        self._become_leader(term)
 
     async def _share_halt(self, archivist: Archivist, leader: Leader, halt: Halt) -> None:
         await archivist.save()
@@ -201,16 +209,16 @@ class Coordinator:
         leader.learned(halt)
 
     def _begin(self, work: Coroutine[Any, Any, None]) -> None:
-        def ended(chore: asyncio.Task[None]) -> None:
-            self._chores.discard(chore)
-            if not chore.cancelled():
-                chore.result()  # An error ends the process.
+        def ended(task: asyncio.Task[None]) -> None:
+            self._archive_tasks.discard(task)
+            if not task.cancelled():
+                task.result()  # An error ends the process.
 
-        chore = asyncio.create_task(work)
-        self._chores.add(chore)
-        chore.add_done_callback(ended)
+        task = asyncio.create_task(work)
+        self._archive_tasks.add(task)
+        task.add_done_callback(ended)
 
-    # The leader's port, and the farm's.
+    # The leader's port, and the evaluation scheduler's.
 
     def send(self, agent: int, message: FromLeader) -> None:
         if link := self.agents.get(agent):

@@ -1,8 +1,8 @@
 """Keeps the ledgers of two jobs from being taken for copies of one.
 
 An election compares only terms and lengths, and would let one job's ledger overwrite or extend
-another's. So a coordinator's folder names the digest of the ledger's first entry, its origin, and
-a coordinator does not hear a peer that has another.
+another's. So a coordinator's folder names the digest of the ledger's first entry, its origin, and a
+coordinator ignores a peer whose origin is different.
 """
 
 from contextlib import suppress
@@ -15,13 +15,14 @@ from samestep.storage.claims import FolderClaim
 
 class Origin:
     def __init__(self, me: str, folder: Path, *, empty: bool) -> None:
-        """`empty` if the ledger in `folder` has no entries, and so is no job's."""
+        """`empty` if the ledger in `folder` has no entries, and so belongs to no job."""
         self._me, self._claim = me, FolderClaim(folder, "origin")
         if empty:
             self._claim.path.unlink(missing_ok=True)
         self.own = self._claim.owner()
         self._peers: dict[str, int] = {}
-        self._strangers: dict[str, str] = {}  # Each with one whose ledger it differs from.
+        # The peers that are ignored, each with a coordinator whose ledger differs from its own.
+        self._strangers: dict[str, str] = {}
 
     def learn(self, first_entry: bytes) -> None:
         """Only a committed entry is sure to be the first on every coordinator."""
@@ -33,7 +34,11 @@ class Origin:
             self._claim.make(self.own)
 
     def hear(self, peer: str, origin: int) -> None:
-        """One with no ledger yet must not join two that differ, so it keeps to the first."""
+        """Notes a peer's origin, which is 0 if its ledger is empty.
+
+        A coordinator that has no ledger yet must not connect two jobs, so it accepts only the first
+        origin that it hears.
+        """
         self.forget(peer)
         known = {self._me: self.own} if self.own else self._peers
         if origin and (others := [who for who, theirs in known.items() if theirs != origin]):

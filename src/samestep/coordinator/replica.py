@@ -51,7 +51,9 @@ class Replica:
         self._busy_poll = BusyPoll(loop)
         self._start(learned=0)
         self._origin = Origin(me, folder, empty=not self._disk.found.outline.length)
-        self._lines = {address: self._dial(address) for address in coordinators if address != me}
+        self._peer_links = {
+            address: self._dial(address) for address in coordinators if address != me
+        }
         self._timer = loop.call_later(0, self._tick)
 
     def append(self, payloads: list[bytes]) -> None:
@@ -84,10 +86,11 @@ class Replica:
         return reason and (self._origin.problem or reason)
 
     def receive(self, message: Message) -> None:
-        line = self._lines.get(message.sender)
-        if line and line.link.closed and not self._closed:  # It is back, so do not wait to redial.
-            line.close()
-            self._lines[message.sender] = self._dial(message.sender)
+        peer = self._peer_links.get(message.sender)
+        # The peer is back, so dial it again at once.
+        if peer and peer.link.closed and not self._closed:
+            peer.close()
+            self._peer_links[message.sender] = self._dial(message.sender)
         if isinstance(message, PeerStatus):
             self._origin.hear(message.sender, message.origin)
         if not self._origin.is_stranger(message.sender):
@@ -102,8 +105,8 @@ class Replica:
             self._node.close()
             self._closed = True
             self._timer.cancel()
-            for line in self._lines.values():
-                line.close()
+            for peer in self._peer_links.values():
+                peer.close()
             self._disk.close()
 
     # The node's host.
@@ -111,9 +114,9 @@ class Replica:
     def send(self, address: str, message: Message) -> None:
         if isinstance(message, PeerStatus):
             message = replace(message, origin=self._origin.own)
-        line = self._lines.get(address)
-        if line:
-            line.send(message)
+        peer = self._peer_links.get(address)
+        if peer:
+            peer.send(message)
 
     def soon(self, callback: Callable[[], None]) -> None:
         self._post(self._node, callback)
@@ -145,14 +148,20 @@ class Replica:
             self._busy_poll.step_passed()
 
     def _restart(self, node: Node, error: CorruptLedger) -> None:
-        """Take a new boot id, as a new process would. Opening the ledger sets the bad one aside."""
+        """Starts over with a new boot id, as a new process would, after finding the ledger corrupt.
+
+        Opening the ledger again sets the corrupt database aside.
+        """
         if node is self._node and not self._closed:
             node.disk_stuck(str(error))
             self._disk.close()
             self._start(node.learned)
 
     def _post(self, node: Node, callback: Callable[[], None]) -> None:
-        """From any thread. The callback is dropped if its node has been replaced by then."""
+        """Runs the callback on the loop, unless its node is replaced first.
+
+        Any thread may call it.
+        """
         self._loop.call_soon_threadsafe(lambda: self._run(callback) if node is self._node else None)
 
     def _run(self, event: Callable[..., None], *arguments: object) -> None:
@@ -183,7 +192,7 @@ class Replica:
 
 
 class _Disk:
-    """The ledger and its mark, written by one thread. Writes that queue up share a sync."""
+    """The ledger and its rollback guard, written by one thread. Queued writes share a sync."""
 
     def __init__(
         self,
@@ -196,13 +205,13 @@ class _Disk:
         self._ledger = ledger = Ledger(folder, coordinators=coordinators)
         position = ledger.outline.position
         try:
-            self._mark = RollbackGuard(
+            self._guard = RollbackGuard(
                 address, folder, ledger.database_id, ledger.promised, position
             )
         except OSError as error:
             ledger.close()
             raise DataError(f"{address} needs a few KB in a writable /dev/shm: {error}") from error
-        self.found = Write(ledger.promised, ledger.outline, self._mark.vouches)
+        self.found = Write(ledger.promised, ledger.outline, self._guard.vouches)
         self._report, self._busy_poll = report, busy_poll
         self._queue: SimpleQueue[Write | None] = SimpleQueue()
         self._closing = threading.Event()
@@ -222,7 +231,7 @@ class _Disk:
         self._closing.set()
         self._queue.put(None)
         self._thread.join()
-        self._mark.close()
+        self._guard.close()
         self._ledger.close()
 
     def _serve(self) -> None:
@@ -239,7 +248,7 @@ class _Disk:
             try:
                 self._ledger.write(writes)
             except DataError as error:
-                if not logged:  # At once, since the job goes on and may soon be over.
+                if not logged:  # Warn at once, since the job goes on and may soon be over.
                     log.warning("%s", error)
                     logged = True
                 self._report(0, error)
@@ -247,6 +256,6 @@ class _Disk:
                     return False
             else:
                 if writes[-1].voter:
-                    self._mark.write(writes[-1].promised, writes[-1].outline.position)
+                    self._guard.write(writes[-1].promised, writes[-1].outline.position)
                 self._report(len(writes), None)
                 return True

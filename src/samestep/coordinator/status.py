@@ -80,7 +80,7 @@ def recorded(history: History) -> Status:
             for view in history.recent_views
             if view.number > 1 and not view.planned
         ],
-        last_halt=_ending(history.last_halt) if history.last_halt else None,
+        last_halt=_halt_info(history.last_halt) if history.last_halt else None,
     )
 
 
@@ -120,14 +120,14 @@ def _live(history: History, leader: Leader, request: StatusRequest) -> Status:
 
 
 def _steps_per_s(history: History) -> float | None:
-    """Faults count against it, but not the time for which the job was not running."""
+    """The rate of the recent commits. Recoveries count, but not the time between two runs."""
     starts = (view.time for view in history.recent_views if view.source is not StateSource.LIVE)
     since = max(starts, default=0.0)
     times = [commit.time for commit in history.recent_commits if commit.time > since]
     return (len(times) - 1) / (times[-1] - times[0]) if times and times[-1] > times[0] else None
 
 
-def _ending(halt: Halt) -> HaltInfo:
+def _halt_info(halt: Halt) -> HaltInfo:
     return HaltInfo(halt.code, halt.reason, halt.time, tuple(map(_hex, halt.agents)))
 
 

@@ -22,7 +22,7 @@ class Record(msgspec.Struct, array_like=True, frozen=True):
 class Settings(Record, frozen=True):
     """What decides the job's result, besides its program. It cannot change on resume."""
 
-    manifest: str  # The fingerprint.
+    manifest: str  # The manifest's fingerprint.
     seed: int
     global_batch: tuple[tuple[int, int], ...]
     slots: int | None
@@ -39,12 +39,12 @@ class Start(Record, frozen=True, tag=1):
     command: tuple[str, ...]
     directory: str
     environment: dict[str, str]  # Library versions and the like, to explain a later mismatch.
-    # Each source's records and weight, and whether it is read in blocks. Enough to work out most
-    # orders with no manifest at hand, and small enough to ride in every heartbeat.
+    # Each source's records and weight, and whether it is read in blocks. That is enough to work out
+    # most orders with no manifest at hand, and small enough to send in every heartbeat.
     sources: tuple[tuple[int, float, bool], ...] = ()
     code: dict[str, int] = {}  # A digest of each of the program's own files, by its name.
     values: dict[str, str] = {}  # The first plain values of the state, before any restore.
-    balance: bool = False  # Whether workers may stand in for other ranks in order to go faster.
+    balance: bool = False  # Whether slots may move from slow ranks to faster ones.
 
 
 class Policy(Record, frozen=True):
@@ -76,7 +76,7 @@ class Machine(Record, frozen=True):
     id: int  # Random for each agent process.
     address: str
     workers: int
-    home: str  # Host and folder. The folder is locked, so one live agent has it at most.
+    home: str  # The agent's host and folder. The folder is locked, so only one live agent has it.
 
 
 class StateSource(IntEnum):
@@ -100,10 +100,10 @@ class View(Record, frozen=True, tag=2):
     dismissed: tuple[int, ...]  # Ids of the machines that a resize sends away.
     reason: str
     time: float
-    job: int = 0  # See `History.job`.
+    job: int = 0  # The job's id, which the first view sets and a fork changes.
     policy: Policy | None = None  # Version 0.2 did not record it.
-    unproven: bool = False  # Only a checkpoint that no replay can test was left.
-    planned: bool = False  # No fault ended the view before.
+    unproven: bool = False  # The only checkpoint left allowed no replay to test it.
+    planned: bool = False  # The view before this one was not ended by a fault.
     cut_short: tuple[int, ...] = ()  # Ranks that may have lost the loop's pass before `start`.
 
     @property
@@ -116,10 +116,10 @@ class Timing(Record, frozen=True):
 
     slowest_rank: int = 0
     read_us: int = 0  # The slowest rank's.
-    compute_us: int = 0  # The slowest rank's, with the update that followed the last commit.
+    compute_us: int = 0  # The slowest rank's, including the update after the last commit.
     wait_us: int = 0  # How much sooner the fastest rank was done.
     reduce_us: int = 0  # From the last contribution to the last result.
-    commit_us: int = 0  # How long the ledger took over the entry before.
+    commit_us: int = 0  # How long the ledger took to store the previous entry.
 
 
 class StateCheck(Record, frozen=True):
@@ -137,9 +137,9 @@ class Commit(Record, frozen=True, tag=3):
     step: int
     slots: int
     next_slots: int
-    digest: int  # Of the step's results.
-    chain: int  # Of every step's digest so far.
-    state_sample: int  # Zero, except in version 0.2, which had no `state`.
+    digest: int  # The digest of the step's results.
+    chain: int  # The digest of all the steps' digests so far.
+    state_sample: int  # Zero, except from version 0.2, whose commits had no `state` field.
     keys: tuple[str, ...] | None  # The results' names in order. None: as at the step before.
     # Two bytes of each result's digest, which is enough to name the key on which two runs differ.
     # Key i has pair i % MAX_SHORT_DIGESTS, and the keys that share a pair are XORed into it.
@@ -154,7 +154,7 @@ class Checkpoint(Record, frozen=True, tag=4):
     """The state as of entering `step` is synced to disk."""
 
     step: int
-    digest: int  # Of the file.
+    digest: int  # The digest of the file.
     time: float
     state: StateCheck | None = None
     names: tuple[str, ...] = ()  # Given by `job.checkpoint`.
@@ -211,9 +211,9 @@ class Break(Record, frozen=True, tag=10):
 class Restart(IntEnum):
     """Which workers a trial replaces, and where they get their state."""
 
-    LAST_RANK = 0  # From the live ranks.
-    ALL = 1  # From the newest checkpoint.
-    FROM_ORIGIN = 2  # All, from the job's first state, so that they have missed nothing.
+    LAST_RANK = 0  # One worker, from the live ranks.
+    ALL = 1  # Every worker, from the newest checkpoint.
+    FROM_ORIGIN = 2  # Every worker, from the job's first state, so that nothing is lost.
 
 
 class Trial(Record, frozen=True, tag=11):

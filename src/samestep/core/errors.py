@@ -35,14 +35,14 @@ class Exit(IntEnum):
     INTERRUPTED = 130
 
 
-_TRACEBACK_MARK = "\n\nIn full:\n"
+_TRACEBACK_HEADING = "\n\nIn full:\n"
 
 
 def with_traceback(reason: str, traceback: str) -> str:
     """A halt's reason as the ledger keeps it, for `samestep status` to show long afterwards."""
-    return reason + _TRACEBACK_MARK + traceback if traceback else reason
+    return reason + _TRACEBACK_HEADING + traceback if traceback else reason
 
 
 def without_traceback(reason: str) -> str:
     """A halt's reason for the log, where the rank's own agent has put the traceback already."""
-    return reason.partition(_TRACEBACK_MARK)[0]
+    return reason.partition(_TRACEBACK_HEADING)[0]

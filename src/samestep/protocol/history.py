@@ -1,4 +1,8 @@
-"""The job as its ledger tells it: a fold over the entries, the same on every coordinator."""
+"""What the ledger says about the job, worked out by applying its entries in order.
+
+It is the same on every coordinator. A pass is one run of the body of the program's loop. A replay
+runs committed steps again, and compares them with the ledger.
+"""
 
 from bisect import bisect_right
 from collections import deque
@@ -37,7 +41,10 @@ def first_job_id(machines: tuple[Machine, ...], time: float) -> int:
 
 
 def edited_files(first: Start, second: Start) -> list[str]:
-    """Ranks may import different modules, so only the files that both programs have count."""
+    """The files whose contents differ between two programs.
+
+    Ranks may import different modules, so only the files that both programs have count.
+    """
     return [name for name, digest in first.code.items() if second.code.get(name, digest) != digest]
 
 
@@ -58,39 +65,44 @@ class History:
         self.edited = False  # The code or the command has changed, and has yet to prove itself.
         self.view: View | None = None
         self.step_in_view = 0  # How far the ledger shows the current view to have come.
-        self.slots = 0  # Of the step at the cursor.
+        self.slots = 0  # How many slots the next step to be committed has.
         self.chain = 0
         self.keys: tuple[str, ...] = ()
         self.cursor = 0  # The number of committed steps, which is also the next step's number.
         self.checkpoints: dict[int, Checkpoint] = {}
         self.named: dict[str, int] = {}  # The step of each checkpoint that the program has named.
-        self.evaluations: dict[int, dict[int, int]] = {}  # Places in the ledger, by step and key.
-        self.own_steps = 0  # How many were run, and not skipped, since the last fork.
+        # The ledger's index of each evaluation, by step and key.
+        self.evaluations: dict[int, dict[int, int]] = {}
+        self.own_steps = 0  # How many steps were run, and not skipped, since the last fork.
         self.last_run = 0  # The last step that was committed and not skipped.
         self.checked = 0  # The last step on entering which the whole state was recorded.
-        self.last_check: StateCheck | None = None  # That state.
-        self.provable = 0  # The last step from which a replay meets both results and such a state.
-        self.trial: Trial | None = None  # Until its step is committed, or the job halts.
+        self.last_check: StateCheck | None = None  # What was recorded at step `checked`.
+        # The latest step from which a replay can be compared with the ledger both on a step's
+        # results and on the whole state that follows them.
+        self.provable = 0
+        self.trial: Trial | None = None  # It is set until its step is committed, or the job halts.
         self.trial_begun = False  # Whether a view has restarted workers for it.
-        self.refuted = False  # The job stopped for other bits, and has committed nothing since.
-        self.self_test: int | None = None  # Its step, if it came since the last halt.
+        self.refuted = False  # The job halted as not reproducible, and has committed nothing since.
+        self.self_test: int | None = None  # The self-test's step, if it ran since the last halt.
         self.unsaved: list[str] = []  # The program's variables that a restore would lose.
         self.run_s = 0.0  # About how long the steps since the last fork took.
         self.nans: list[TurnedNan] = []
         self.broke_at: int | None = None
         self.finished = False
-        self.halt: Halt | None = None  # Until the job is resumed.
+        self.halt: Halt | None = None  # It is set until the job is resumed.
         self.last_halt: Halt | None = None
         self.resize: Resize | None = None
         self.forks: list[Fork] = []
         self.exit_orders: dict[int, ExitOrder] = {}  # By agent id.
         self.recent_commits: deque[Commit] = deque(maxlen=100)
         self.recent_views: deque[View] = deque(maxlen=10)
-        self._nan_names: set[str] | None = None  # All that were ever seen.
+        self._nan_names: set[str] | None = None  # Every key of the state that has held a NaN.
         self._served: set[int] = set()  # The agents of every view since the last halt.
         self._keys_since = 0  # The last step whose commit lists its keys.
-        self._lasting_keys: list[int] = []  # Such steps, if their keys lasted for `_LOOK_BACK`.
-        self._streaks: list[tuple[int, int]] = []  # The first step and index of adjacent commits.
+        # The steps that listed keys which then stayed the same for `_LOOK_BACK` steps.
+        self._lasting_keys: list[int] = []
+        # For each run of commits with no other entry between them, its first step and index.
+        self._streaks: list[tuple[int, int]] = []
 
     @property
     def begun(self) -> bool:
@@ -110,7 +122,10 @@ class History:
         return self.start.limit if self.start else None
 
     def may_become(self, start: Start) -> bool:
-        """Only the limit may change, and only upward, unless the run has just been forked."""
+        """Whether the job may go on with these arguments of `join`.
+
+        Only the limit may change. It may only rise, unless the run has just been forked.
+        """
         if self.start is None:
             return True
         forked = bool(self.forks) and self.forks[-1].step == self.cursor
@@ -127,7 +142,10 @@ class History:
         return index + step - first
 
     def keys_at(self, step: int, read: Callable[[int], Entry]) -> tuple[str, ...]:
-        """Old keys stay in the ledger, as they may change at every step. `read` takes an index."""
+        """The names of a committed step's results. `read` gives the ledger's entry at an index.
+
+        Keys may change at every step, so older ones are read from the ledger and not kept here.
+        """
         if step >= self._keys_since:
             return self.keys
         lasting = [each for each in self._lasting_keys if each <= step]
@@ -153,7 +171,9 @@ class History:
                 self.trial, self.edited, self.refuted = None, False, False
                 if not self.skips(entry.step):
                     self.own_steps, self.last_run = self.own_steps + 1, entry.step
-                if entry.state_sample:  # Version 0.2 wrote it, so only its results can be compared.
+                # Only version 0.2 set this. It recorded no whole state, so a replay of its steps
+                # can compare only their results.
+                if entry.state_sample:
                     self.checked, self.provable = entry.step, self.last_run
                 if entry.keys is not None:
                     self.keys, self._keys_since = entry.keys, entry.step
@@ -166,8 +186,10 @@ class History:
                 self.trial_begun = True
                 self.finished &= entry.start == self.cursor  # A replay is checked to its end.
                 self._served.update(machine.id for machine in entry.machines)
-                goodbye = ExitOrder(Exit.FINISHED, "the job was resized, and this machine left it")
-                self.exit_orders.update(dict.fromkeys(entry.dismissed, goodbye))
+                dismissal = ExitOrder(
+                    Exit.FINISHED, "the job was resized, and this machine left it"
+                )
+                self.exit_orders.update(dict.fromkeys(entry.dismissed, dismissal))
                 if entry.source is StateSource.FRESH and not self.cursor:
                     self.checkpoints.clear()  # Nothing yet depends on the old initial state.
                     self.last_check = None
@@ -216,7 +238,8 @@ class History:
             return
         self.unsaved += (name for name in state.unsaved if name not in self.unsaved)
         if self._nan_names is None:
-            self._nan_names = set(state.nans)  # It began with these, so they are meant.
+            # NaNs that the first state has are taken to be on purpose.
+            self._nan_names = set(state.nans)
         if fresh := [name for name in state.nans if name not in self._nan_names]:
             self.nans.append(TurnedNan(fresh[0], self.checked, step))
             self._nan_names.update(fresh)

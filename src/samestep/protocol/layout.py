@@ -1,4 +1,7 @@
-"""What a view means for one machine: its ranks, its slots, and its place in each tree."""
+"""What a view means for one machine: its ranks, its slots, and with whom it merges votes.
+
+A machine's place is its index in the view.
+"""
 
 from collections.abc import Sequence
 from itertools import accumulate
@@ -38,7 +41,10 @@ def slots_by_rank(slots: int, world_size: int, ranks: range) -> Spans:
 
 
 def even_counts(slots: int, machines: Sequence[Machine]) -> tuple[int, ...]:
-    """Slots for each machine in proportion to its workers. No machine gets two that are over."""
+    """Slots for each machine in proportion to its workers.
+
+    Those left over go one each to the first machines.
+    """
     world_size = sum(machine.workers for machine in machines)
     counts = [slots * machine.workers // world_size for machine in machines]
     over = slots - sum(counts)
@@ -61,7 +67,11 @@ def aligned_slots(counts: Sequence[int]) -> list[Spans]:
 
 
 class Layout:
-    """`counts` is the standing's. With them, a machine's workers claim its slots as they go."""
+    """One machine's ranks and slots in a view, and the slots of every other machine.
+
+    `counts` comes from the directive, and is None unless the job balances. If it does, a machine's
+    slots are not fixed to its ranks, and its workers claim them as they go.
+    """
 
     def __init__(
         self, view: View, place: int, slots: int, counts: tuple[int, ...] | None = None

@@ -1,4 +1,4 @@
-"""Merging votes. A tally is a set, so neither order nor repeats can change what it says."""
+"""Merges the votes on one attempt at a step. Neither their order nor a repeat changes the tally."""
 
 from msgspec.structs import replace
 

@@ -69,7 +69,8 @@ class Archive:
             try:
                 return [payload for payload in self._joined(segments) if keep]
             except DataError:
-                if segments == self.segments():  # Or else a leader has just merged some.
+                # If the listing changed, a leader has merged files, so read again.
+                if segments == self.segments():
                     raise
 
     def write(self, segment: Segment, payloads: Sequence[bytes]) -> None:

@@ -17,11 +17,11 @@ from samestep.core.reduce.arithmetic import checksum
 from samestep.system.atomic import replacing, sync_name
 
 FOLDER = "checkpoints"
-"""Inside an agent's own folder."""
+"""Where checkpoints lie inside an agent's own folder."""
 
 _PIECE_BYTES = 1 << 20
 _SYNCED_BYTES = 8 << 20
-# Version 0.2 put no job in a name, and marked a fork's first checkpoint.
+# Version 0.2 put no job's id in a name, and put `.fork` in that of a fork's first checkpoint.
 _NAME = re.compile(r"step-(\d+)-([0-9a-f]{16})(?:\.([0-9a-f]{16})|\.fork)?\.safetensors")
 
 
@@ -67,7 +67,7 @@ class Checkpoints:
     def load(
         self, step: int, digest: int, allocate: Callable[[int], NDArray[np.uint8]]
     ) -> NDArray[np.uint8]:
-        """The first sound copy."""
+        """Reads the first undamaged copy. Raises `DataError` if there is none."""
         problem = f"there is no checkpoint of step {step} in {self._folders[0]}"
         for path in self.paths().get((step, digest), ()):
             try:
@@ -101,7 +101,10 @@ class Checkpoints:
 
 
 def _write_durably(path: Path, content: memoryview) -> None:
-    """It syncs as it goes, since a commit on the same disk waits for the sync that is under way."""
+    """Syncs the file a piece at a time as it writes.
+
+    A commit on the same disk waits for any sync that is under way, so none of them may be long.
+    """
     path.parent.mkdir(parents=True, exist_ok=True)
     with replacing(path) as draft, draft.open("wb") as file:
         for start in range(0, len(content), _SYNCED_BYTES):

@@ -1,4 +1,4 @@
-"""Whose a folder is. A small file in it names its owner, and only the first claim counts."""
+"""Records who owns a folder, in a small file inside it. Only the first claim counts."""
 
 import os
 import time
@@ -6,7 +6,7 @@ from pathlib import Path
 
 from samestep.system.atomic import sync_name, write_durably
 
-_PATIENCE_S = 2.0  # For another process that has made the file to write its name in it.
+_PATIENCE_S = 2.0  # How long a process that has made the file gets to write its id in it.
 
 
 class FolderClaim:
@@ -23,7 +23,7 @@ class FolderClaim:
             return 0
 
     def make(self, owner: int) -> int:
-        """Returns the folder's owner, who is another if that one came first."""
+        """Returns the folder's owner, which is not `owner` if another claim came first."""
         content, give_up = b"%016x\n" % owner, time.monotonic() + _PATIENCE_S
         while not (found := self.owner()):
             if time.monotonic() > give_up:  # Whoever made the file died before writing it.

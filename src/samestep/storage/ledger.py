@@ -150,8 +150,8 @@ class Ledger:
                 f"{coordinators}; a majority of another number might lack a commit, so resume "
                 f"with {head.coordinators}"
             )
-        if (halt := database.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
-            raise CorruptLedger(f"{self._path} is corrupt ({halt})")
+        if (result := database.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
+            raise CorruptLedger(f"{self._path} is corrupt ({result})")
         for _ in _read_all(database, self._path, outline):
             pass
         # What a killed process wrote may be readable and yet not synced.
@@ -190,7 +190,7 @@ class Ledger:
 
 @dataclass(frozen=True)
 class StoredLog:
-    """A folder's log as it was when read. Its last entries may not have been reported."""
+    """A folder's log as it was when read. Its last entries may not be on a majority of disks."""
 
     folder: Path
     position: Position
@@ -198,7 +198,7 @@ class StoredLog:
 
 
 def read_log(folder: Path) -> StoredLog:
-    """Read without changing the ledger, even while its coordinator runs. None is an empty log."""
+    """Read without changing the ledger, even while its coordinator runs. A missing one is empty."""
     path = folder / DATABASE
 
     def snapshot() -> Iterator[Outline | bytes]:
@@ -240,9 +240,10 @@ def most_advanced_log(folders: Iterable[Path]) -> StoredLog:
 
 @contextmanager
 def _for_reading(path: Path) -> Iterator[sqlite3.Connection]:
-    """SQLite reads a closed database only where it can make and lock files beside it.
+    """Opens the database to read, or a copy of it if its folder cannot be written to.
 
-    Anywhere else no coordinator is running, so a copy is as good.
+    SQLite reads a closed database only where it can make and lock files beside it. Where it cannot,
+    no coordinator is running, so a copy is as good.
     """
     with ExitStack() as stack:
         database = sqlite3.connect(f"{path.resolve().as_uri()}?mode=ro", uri=True)
@@ -259,7 +260,10 @@ def _for_reading(path: Path) -> Iterator[sqlite3.Connection]:
 
 @contextmanager
 def _explained(path: Path) -> Iterator[None]:
-    """Tell a damaged database, which is given up, from a disk in trouble, which is not."""
+    """Turns SQLite's errors into `CorruptLedger` for a damaged database, and else `DataError`.
+
+    A damaged database is given up, while a disk that is full or failing is tried again.
+    """
     try:
         yield
     except sqlite3.ProgrammingError:

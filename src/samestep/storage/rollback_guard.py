@@ -1,8 +1,9 @@
-"""The mark: a note in the machine's memory of how far a voter's disk had come (rule 7).
+"""Detects a ledger that was put back to an older copy. This is rule 7 of docs/ledger.md.
 
-No process can tell that its disk is an old copy, but memory is never rolled back. So a
-coordinator whose disk is not behind its mark may vote at once after a restart. A lost mark costs
-only that shortcut, while a stale one could lose a commit: when in doubt, a mark is deleted.
+A disk cannot show that it is an old copy, but memory is never rolled back. So a coordinator keeps a
+note in /dev/shm of how far its ledger had come, and after a restart it may vote at once if its disk
+is not behind that note. A lost note costs only that shortcut, while a stale one could lose a
+commit. So when in doubt, a note is deleted.
 """
 
 import fcntl
@@ -44,17 +45,20 @@ class RollbackGuard:
     def __init__(
         self, address: str, folder: Path, database_id: bytes, promised: int, position: Position
     ) -> None:
-        """Compare the mark with what the disk holds, and set `vouches`."""
+        """Compares the note with what the disk holds.
+
+        Sets `vouches` if the disk is not behind it.
+        """
         self._database_id = database_id
         self._ledger_folder = os.fsencode(folder.resolve())
         path = mark_path(address)
         self.vouches = False
         with suppress(FileNotFoundError, struct.error):
-            version, marked_id, marked_promise, *marked = _NOTE.unpack_from(path.read_bytes())
+            version, noted_id, noted_promise, *noted = _NOTE.unpack_from(path.read_bytes())
             self.vouches = (
-                (version, marked_id) == (_VERSION, database_id)
-                and promised >= marked_promise
-                and position >= Position(*marked)
+                (version, noted_id) == (_VERSION, database_id)
+                and promised >= noted_promise
+                and position >= Position(*noted)
             )
         if not self.vouches:
             path.unlink(missing_ok=True)
@@ -71,9 +75,9 @@ class RollbackGuard:
         os.close(self._file)
 
     def _sweep(self, own: Path) -> None:
-        """Delete this ledger's marks under other addresses, and those of deleted folders.
+        """Delete this ledger's notes under other addresses, and those of deleted folders.
 
-        The former would go stale from now on. Without the latter, marks would pile up.
+        The former would go stale from now on. Without the latter, notes would pile up.
         """
         for path in own.parent.iterdir():
             with suppress(OSError), path.open("rb") as file:

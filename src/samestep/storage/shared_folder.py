@@ -1,7 +1,7 @@
 """A shared checkpoint folder serves one job, and one set of machines at a time.
 
-Its claim keeps other jobs out for good. A lock keeps a second start from taking up the history of
-a job that is still running, and so becoming that job too.
+A file that names the job keeps other jobs out for good. A lock keeps a second start from taking up
+the history of a job that is still running, and so becoming that job too.
 """
 
 import fcntl
@@ -17,7 +17,7 @@ from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim
 
 _LOCK = "samestep.lock"
-_PATIENCE_S = 3.0  # A killed job takes a moment to go.
+_PATIENCE_S = 3.0  # A killed job takes a moment to release its lock.
 
 
 def claim_shared(folder: Path, job: int) -> None:
@@ -55,7 +55,10 @@ def occupy_shared(folder: Path, coordinators: Iterable[str]) -> None:
 
 
 def _enter(folder: Path, lock: int, ours: bytes) -> bytes:
-    """Takes a shared lock, and returns the coordinators whom the first to do so has named."""
+    """Takes a shared lock, and returns the coordinators that are named in the lock's file.
+
+    The first process to take the lock writes its own coordinators there.
+    """
     try:
         fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except (BlockingIOError, PermissionError):
@@ -69,12 +72,13 @@ def _enter(folder: Path, lock: int, ours: bytes) -> bytes:
         except OSError:
             os.close(lock)
             raise
-    fcntl.lockf(lock, fcntl.LOCK_SH)  # Unlike `flock`, this lets nobody in between the two.
+    # Unlike `flock`, `lockf` turns an exclusive lock into a shared one without letting go of it.
+    fcntl.lockf(lock, fcntl.LOCK_SH)
     return os.pread(lock, 4096, 0)
 
 
 def _free_if_unused(folder: Path) -> None:
-    """A job that died before it stored any history cannot be continued from this folder."""
+    """Removes the claim of a job that died before it stored anything to continue from."""
     with suppress(DataError):
         steps = (step for step, _ in Checkpoints([folder]).paths())
         if not Archive(folder).segments() and not any(steps):

@@ -11,7 +11,10 @@ _LONGEST_GAP_S = 0.25
 
 
 def run(main: Coroutine[Any, Any, Result]) -> Result:
-    """An exception in any callback ends the process: a restart is safe, and limping on is not."""
+    """Runs `main` on a new event loop. An exception in any callback ends the process.
+
+    A restart is safe, while going on with a half-changed state is not.
+    """
 
     async def guarded() -> Result:
         task, errors = asyncio.current_task(), []

@@ -34,5 +34,5 @@ def _holds_libraries(folder: Path) -> bool:
         return True
     if folder != folder.parent and _holds_libraries(folder.parent):
         return True
-    # `pip install --target` leaves its records beside the packages.
+    # `pip install --target` leaves `.dist-info` folders beside the packages.
     return not _script_path.is_relative_to(folder) and any(folder.glob("*.dist-info"))

@@ -1,4 +1,4 @@
-"""Staying awake between very short steps. No process does so for a step of ordinary length.
+"""Busy polling between very short steps. With steps of ordinary length, every process sleeps.
 
 A core that has slept takes some tens of microseconds to wake, and then runs on cold caches. A step
 passes through five processes, so at a millisecond a step that is a quarter of its time.
@@ -10,7 +10,9 @@ from asyncio import AbstractEventLoop
 from resource import RUSAGE_THREAD, getrusage
 
 SHORT_STEP_S = 0.004
-_OFFER_S = 0.0001  # An offer takes microseconds, during which a message would wait.
+# The least time between two offers of the core to other threads. Each takes microseconds, during
+# which a message would wait.
+_OFFER_S = 0.0001
 _CROWDED_S = 0.02
 
 
@@ -35,12 +37,12 @@ class BusyPoll:
     """Keeps an event loop polling, for one short step's time at most."""
 
     def __init__(self, loop: AbstractEventLoop) -> None:
-        self._loop, self._courtesy = loop, PollingLimit()
+        self._loop, self._limit = loop, PollingLimit()
         self._step_at = self._until = 0.0
         self._polling = False
 
     def step_passed(self) -> None:
-        """If this step was short, the next is awaited awake."""
+        """If this step was short, the loop polls for the next one and does not sleep."""
         last, self._step_at = self._step_at, time.monotonic()
         if self._step_at - last < SHORT_STEP_S:
             self._until = self._step_at + SHORT_STEP_S
@@ -53,6 +55,6 @@ class BusyPoll:
         self._until = 0.0
 
     def _poll(self) -> None:
-        self._polling = self._courtesy.may_poll(self._until)
+        self._polling = self._limit.may_poll(self._until)
         if self._polling:
             self._loop.call_soon(self._poll)  # A loop with a callback due does not sleep.

@@ -10,7 +10,7 @@ _IS_WRITTEN = bytes(flags >> 5 in (0b100, 0b010) for flags in range(256))
 
 
 class Writes:
-    """For one mapping."""
+    """Tracks the writes to one mapping."""
 
     def __init__(self) -> None:
         self._faults = -1
@@ -19,7 +19,7 @@ class Writes:
         """A byte for each page, 1 if it was written to. Empty if nothing is new since last time."""
         usage = resource.getrusage(resource.RUSAGE_SELF)
         faults, self._faults = self._faults, usage.ru_minflt + usage.ru_majflt
-        if faults == self._faults:  # The first write to a page would have been one.
+        if faults == self._faults:  # The first write to a page always causes a page fault.
             return b""
         page_map = _page_map()
         assert page_map is not None

@@ -20,13 +20,17 @@ Message = TypeVar("Message")
 
 class Envelope(msgspec.Struct, Generic[Message], array_like=True, omit_defaults=True, gc=False):
     message: Message
-    data: bytes | tuple[int, int, int] | None = None  # Or a loan's ticket, region and size.
-    returned: tuple[int, ...] = ()  # Tickets.
-    freed: tuple[int, ...] = ()  # Regions.
+    # The array's bytes, or the ticket, region and size of an array that is lent.
+    data: bytes | tuple[int, int, int] | None = None
+    returned: tuple[int, ...] = ()  # The tickets of borrowed arrays that are given back.
+    freed: tuple[int, ...] = ()  # The regions that the sender has freed.
 
 
 class ArrayLender:
-    """One end. With `private`, what it receives is read-only, and no write reaches the sender."""
+    """One end of the link.
+
+    With `private`, what it receives is read-only, and no write reaches the sender.
+    """
 
     def __init__(self, *, private: bool) -> None:
         self._private = private

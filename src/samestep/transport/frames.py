@@ -24,7 +24,7 @@ _decoder = cache(msgspec.msgpack.Decoder)
 
 
 class BadFrame(Exception):
-    """The peer sent something that is not a frame. It costs that peer the connection."""
+    """The peer sent something that is not a frame. Its connection is closed."""
 
 
 def encode(message: object, payload_bytes: int = 0) -> bytes:

@@ -102,7 +102,8 @@ class Region:
     @classmethod
     def create(cls, size: int, *, huge: bool = False) -> "Region":
         region = cls.unreserved(size)
-        region.reserve(0, region.size, huge=huge)  # Or the first write may crash.
+        # Otherwise a lack of memory would crash the first write.
+        region.reserve(0, region.size, huge=huge)
         return region
 
     @classmethod
@@ -121,7 +122,8 @@ class Region:
         first, last = start + -start % HUGE_PAGE_BYTES, stop - stop % HUGE_PAGE_BYTES
         try:
             if huge and first < last:
-                for offset in range(first, last, HUGE_PAGE_BYTES):  # An empty one stays so.
+                # Linux makes no huge page of a range that is all empty, so put one page in each.
+                for offset in range(first, last, HUGE_PAGE_BYTES):
                     os.posix_fallocate(self._descriptor, offset, mmap.PAGESIZE)
                 _libc.madvise(self.addresses.start + first, last - first, _MADV_COLLAPSE)
             os.posix_fallocate(self._descriptor, start, stop - start)

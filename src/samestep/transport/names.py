@@ -29,6 +29,6 @@ def _look_up(host: str) -> None:
     try:
         _answers[host] = socket.gethostbyname(host)
     except OSError as error:
-        _answers.setdefault(host, error)  # A name server that is down has moved no machine.
+        _answers.setdefault(host, error)  # If the name server is down, keep the last answer.
     finally:
         _renew_at[host] = time.monotonic() + _FRESH_S

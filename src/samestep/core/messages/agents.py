@@ -1,7 +1,9 @@
 """What agents say to the leader and to each other.
 
-Whatever belongs to an attempt names its (view, step). Anything sent to or by the leader may be
-lost or repeated: each heartbeat and its reply repeat all that matters.
+Whatever belongs to an attempt names its (view, step). Anything sent to or by the leader may be lost
+or repeated: each heartbeat and its reply repeat all that matters.
+
+A machine's place is its index in the view. A pass is one run of the body of the program's loop.
 """
 
 from enum import IntEnum
@@ -26,7 +28,10 @@ class Action(IntEnum):
 
 
 class Directive(Record, frozen=True, tag=True):
-    """The leader's whole word. Within a view, a higher step means that the last one is saved."""
+    """What the leader tells all agents to do now. Each directive replaces the one before.
+
+    Within a view, a directive for a later step means that the earlier step is committed.
+    """
 
     term: int
     serial: int
@@ -37,27 +42,29 @@ class Directive(Record, frozen=True, tag=True):
     replayed: bool = False
     admit: bool = False  # The members' programs agree with each other and with the ledger.
     save: bool = False  # Checkpoint the state of this step.
-    inquire: bool = False  # Nothing moves, so explain what you wait for.
-    shares: bytes = b""  # Each place's weight as an owner of slices. It is fixed for an attempt.
+    inquire: bool = False  # Nothing moves, so each agent is to report a `Stall`.
+    shares: bytes = b""  # How much of each vector each place adds up. It is fixed for an attempt.
     check: bool = False  # Digest the whole state, even if it is not due.
     pass_done: bool = False  # The loop's pass after this step is known to have run to its end.
     last: bool = False  # The loop ends here.
-    vouched: bool = False  # Restored workers need no witness at this step. See `proofs`.
-    proof: int | None = None  # Otherwise, they and a witness hash this rank's contributions.
+    # Restored workers need no witness at this step. See `protocol.leader.proofs`.
+    vouched: bool = False
+    # Unless `vouched`, restored workers and a witness hash this rank's contributions.
+    proof: int | None = None
     restart: int | None = None  # Replace this rank's worker, for the self-test.
     counts: tuple[int, ...] | None = None  # With `balance`, each place's slots. Empty means even.
 
 
 class HeartbeatReply(Record, frozen=True, tag=True):
-    """The leader's direct word to one agent, with the view if the agent may lack it."""
+    """The leader's answer to one agent's heartbeat. It has the view if the agent may lack it."""
 
     directive: Directive
     view: View | None = None
-    discard: tuple[tuple[int, int], ...] = ()  # Those of the agent's `files` that may go.
+    discard: tuple[tuple[int, int], ...] = ()  # Those of the agent's `files` to delete.
 
 
 class Evict(Record, frozen=True, tag=True):
-    """These ranks stay late: replace their processes."""
+    """These ranks have missed two deadlines, so their agent is to replace their workers."""
 
     view: int
     ranks: tuple[int, ...]
@@ -79,9 +86,11 @@ class Findings(Record, frozen=True):
 
     state: dict[str, int] = field(default_factory=dict)  # Digests by name, if the check was due.
     nans: tuple[str, ...] = ()
-    names: tuple[str, ...] | None = None  # For a checkpoint. None if it missed the loop's pass.
+    # The names that the rank gave to `job.checkpoint`. None if it did not run the loop's pass.
+    names: tuple[str, ...] | None = None
     work: dict[str, int] = field(default_factory=dict)  # Digests of the proof's contributions.
-    modes: dict[str, int] = field(default_factory=dict)  # Compared like `state`, but not recorded.
+    # The modes of torch's modules. They are compared like `state`, but not recorded.
+    modes: dict[str, int] = field(default_factory=dict)
     unsaved: tuple[str, ...] = ()  # See `StateCheck`. Here ranks may differ.
 
 
@@ -97,7 +106,8 @@ class Vote(Record, frozen=True, tag=True):
     timing: Timing
     checked: bool = False  # Every one of them digested its state.
     dispute: str = ""  # How their proofs differ.
-    arrivals: dict[int, list[float]] = field(default_factory=dict)  # See `balance`.
+    # When results arrived. See `protocol.leader.slice_shares`.
+    arrivals: dict[int, list[float]] = field(default_factory=dict)
     busy_s: dict[int, float] = field(default_factory=dict)  # By place, its slowest worker's time.
 
 
@@ -105,7 +115,7 @@ class Stall(Record, frozen=True):
     """All that an idle machine's ranks have contributed in this step, and all they wait for."""
 
     contributed: tuple[tuple[Spec, dict[int, bool]], ...]  # By rank: whether all its slots did.
-    awaited: tuple[tuple[Name, tuple[int, ...]], ...]  # With the ranks that do.
+    awaited: tuple[tuple[Name, tuple[int, ...]], ...]  # Each key, with the ranks that wait for it.
     returned: tuple[int, ...]  # Ranks whose body has returned.
     exited: tuple[int, ...]  # Ranks that have left the loop.
     awaiting_state: bool
@@ -124,8 +134,8 @@ class Heartbeat(Record, frozen=True, tag=True):
 
     machine: Machine
     policy: Policy
-    number: int  # Rises, so that a late beat can be ignored.
-    heard: tuple[int, int]  # The term and serial of the standing that this beat reflects.
+    number: int  # It rises with each heartbeat, so that a late one can be ignored.
+    heard: tuple[int, int]  # The term and serial of the last directive that it has heard.
     view: int
     holds: int | None = None  # The step whose state a live worker could donate.
     files: tuple[tuple[int, int], ...] = ()  # The step and digest of each checkpoint on disk.
@@ -133,7 +143,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     trouble: str = ""  # Why this view cannot go on.
     unreachable: tuple[int, ...] = ()
     failure: ExitOrder | None = None  # Why the job cannot go on.
-    busy: tuple[int, ...] = ()  # Ranks that are not blocked in the library.
+    busy: tuple[int, ...] = ()  # Ranks that are at work, and not blocked in samestep.
     starting: bool = False  # Some of those have yet to call `join`.
     waited_s: float = 0.0  # How long a rank has been blocked, with nothing moving.
     idle: bool = False  # Every rank is blocked or gone, and nothing moves.
@@ -147,28 +157,29 @@ class Heartbeat(Record, frozen=True, tag=True):
     worker_pids: tuple[int, ...] = ()
     unhurried: bool = False  # Some rank is at work that no deadline applies to.
     slow_disk: bool = False  # Reading a checkpoint has taken it longer than a deadline.
-    job: int = 0  # Whose its folder is, if anyone's.
-    enlisted: bool = False  # It has seen the job move, so it is no request for other options.
+    job: int = 0  # The id of the job to which the agent's folder belongs, or 0.
+    # The agent has seen this job pass a step, so its `policy` is not a request for new options.
+    enlisted: bool = False
     preparing: bool = False  # The ranks that are starting are the first that this agent has had.
     holders: int = 0  # How many of its workers have a state that is proven.
-    witness: int = 0  # The seat of the first of those.
+    witness: int = 0  # The local rank of the first of those.
     unproven: bool = False  # A worker was restored or must be, and has yet to compute a step.
     cut_short: tuple[int, ...] = ()  # Ranks that were replaced during the loop's pass.
     rewind: bool = False  # The program failed in that pass, which must therefore run again.
     left: bool = False  # A rank has left the loop.
-    all_left_at: int | None = None  # The step at which every rank has.
+    all_left_at: int | None = None  # The step at which every rank has left the loop.
     looping: bool = False  # A rank that began the loop's last pass has not left the loop.
 
 
 class Packed(Record, frozen=True, tag=True):
-    """The sender's pack `number` of a series has this spec. See `protocol.packs`."""
+    """The sender's pack `number` of a series has this spec. See `protocol.member.packs`."""
 
     view: int
     step: int
     number: int
     spec: Spec
-    differs: bool = False  # Ranks differ from that pack on.
-    listing: bytes = b""  # For a machine that contributes nothing to it.
+    differs: bool = False  # From this pack on, the ranks' packs hold different keys.
+    listing: bytes = b""  # The pack's keys, for a machine that contributes nothing to it.
 
 
 class StateRequest(Record, frozen=True, tag=True):

@@ -20,7 +20,7 @@ class Call(Record, frozen=True):
 
     @property
     def place(self) -> tuple[int, int]:
-        """Where the history files the sums."""
+        """The step and key under which the ledger's history lists the sums."""
         return self.step, self.key
 
     @property
@@ -36,7 +36,7 @@ class Wanted(Record, frozen=True, tag=True):
     tasks: int  # For a rank that computes alone, the whole pass is one task.
     done: int | None = None  # The task that it has just finished,
     sums: Sums | None = None  # with these sums.
-    working: bool = False  # It only says that it is getting on with the task that it has.
+    working: bool = False  # True if this only reports progress on the task that it has.
 
 
 class Evaluated(Record, frozen=True, tag=True):
@@ -54,7 +54,7 @@ class Ask(Record, frozen=True, tag=True):
 
 
 class Grant(Record, frozen=True, tag=True):
-    """The leader has the sums of `done`. With no `task`, every other one is in hand."""
+    """The leader has the sums of `done`. With no `task`, all the rest are with other workers."""
 
     key: int
     seat: int

@@ -4,14 +4,14 @@ from samestep.core.entries import Record
 
 
 class Meet(Record, frozen=True, tag=True):
-    """From a worker: it waits for the others that are in this pass. It may come with memory."""
+    """From a worker: it waits for the others that are in this pass. It may bring shared memory."""
 
     note: bytes = b""
     writing: bool = False  # It is ready to write to the memory that they share.
 
 
 class Met(Record, frozen=True, tag=True):
-    """All have come. It comes with the memory that another of them brought, if one did."""
+    """From the agent: all the workers have come. It brings their shared memory, if there is any."""
 
     notes: tuple[bytes, ...]  # One from each worker that came,
     index: int  # and which of them is this worker's.

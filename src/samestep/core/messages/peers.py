@@ -13,7 +13,7 @@ class Greeting(Record, frozen=True, tag=True):
     """
 
     recipient: int
-    stripe: tuple[int, int] | None = None  # Which one, and out of how many.
+    stripe: tuple[int, int] | None = None  # The stripe's index, and the number of stripes.
 
 
 class Chunk(Record, frozen=True, tag=True):

@@ -67,7 +67,8 @@ class Status(Struct, kw_only=True):
     wanted_machines: int
     steps_per_s: float | None
     step_time_s: dict[str, float]  # The mean of each phase over recent steps.
-    slowest_ranks: list[tuple[int, int]]  # With the number of recent steps in which each was.
+    # Each rank, and in how many recent steps it was the slowest.
+    slowest_ranks: list[tuple[int, int]]
     slow_machines: list[tuple[str, float]] = []  # Each one's address, and its extra seconds a step.
     scalars: dict[str, int | float]  # The last step's.
     checkpoints: list[int]
@@ -75,7 +76,7 @@ class Status(Struct, kw_only=True):
     nans: dict[str, int] = {}  # Keys of the state that turned NaN, and when that was first seen.
     job: str = ""
     faults: list[Fault]
-    last_halt: HaltInfo | None  # It may be an earlier run's: see `state`.
+    last_halt: HaltInfo | None  # It may be an earlier run's. `state` says if the job is over.
     coordinators: list[CoordinatorStatus] = []
     agents: list[AgentStatus] = []
     workers: list[WorkerStatus] = []

@@ -34,7 +34,7 @@ class Slots(Record, frozen=True, tag=True):
 
     run: int
     spans: Spans
-    last: bool  # It need not ask again.
+    last: bool  # No more slots will follow, so the worker need not ask again.
 
 
 class Go(Record, frozen=True, tag=True):
@@ -54,8 +54,8 @@ class Result(Record, frozen=True, tag=True):
     """Comes with the result's bytes."""
 
     spec: Spec
-    more: bool = False  # Another follows at once, so there is no need to ask for it.
-    listing: bytes = b""  # If it is a pack of keys.
+    more: bool = False  # Another result follows at once, so there is no need to ask for it.
+    listing: bytes = b""  # For a pack, the keys that it holds.
 
 
 class Committed(Record, frozen=True, tag=True):
@@ -63,7 +63,7 @@ class Committed(Record, frozen=True, tag=True):
 
 
 class Donate(Record, frozen=True, tag=True):
-    """Send your state, which is that of `step`."""
+    """Asks a worker for a copy of its state, which must be that of `step`."""
 
     step: int
 
@@ -81,7 +81,7 @@ class Joined(Record, frozen=True, tag=True):
 
 
 class Began(Record, frozen=True, tag=True):
-    """The loop's pass has ended. After a very short step, this waits for the next message."""
+    """The loop's pass has ended. After a very short step, it is sent with the next message."""
 
 
 class Leaving(Record, frozen=True, tag=True):
@@ -91,7 +91,7 @@ class Leaving(Record, frozen=True, tag=True):
 
 
 class Left(Record, frozen=True, tag=True):
-    """It did not fail, and waits for the job's end."""
+    """The program has left its loop without failing, and waits for the job's end."""
 
 
 class Contribution(Record, frozen=True, tag=True):
@@ -100,7 +100,7 @@ class Contribution(Record, frozen=True, tag=True):
     run: int
     spec: Spec
     span: tuple[int, int]
-    listing: bytes = b""  # If it is a pack of keys: see `packing`.
+    listing: bytes = b""  # For a pack, the keys that it holds. See `core.reduce.packing`.
 
 
 class SlotClaim(Record, frozen=True, tag=True):
@@ -133,7 +133,7 @@ class Unhurried(Record, frozen=True, tag=True):
 
 
 class Crashing(Record, frozen=True, tag=True):
-    """The worker's last words. With a `code`, a retry cannot help."""
+    """The worker is about to fail, and says why. With a `code`, a retry cannot help."""
 
     detail: str
     code: Exit | None = None

@@ -3,7 +3,7 @@
  * A value is a cell of a grid of about sqrt(size) by sqrt(size). Each round adds a keyed hash of
  * one coordinate to the other, modulo that side, which can be undone. The grid has less than one
  * row to spare, and a value that lands there goes through again. Every bit is part of
- * ORDER_VERSION. order_shuffle.py documents the function.
+ * ORDER_VERSION. shuffle.py documents the function.
  */
 
 #define Py_LIMITED_API 0x030B0000

@@ -75,15 +75,15 @@ class BlockShuffle:
         self._piece_places = (np.cumsum(lengths) - lengths)[lengths > 0]
 
     def record_at(self, places: Ids, passes: Ids) -> Ids:
-        line = self._move_blocks(self._stir_windows(places, passes, False), passes, False)
+        line = self._move_blocks(self._shuffle_windows(places, passes, False), passes, False)
         return _translate(line, self._piece_places, self._piece_ids)
 
     def place_of(self, records: Ids, passes: Ids) -> Ids:
         by_id = np.argsort(self._piece_ids)
         line = _translate(records, self._piece_ids[by_id], self._piece_places[by_id])
-        return self._stir_windows(self._move_blocks(line, passes, True), passes, True)
+        return self._shuffle_windows(self._move_blocks(line, passes, True), passes, True)
 
-    def _stir_windows(self, places: Ids, passes: Ids, inverse: bool) -> Ids:
+    def _shuffle_windows(self, places: Ids, passes: Ids, inverse: bool) -> Ids:
         whole, rest = divmod(self._records, self._window)
         window, inside = np.divmod(places, self._window)
         tweaks = passes * (whole + 1) + window
@@ -91,8 +91,8 @@ class BlockShuffle:
             if chosen.any():
                 key = self._window_key
                 inside[chosen] = permute(inside[chosen], tweaks[chosen], size, key, inverse)
-        stirred: Ids = window * self._window + inside
-        return stirred
+        shuffled: Ids = window * self._window + inside
+        return shuffled
 
     def _move_blocks(self, places: Ids, passes: Ids, inverse: bool) -> Ids:
         whole = self._records // self._rows

@@ -1,8 +1,9 @@
 """How one chunk of a reduction is computed from raw bytes: by the sum tree, or by copying.
 
 A recipe says so as data, so that `compute` and the agent's data threads both follow the same one.
-Its inputs lie in this machine's contributions, each a whole vector, and in the children's payloads
-for this chunk alone. A payload holds its sender's subtrees end to end.
+Its inputs lie in this machine's contributions, each a whole vector, and in the payloads that other
+machines, its children, send it for this chunk alone. A payload holds its sender's subtrees end to
+end.
 """
 
 import math
@@ -46,7 +47,7 @@ class Recipe(NamedTuple):
 
 
 class Adding:
-    """A subtree is one partial result for each of the chunk's elements."""
+    """Computes a sum, mean, min or max. A subtree holds one partial result for each element."""
 
     def __init__(self, spec: Spec) -> None:
         self._spec = spec
@@ -91,7 +92,10 @@ class Adding:
 
 
 class Copying:
-    """The result is the leaves end to end. A subtree is those of its bytes that the chunk holds."""
+    """Computes a gather or a broadcast, whose result is the leaves end to end.
+
+    A subtree holds those of its leaves' bytes that lie inside the chunk.
+    """
 
     itemsize = 1
 

@@ -6,7 +6,8 @@ a rank that contributed nothing can read it too.
 
 A slot's packs for one group form a numbered series, and a pack's key holds a digest of its listing,
 which names the pack before it. So two slots' packs meet only if they, and all before them, hold the
-same keys in the same order. From the first that differ, `protocol.packs` takes them apart again.
+same keys in the same order. From the first that differ, `protocol.member.packs` takes them apart
+again.
 """
 
 import math
@@ -69,7 +70,7 @@ class Pack:
         self.bounds = bounds * self.spec.result_dtype.itemsize  # Each key's bytes in the result.
 
     def itemsize(self, span: Span) -> int:
-        """In a contribution that stands for these leaves."""
+        """The bytes of one element, in a contribution that is the sum of these leaves."""
         dtype = arithmetic.DTYPES[self.spec.dtype]
         if span[1] - span[0] > 1:
             dtype = arithmetic.partial_dtype(dtype)

@@ -1,9 +1,10 @@
-"""Who sends which part of a vector to whom. It moves work around, and never changes a bit.
+"""Who sends which part of a vector to whom. No result depends on it.
 
 The vector is cut into slices, each with an owner, and slices into chunks. A chunk's partial sums
-flow to its owner, and its result flows back the same way. With M machines and a vector of V
-bytes, an aligned machine sends and receives about 2V whatever M is. Past `DIRECT_MACHINES`,
-neighbours first add up in teams, so that a machine talks to about 2 sqrt(M) others.
+flow to its owner, and its result flows back the same way. With M machines and a vector of V bytes,
+a machine whose slots make up one subtree sends and receives about 2V whatever M is. Past
+`DIRECT_MACHINES`, neighbours first add up in teams, so that a machine talks to about 2 sqrt(M)
+others.
 """
 
 from collections.abc import Sequence
@@ -13,8 +14,8 @@ from itertools import accumulate
 from samestep.core.reduce.tree import Spans, cover_all
 
 DIRECT_MACHINES = 64
-MIN_SLICE_BYTES = 64 << 10  # So a small vector has few owners.
-BALANCED_SLICE_BYTES = 256 << 10  # Smaller slices wait for hops, not for the wire.
+MIN_SLICE_BYTES = 64 << 10  # This gives a small vector only a few owners.
+BALANCED_SLICE_BYTES = 256 << 10  # Below this, a slice's time is latency and not bandwidth.
 CHUNK_BYTES = 256 << 10
 LOCAL_CHUNK_BYTES = 128 << 10  # With one machine, chunks only spread the work over threads,
 _MOST_LOCAL_CHUNKS = 512  # and this many are enough.

@@ -1,7 +1,8 @@
 """One attempt to win a term (rules 2 to 4). A winner holds every entry that was ever reported.
 
-The candidate promises to itself, gathers promises, has the whole set confirm them, and copies
-the set's most advanced log. Each stage repeats its requests on every tick.
+The rules are those of docs/ledger.md. The candidate promises to itself, gathers promises, has the
+whole set confirm them, and copies the set's most advanced log. Each stage repeats its requests on
+every tick.
 """
 
 from samestep.protocol.consensus.log import Log, LogCopy

@@ -25,7 +25,7 @@ class Write(Struct, frozen=True):
 
     promised: int
     outline: Outline
-    voter: bool  # If so, the mark is written after the sync (rule 7).
+    voter: bool  # If so, the rollback guard is updated after the sync (rule 7).
     block: Block | None = None
 
 

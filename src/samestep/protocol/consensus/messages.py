@@ -78,7 +78,9 @@ class _Message(Struct, array_like=True, tag=lambda name: f"ledger.{name.lower()}
 
 
 class PeerStatus(_Message):
-    """The heartbeat, and a standing answer to rule 2's poll. It never waits for the disk.
+    """The heartbeat between coordinators, which also answers rule 2's poll.
+
+    It never waits for the disk.
 
     It only decides who campaigns and when, so a stale one costs time and nothing else.
     """
@@ -90,7 +92,7 @@ class PeerStatus(_Message):
     position: Position
     leader: str | None  # Who leads or campaigns, as far as the sender can hear.
     hears: tuple[str, ...]
-    origin: int = 0  # Whose ledger this is. The node's host fills it in, and compares it.
+    origin: int = 0  # The digest of the first entry. The node's host fills it in, and compares it.
 
 
 class Prepare(_Message):
@@ -136,7 +138,10 @@ class Stored(_Message):
 
 
 class Fetch(_Message):
-    """Asks for entries by their names. That needs no ballot, since a name has one meaning."""
+    """Asks for entries by term and index.
+
+    It needs no ballot, since those name one entry for good.
+    """
 
     term: int
     start: int

@@ -1,7 +1,9 @@
 """One coordinator's part in the ledger. Its listener hears reported entries only, in order.
 
-A leader must win a new term whenever a peer restarts (rule 2). If it continues its own log,
-the listener is not told: appends wait for a moment and the job carries on.
+An entry is reported once a majority has it. The numbered rules are those of docs/ledger.md.
+
+A leader must win a new term whenever a peer restarts (rule 2). If it continues its own log, the
+listener is not told: appends wait for a moment and the job carries on.
 """
 
 from collections import deque
@@ -101,7 +103,7 @@ class Node:
             self._host.soon(self._deliver)
 
     def challenge(self) -> None:
-        """Stand against a leader that is alive but of no use. Any election is safe."""
+        """Start an election against a leader that is alive but of no use. Any election is safe."""
         votes = [self.log.voter, *(status.voter for status in self.peers.reachable.values())]
         if (
             isinstance(self.role, LogFollower)
@@ -160,11 +162,11 @@ class Node:
                 role.take(message.block)
             case Promise() | Confirmed() | Fetched() if isinstance(role, Candidate):
                 role.receive(message)
-                self._take_office()
+                self._become_leader()
         self._deliver()
 
     def synced(self, count: int) -> None:
-        """The oldest `count` unsynced writes are durable, and marked."""
+        """The oldest `count` unsynced writes are durable, and the rollback guard has noted them."""
         promised_before = self.log.durable.promised
         self.log.synced(count)
         self._disk_wait_ticks, self._disk_trouble = 0, None
@@ -172,7 +174,7 @@ class Node:
             self._send_promise()
         if self.role:
             self.role.synced()
-            self._take_office()
+            self._become_leader()
         self._deliver()
 
     def disk_stuck(self, reason: str) -> None:
@@ -256,9 +258,11 @@ class Node:
         if isinstance(role, LogLeader):
             rival = self.peers.leader()
             if rival and self.peers.reachable[rival].promised > role.ballot.term:
-                self._resign()  # Or this one would win the race against every challenge.
+                self._resign()  # Otherwise this leader would win the race against every challenge.
             elif role.supporters() <= len(self.peers.reachable) and self._could_win():
-                self._campaign()  # To take in a new boot, or to get above a stray promise.
+                # A new term takes in a peer that has restarted, or one that has promised a higher
+                # term.
+                self._campaign()
             elif role.supporters() < self.peers.majority:
                 self._resign()
         elif isinstance(role, Candidate):
@@ -289,7 +293,7 @@ class Node:
             self._backoff_ticks = self._random.randint(1, 4)
         self._announce()
 
-    def _take_office(self) -> None:
+    def _become_leader(self) -> None:
         candidate = self.role
         if not isinstance(candidate, Candidate) or (adopted := candidate.adopted) is None:
             return

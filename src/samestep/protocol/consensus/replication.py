@@ -1,4 +1,4 @@
-"""The two sides of a term that has been won (rules 5 and 6).
+"""The two sides of a term that has been won (rules 5 and 6 of docs/ledger.md).
 
 The leader sends each entry once, while its own disk is still syncing it. It keeps no queue and
 resends nothing: a follower that sees a gap pulls what it lacks, at its own pace.

@@ -23,9 +23,11 @@ class Arrivals:
         return history.exit_orders.get(heartbeat.machine.id) or self._missed_halt(heartbeat)
 
     def reason_to_halt(self, heartbeat: Heartbeat) -> ExitOrder | None:
-        """An agent with a used folder has come to an empty ledger.
+        """The reason to halt, if an agent with a used folder has come to an empty ledger.
 
-        That takes a halt, since a deposed leader's ledger may be empty too, and it cannot halt.
+        The agent is not simply turned away, because this leader may have been deposed, and its
+        ledger may be empty for that reason alone. A halt needs a majority, which a deposed leader
+        lacks.
         """
         return (
             _foreign_folder(heartbeat, "is empty")
@@ -34,11 +36,15 @@ class Arrivals:
         )
 
     def _missed_halt(self, heartbeat: Heartbeat) -> ExitOrder | None:
-        """An agent that started before the halt is no request to resume, even if it is new here."""
+        """Turns away an agent that started before the last halt, even if it is first heard now.
+
+        Such an agent belongs to the run that halted, so it is not asking to resume the job.
+        """
         if self._halted is None or self._halted[0] is not self._history.halt:
             return None
         halt, halted_at = self._halted
-        # The steady clock leaves out a pause, and the date may jump. Believe the longer time.
+        # `now` does not count the time for which this process was paused, and the date may jump. So
+        # take whichever of the two says that more time has passed.
         since_s = max(self._port.now() - halted_at, self._port.date() - halt.time)
         return ExitOrder(halt.code, halt.reason) if heartbeat.age_s > since_s else None
 

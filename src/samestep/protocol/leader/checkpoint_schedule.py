@@ -1,7 +1,7 @@
-"""When to checkpoint, when a checkpoint counts, and which ones may go.
+"""When to checkpoint, when a checkpoint counts, and which ones may be deleted.
 
-One counts once a machine has synced it and the ranks' votes have shown that they all had that
-state. The initial one is rank 0's by definition, so it needs no votes.
+A checkpoint counts once a machine has synced it, and the ranks' votes have shown that they all had
+that state. The state of step 0 is rank 0's by definition, so its checkpoint needs no votes.
 """
 
 from bisect import bisect_right
@@ -24,7 +24,7 @@ class CheckpointSchedule:
         self._state: StateCheck | None = None
         self._names: tuple[str, ...] = ()
         self._tried_at = 0.0
-        self._synced_at: float | None = None  # When the first copy was.
+        self._synced_at: float | None = None  # When the first copy was synced.
         self._kept: set[int] | None = None
         self._provable_then = 0
 
@@ -45,7 +45,11 @@ class CheckpointSchedule:
         date: float,
         names: tuple[str, ...] = (),
     ) -> None:
-        """Makes a checkpoint essential, unless the ledger has it, so named, and a machine too."""
+        """Makes sure that the job does not pass this step without a checkpoint of it.
+
+        No new one is written if the ledger has one with these names, and a live machine has its
+        file.
+        """
         known = self._history.checkpoints.get(step)
         if self.step == step:
             self.essential = True
@@ -64,7 +68,7 @@ class CheckpointSchedule:
     def agreed(
         self, step: int, state: StateCheck | None, names: tuple[str, ...], *, lasting: bool
     ) -> None:
-        """Every rank has voted on this step."""
+        """Call when every rank has voted on this step, which lets its checkpoint count."""
         if step == self.step:
             self._agreed, self._state, self._names, self._lasting = True, state, names, lasting
 
@@ -77,7 +81,7 @@ class CheckpointSchedule:
     def unwanted(
         self, heartbeat: Heartbeat, step: int, policy: Policy
     ) -> tuple[tuple[int, int], ...]:
-        """Those of an agent's files that may go, now that the job has come to `step`."""
+        """The checkpoint files that an agent may delete, now that the job has come to `step`."""
         known = self._history.checkpoints
         if self._kept is None:
             self._kept = kept_steps(self._history, policy)
@@ -105,7 +109,9 @@ class CheckpointSchedule:
                 return None
             self._synced_at = date if self._synced_at is None else self._synced_at
             if abs(date - self._synced_at) < policy.deadline_s:
-                return None  # After that, a disk that hangs must not hold up the job.
+                # The other writers get one deadline more, so that a disk that hangs cannot hold up
+                # the job.
+                return None
         step, self.step = self.step, None
         if len(digests) > 1:
             raise MustHalt(
@@ -127,13 +133,14 @@ class CheckpointSchedule:
 
 
 def kept_steps(history: History, policy: Policy) -> set[int]:
-    """The checkpoints that are not pruned."""
+    """The steps of the checkpoints that must not be deleted."""
     steps = sorted(history.checkpoints)
 
     def newest_up_to(bound: int) -> list[int]:
         return [step for step in steps if step <= bound][-1:]
 
-    # Those from which no resume could prove itself yet do not count towards the number.
+    # A resume must replay a step to prove itself, so it cannot use the very latest checkpoints yet.
+    # Those are kept, but do not count towards `keep_checkpoints`.
     usable = history.cursor if history.cursor == history.limit else history.provable
     first_unusable = bisect_right(steps, usable)
     kept = {history.origin, *history.named.values()}

@@ -68,22 +68,26 @@ def close_step(
 
 def _must_save_first(term: Term, view: View, tally: Tally) -> bool:
     """Whether a checkpoint of this step has yet to be written, and no fault may skip it."""
-    step, saving = term.directive.step, term.saving
+    step, schedule = term.directive.step, term.checkpoint_schedule
     names, lasting = tally.findings.names or (), term.roster.policy.keeps(step)
     if step < term.history.cursor:
         names, lasting = (), False
     elif names or lasting or _all_workers_end_next(term, view):
-        saving.insist(step, term.roster.heartbeats, term.port.date(), names)
-    if saving.step != step:
+        schedule.insist(step, term.roster.heartbeats, term.port.date(), names)
+    if schedule.step != step:
         return False
-    saving.agreed(step, state_check(tally), names, lasting=lasting)
+    schedule.agreed(step, state_check(tally), names, lasting=lasting)
     if not term.directive.save:
         term.tell_all(replace(term.directive, save=True))
-    return saving.essential
+    return schedule.essential
 
 
 def _all_workers_end_next(term: Term, view: View) -> bool:
-    """If so, their successors will prove themselves by a replay of this step."""
+    """Whether every worker will be ended at the next step, by a stop or by the self-test.
+
+    The workers that follow them will prove themselves by a replay of this step, so it needs a
+    checkpoint.
+    """
     history, policy, following = term.history, term.roster.policy, term.directive.step + 1
     if term.directive.task is not Action.RUN or (
         history.start and history.start.settings.stateless
@@ -95,21 +99,28 @@ def _all_workers_end_next(term: Term, view: View) -> bool:
 
 
 def _next_slots(term: Term, view: View, *, resizing: bool) -> int:
-    """A planned resize is noted in the commit before it, so that every step's slots are fixed."""
+    """The number of slots that the next step will have.
+
+    Each commit records it, even before a resize, so that no fault can change a step's slots.
+    """
     start = term.history.start
     if start and start.settings.slots:
         return start.settings.slots
     if resizing:
-        machines = term.roster.staff(view.machines, term.wanted_machines, resize=True)
+        machines = term.roster.choose_machines(view.machines, term.wanted_machines, resize=True)
         if not isinstance(machines, str):
             return sum(machine.workers for machine in machines)
     return view.world_size
 
 
 def _swap_slow_machines(term: Term, view: View) -> EndOfView | None:
-    """Every rank has voted, so none is in the loop's pass, and the others lose no work."""
+    """Ends the view if spares should take the places of machines that stay slow.
+
+    This is the cheapest moment. Every rank has voted, so none is in the loop's pass, and the
+    machines that stay lose no work.
+    """
     slow = term.pace.to_swap(term.port.now() - term.roster.policy.machine_timeout_s)
-    if not slow or not (leaving := term.roster.relieve(slow, view.machines)):
+    if not slow or not (leaving := term.roster.replace_slow(slow, view.machines)):
         return None
     term.pace.swapped(leaving)
     addresses = ", ".join(machine.address for machine in leaving)

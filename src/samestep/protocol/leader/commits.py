@@ -60,7 +60,10 @@ def state_check(tally: Tally) -> StateCheck | None:
 def differing_keys(
     first: Commit, first_keys: Sequence[str], second: Commit, second_keys: Sequence[str]
 ) -> list[str]:
-    """The keys on which two commits part. Rarely none, although their digests differ."""
+    """The keys whose results differ between two commits of one step.
+
+    A commit keeps only two bytes for each key, so on rare occasions no key can be named.
+    """
     if first_keys != second_keys:
         return sorted(set(first_keys) ^ set(second_keys))
     return _differing_names(first_keys, first.key_digests, second.key_digests)

@@ -1,7 +1,7 @@
-"""Patience: when a wait has gone on so long that the attempt should be given up.
+"""Decides when a wait has gone on for so long that the attempt should be given up.
 
-Only ranks that are not blocked in the library are ever blamed. Each miss doubles the deadline, so
-a rank that is merely slow always gets its time in the end.
+A rank that is blocked in samestep is waiting for others, so it is never blamed. Each miss doubles
+the deadline, so a rank that is merely slow always gets its time in the end.
 """
 
 from collections.abc import Sequence
@@ -11,10 +11,9 @@ from samestep.core.entries import Policy
 from samestep.core.messages.agents import Heartbeat
 from samestep.core.reduce.spec import spell
 
-_STARTING_GRACE_S = 10.0  # For imports, which no deadline for a step allows for.
-_PREPARING_DEADLINES = (
-    30  # Before a run's first step, a rank may be downloading or converting data.
-)
+_STARTING_GRACE_S = 10.0  # Extra time for a new worker to import its modules.
+# Before a run's first step, a rank may be downloading or converting data.
+_PREPARING_DEADLINES = 30
 
 
 class MissedDeadline(NamedTuple):
@@ -32,12 +31,15 @@ class Deadlines:
     def review(
         self, heartbeats: Sequence[Heartbeat], policy: Policy, *, everyone: bool, cold: bool
     ) -> MissedDeadline | None:
-        """`beats` are those that reflect the current step; `everyone` if each member's does.
+        """Returns why the attempt should be given up, or None while it may go on.
 
-        `cold` if no live worker had the state that this view began with.
+        `heartbeats` are those that were sent during this attempt, and `everyone` says that each
+        member has sent one. `cold` says that no live worker had the state that this view began
+        with.
         """
         waited_s = max((heartbeat.waited_s for heartbeat in heartbeats), default=0.0)
-        # The time spent waiting for unhurried work must not count against the step after it.
+        # Some work has no deadline, such as an evaluation. The time spent waiting for it must not
+        # count against the step that follows.
         if waited_s < self._excused_s or any(heartbeat.unhurried for heartbeat in heartbeats):
             self._excused_s = waited_s
         waited_s -= self._excused_s
@@ -63,7 +65,8 @@ class Deadlines:
             return MissedDeadline(
                 f"ranks {spell(late)} missed the deadline of {deadline_s:g} s", tuple(evict)
             )
-        # A link that fails is reported within one time-out. This is for whatever else can stick.
+        # Every rank waits, so none can be blamed. A failed link would have been reported within one
+        # time-out, so this catches any other way of getting stuck.
         patience_s = 2 * policy.machine_timeout_s * 2**self._stalls
         if everyone and all(heartbeat.idle for heartbeat in heartbeats) and waited_s > patience_s:
             self._stalls += 1
@@ -71,7 +74,10 @@ class Deadlines:
         return None
 
     def passed(self, took_s: float, policy: Policy) -> None:
-        """A step is through. The deadline shrinks back, as far as that step would have allowed."""
+        """Call when a step has ended.
+
+        The deadline halves again, as long as that step would meet it.
+        """
         self.waiting_for = ""
         self._blamed.clear()
         self._excused_s = 0.0

@@ -1,11 +1,12 @@
 """Evaluations: the leader hands tasks to whichever workers ask, and agents ask on their behalf.
 
-It cannot be a collective, because a replaced worker starts at the next step and never makes the
-call. So no worker is counted on. A task that is overdue is handed out again, and only its first
-result counts. Only totals are stored, and no worker gets one before the ledger has it. Until then
-agents repeat themselves, and a new leader starts over.
+An evaluation cannot be a collective operation, because a replaced worker starts at the next step
+and never makes the call. So the leader relies on no particular worker. A task that is overdue is
+handed out again, and only its first result counts. Only totals are stored, and no worker gets one
+before the ledger has it. Until then agents repeat themselves, and a new leader starts over.
 
-Only calls with a name are shared out. Any other is one task, which the rank that made it does.
+Only calls with a name are shared out. A call without one is a single task, which is done by the
+rank that made the call.
 """
 
 from dataclasses import dataclass
@@ -18,10 +19,11 @@ from samestep.core.reduce.tree_sum import TreeSum
 from samestep.protocol.history import History
 from samestep.protocol.leader.stored_sums import LedgerPort, StoredSums
 
-_PATIENCE_S = 2.0  # For a task, or three times the longest so far if that is more.
+# A task is overdue after this long, or after three times the longest task so far if that is more.
+_PATIENCE_S = 2.0
 _ABANDONED_S = 60.0
 
-Asker = tuple[int, int]  # An agent's id and a seat.
+Asker = tuple[int, int]  # An agent's id, and a worker's local rank.
 
 
 class SchedulerPort(LedgerPort, Protocol):
@@ -70,14 +72,15 @@ class _SharedPass:
 
 
 class EvaluationScheduler:
-    """The coordinator's side. Each coordinator gives it every entry, and only the leader asks."""
+    """Every coordinator passes each entry to `learned`, but only the leader calls `ask`."""
 
     def __init__(self, port: SchedulerPort, history: History) -> None:
         self._port = port
         self._stored = StoredSums(port, history)
         self._agents: set[int] = set()  # Those of the current view.
         self._open: dict[tuple[int, int], _SharedPass] = {}
-        self._waiting: dict[tuple[int, int], dict[Asker, Ask]] = {}  # For the ledger.
+        # These are answered once the ledger has their sums.
+        self._waiting: dict[tuple[int, int], dict[Asker, Ask]] = {}
 
     def ask(self, ask: Ask, now: float, deadline_s: float) -> None:
         if ask.agent not in self._agents:
@@ -171,7 +174,11 @@ class EvaluationScheduler:
         return True
 
     def _grant_alone(self, ask: Ask, deadline_s: float) -> None:
-        """Once another rank has finished the call, one that ends no part in time may have hung."""
+        """Tells a rank to compute its call alone, or reports that it is overdue.
+
+        It is overdue, and may have hung, if another rank has finished the same call, and it has not
+        reported any progress for a whole deadline.
+        """
         call = ask.wanted.call
         if ask.free:
             self._port.send(ask.agent, Grant(call.reply_key, ask.seat, None, 0))

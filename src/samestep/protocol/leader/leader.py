@@ -101,7 +101,7 @@ class Leader:
         self._appended_at = None
         for text in self._notices.about(entry):
             self._port.warn(text)
-        term.saving.reconsider(entry)
+        term.checkpoint_schedule.reconsider(entry)
         match entry, self._phase:
             case View() as view, _:
                 term.take_members()
@@ -153,7 +153,7 @@ class Leader:
 
     def _halt(self, why: ExitOrder) -> Halt:
         term, history = self.term, self._history
-        # A spare that is silent now must not take the job up again when it wakes.
+        # The halt names silent spares too, so that one which wakes later does not resume the job.
         silent = term.roster.known - history.exit_orders.keys()
         agents = tuple(term.members.keys() | term.roster.heartbeats.keys() | silent)
         return Halt(why.code, proofs.explained(why, history), agents, self._port.date())

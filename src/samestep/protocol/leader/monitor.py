@@ -28,19 +28,21 @@ class Monitor:
     def review(self, opened_serial: int, *, all_voted: bool) -> Checkpoint | Break | None:
         """Sets `fault`, or returns an entry to append. Raises `MustHalt`.
 
-        `opened_serial` is that of the standing which opened the current attempt.
+        `opened_serial` is the serial of the directive that opened the current attempt.
         """
         term, directive = self._term, self._term.directive
         if self._exited >= term.members.keys():
             raise self._all_exited()
         self.fault = self.fault or self._silent_machine()
         date = term.port.date()
-        if checkpoint := term.saving.review(
+        if checkpoint := term.checkpoint_schedule.review(
             self._view, term.roster.heartbeats, term.roster.policy, date
         ):
             return checkpoint
         self.fault = self.fault or self._better_source()
-        if self.fault or (all_voted and term.saving.step is not None and directive.save):
+        if self.fault or (
+            all_voted and term.checkpoint_schedule.step is not None and directive.save
+        ):
             return None
         heartbeats = [
             heartbeat
@@ -90,7 +92,11 @@ class Monitor:
         return ""
 
     def _loop_end(self, heartbeats: list[Heartbeat]) -> Break | None:
-        """A worker that was started after the loop's last pass has no say in whether it ended."""
+        """A `Break`, if the program has left its loop before the last step.
+
+        Only the workers that ran the loop's last pass count. One that was started after that pass
+        never saw the `break`.
+        """
         directive = self._term.directive
         left = any(heartbeat.left for heartbeat in heartbeats) and not any(
             heartbeat.looping for heartbeat in heartbeats
@@ -112,7 +118,9 @@ class Monitor:
 
     def _enforce_deadline(self, heartbeats: list[Heartbeat], *, everyone: bool) -> None:
         term, cold = self._term, self._view.source is not StateSource.LIVE
-        if miss := term.watch.review(heartbeats, term.roster.policy, everyone=everyone, cold=cold):
+        if miss := term.deadlines.review(
+            heartbeats, term.roster.policy, everyone=everyone, cold=cold
+        ):
             self.fault = miss.reason
             for heartbeat in heartbeats:
                 if not set(heartbeat.busy).isdisjoint(miss.evict):

@@ -1,4 +1,4 @@
-"""What the user is told about a job that goes on all the same."""
+"""Warnings for the user about things that do not stop the job."""
 
 from collections.abc import Iterator
 
@@ -62,7 +62,7 @@ def _listed(names: list[str]) -> str:
 
 
 def closing_words(history: History) -> str:
-    """Why a job that has finished ended."""
+    """The reason that is recorded in the halt of a job that has finished."""
     words = "finished"
     if history.broke_at is not None:
         words = (

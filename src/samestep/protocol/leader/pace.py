@@ -1,9 +1,12 @@
-"""Which machines hold the job up, and what the leader does about them. It cannot change a bit.
+"""Which machines hold the job up, and what the leader does about them. No result depends on it.
 
 A machine that stays slow changes places with a spare. With `balance`, it first gives slots to the
-others. A step ends with its last machine, and on shared hardware that is another one each time.
-So a change must first show a gain on the recent steps, taken one by one. New counts of slots are
-then tried, and kept only if the steps do get shorter.
+others. A step ends when its slowest machine does, and on shared hardware a different machine is the
+slowest each time. So a change is made only if it would have shortened most of the recent steps. New
+counts of slots are then tried, and kept only if the steps do get shorter.
+
+A machine's place is its index in the view. A round is the time in which each of a machine's workers
+computes one slot. Decisions are made once in each window of a few steps.
 """
 
 from bisect import bisect_left
@@ -21,15 +24,17 @@ from samestep.protocol.layout import even_counts, ranks_by_place
 Times = NDArray[np.float64]
 Counts = NDArray[np.int64]
 
-_WINDOW_STEPS = 5  # Their median ignores the odd step, such as a checkpoint's.
+_WINDOW_STEPS = 5  # A window's median ignores one unusual step, such as one with a checkpoint.
 _RECENT_WINDOWS = 4
-_SLOW = 1.25  # Times the usual machine's time for the same work.
-_LEAST_COST = 0.1  # Of a step, and in seconds, for a machine to count as slow.
+_SLOW = 1.25  # A slow machine takes this many times as long as the median one for the same work.
+# A slow machine also loses at least this fraction of a step, and this many seconds.
+_LEAST_COST = 0.1
 _LEAST_COST_S = 0.01
 _SLOW_WINDOWS = 3
-_MOST_SWAPS = 2  # For one place. If its machines stay slow, the cause is its ranks' work.
-_LEAST_GAIN = 0.05  # Of a step, for a swap to be made, or for new counts to be tried or kept.
-_LONGEST_REST = 64  # Windows.
+# The limit for one place. If its new machines are slow too, the cause is its ranks' work.
+_MOST_SWAPS = 2
+_LEAST_GAIN = 0.05  # The fraction of a step that a swap, or new counts of slots, must save.
+_LONGEST_REST = 64  # The most windows to wait after new counts have failed to help.
 _MOST_CHOICES = 1 << 18
 
 
@@ -42,19 +47,22 @@ class Slow(NamedTuple):
 
 class Pace:
     def __init__(self) -> None:
-        self.counts: tuple[int, ...] = ()  # By place. Empty means even.
+        # How many slots each place has. Empty means an even split.
+        self.counts: tuple[int, ...] = ()
         self.slow: dict[int, Slow] = {}  # By place.
         self._view: View | None = None
         self._busy: list[list[float]] = []
-        self._steps: list[tuple[float, float]] = []  # Each one's time, and its exchange's.
+        # The seconds of each step, and of its exchange.
+        self._steps: list[tuple[float, float]] = []
         # For each recent step and each place, the time of one slot on every worker.
         self._round_s: deque[Times] = deque(maxlen=_RECENT_WINDOWS * _WINDOW_STEPS)
         self._worth_swapping: list[Slow] = []
-        self._before: tuple[tuple[int, ...], float] | None = None  # The counts and time to beat.
+        # While new counts are being tried, the old counts and the time that a step took with them.
+        self._before: tuple[tuple[int, ...], float] | None = None
         self._rest, self._next_rest = 0, 2
         self._swaps: Counter[int] = Counter()
 
-    def seat(self, view: View | None) -> None:
+    def enter_view(self, view: View | None) -> None:
         if not (view and self._view and view.machines == self._view.machines):
             self.counts, self.slow, self._before = (), {}, None
             self._rest, self._next_rest = 0, 2
@@ -72,7 +80,7 @@ class Pace:
         slots: int,
         balance: bool,
     ) -> None:
-        """Call only between steps, since all machines must lay an attempt out alike."""
+        """Call only between steps, since all machines must use the same counts in an attempt."""
         view = self._view
         if view is None or not 1 < len(view.machines) == len(busy_s):
             return
@@ -96,7 +104,7 @@ class Pace:
             self._rebalance(np.array(counts), workers, step_s, exchange_s / 2)
 
     def to_swap(self, since: float) -> list[Machine]:
-        """Those that have held the job up from `since` on, the slowest first."""
+        """The machines that have been slow ever since the time `since`, the slowest first."""
         return [slow.machine for slow in self._worth_swapping if slow.since <= since]
 
     def swapped(self, machines: Sequence[Machine]) -> None:
@@ -138,7 +146,8 @@ class Pace:
         elif self._rest:
             self._rest -= 1
         elif len(self._round_s) > 1:
-            # Counts that are fitted to some steps always gain on those, so later ones judge them.
+            # Counts always look good on the steps to which they were fitted. So they are fitted to
+            # the earlier steps, and judged on the later ones.
             earlier, later = np.array_split(np.array(self._round_s), 2)
             best = best_counts(_steady_costs(earlier), workers, send_s, int(counts.sum()))
             if best is not None:
@@ -148,9 +157,9 @@ class Pace:
 
 
 def best_counts(round_s: Times, workers: Counts, send_s: float, slots: int) -> Counts | None:
-    """At least one slot for each machine, so that the last would end as early as it can.
+    """The slots for each machine, at least one, with which the step would end soonest.
 
-    None if there are too many choices to weigh between two steps.
+    Returns None if there are too many choices to weigh between two steps.
     """
     machines = len(round_s)
     unit = min(slots & -slots, 1 << max((slots // machines // 16).bit_length() - 1, 0))
@@ -200,6 +209,10 @@ def _rounds(counts: Counts, workers: Counts) -> Times:
 
 
 def _times(round_s: Times, workers: Counts, send_s: float, counts: Counts) -> Times:
-    """Each subtree after a machine's first is one more vector for it to send."""
+    """Each machine's expected seconds for a step, with these counts of slots.
+
+    A machine's slots make up one subtree for each binary digit of its count that is 1, and each
+    subtree after the first is one more vector to send.
+    """
     extra_vectors = np.bitwise_count(counts) - 1.0
     return np.asarray(round_s * _rounds(counts, workers) + send_s * extra_vectors)

@@ -3,10 +3,11 @@
 After a resume the ledger is the reference. The job starts from a checkpoint below its cursor, and
 replays at least one step and one update, which are compared with the recorded results and state.
 
-After a live replacement a survivor is. The new workers repeat the work of one survivor, the
-witness, and all hash it. The next step compares their whole states. Hashes that differ
-may only mean that the program's results depend on its rank. So the step is then put on trial: the
-ledger notes its results, and the whole job is restored from a checkpoint and must arrive at them.
+After a worker is replaced in a running job, a surviving worker is the reference. The new workers
+repeat the work of one survivor, the witness, and all of them hash its contributions. The next step
+compares their whole states. Hashes that differ may only mean that the program's results depend on
+its rank. So if they differ, the step is put on trial: the ledger notes its results, and the whole
+job is restored from a checkpoint and must arrive at them.
 
 A new job puts one of its first steps on trial too. That is the self-test.
 """
@@ -23,9 +24,11 @@ from samestep.protocol.layout import ranks_by_place
 
 
 def vouched(history: History, step: int) -> bool:
-    """Whether the ledger holds this step's results, or a worker has no past to be missing.
+    """Whether restored workers may run this step without a witness.
 
-    A view that has nothing to prove itself on is excused.
+    They may if the ledger holds the step's results, which are then the reference, or if no step has
+    run yet, so that a restore can have lost nothing. They also may if the only checkpoint left
+    allowed no replay, since there is then nothing to compare with.
     """
     view = history.view
     excused = view is not None and view.unproven and history.last_run < view.start
@@ -35,8 +38,8 @@ def vouched(history: History, step: int) -> bool:
 def rank_to_prove(view: View, heartbeats: Mapping[int, Heartbeat]) -> int | None:
     """The witness's rank, if this view has a restored worker.
 
-    It is the witness's own work that all must reproduce, since whatever a program keeps for one
-    rank's slots alone has a past only in the worker that has been computing them.
+    The restored workers repeat the witness's own slots. A program may keep something for one rank's
+    slots alone, and only the worker that has been computing those slots would still have it.
     """
     answers = [heartbeats.get(machine.id) for machine in view.machines]
     if not view.needy and not any(heartbeat is None or heartbeat.unproven for heartbeat in answers):
@@ -47,7 +50,7 @@ def rank_to_prove(view: View, heartbeats: Mapping[int, Heartbeat]) -> int | None
 
 
 def steps_to_self_test(history: History, policy: Policy) -> int | None:
-    """0 if the step at the cursor is the one. None if it is over, or there is none."""
+    """How many steps are to be committed before the self-test. None if it is over, or is off."""
     ahead = SELF_TEST_AFTER - history.own_steps
     has_state = history.start is None or not history.start.settings.stateless
     return ahead if policy.self_test and has_state and ahead >= 0 else None
@@ -58,7 +61,8 @@ def trial_of(commit: Commit, dispute: str, history: History, policy: Policy) -> 
     assert history.view is not None
     testing = steps_to_self_test(history, policy) == 0
     if history.trial is not None:
-        # With no survivor to show it later, whatever the self-test lost would stay lost.
+        # A lone worker has no survivor to be compared with later, so whatever its restart lost
+        # could go unnoticed. The job therefore starts once more from its first state.
         again = testing and history.trial.restart is Restart.ALL
         return Trial(commit, Restart.FROM_ORIGIN) if again else None
     if dispute or (testing and history.view.world_size == 1):
@@ -67,19 +71,19 @@ def trial_of(commit: Commit, dispute: str, history: History, policy: Policy) -> 
 
 
 def rank_to_restart(history: History) -> int | None:
-    """For a trial of one worker: the last that is sure to have records."""
+    """The rank that the self-test is to restart: the last one that is sure to have records."""
     trial, view, start = history.trial, history.view, history.start
     if trial is None or trial.restart is not Restart.LAST_RANK or history.trial_begun:
         return None
     assert view is not None and start is not None
     batches = (batch for _, batch in start.settings.global_batch)
     working = min(view.world_size, trial.commit.slots, *batches)
-    # With `balance`, the ranks that go without are not the last ones.
+    # With `balance`, any rank but the first may be left without records.
     return 0 if start.balance and working < view.world_size else working - 1
 
 
 def explained(exit_order: ExitOrder, history: History) -> str:
-    """A stop's reason, with a word on the self-test if that may have brought the cause to light."""
+    """A halt's reason, with a note on the self-test if that may have exposed the cause."""
     if history.self_test is None or exit_order.code in (Exit.FINISHED, Exit.STOPPED):
         return exit_order.reason
     lasting = exit_order.code in (Exit.MISMATCH, Exit.NOT_REPRODUCIBLE)
@@ -96,7 +100,7 @@ def explained(exit_order: ExitOrder, history: History) -> str:
 
 
 def refuted(history: History, step: int, what: str, heartbeats: Sequence[Heartbeat]) -> MustHalt:
-    """The stop for a step that did not come out as recorded, with its likely cause."""
+    """The halt for a step that did not come out as recorded, with its likely cause."""
     then = history.first_start.environment if history.first_start else {}
     causes = {
         f"{name} was {value} and is now {heartbeat.start.environment.get(name)}"

@@ -10,7 +10,8 @@ from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 
 _MAX_DONORS = 16
-_YOUNG_STEPS, _YOUNG_S = 1000, 600.0  # A job within either is worth running again from its start.
+# A job that has run for fewer steps, or for fewer seconds, is cheap to run again from its start.
+_YOUNG_STEPS, _YOUNG_S = 1000, 600.0
 
 
 class Recovery(NamedTuple):
@@ -28,7 +29,10 @@ def latest_start(history: History, policy: Policy) -> int:
 
 
 def latest_restore(history: History, policy: Policy, heartbeats: Sequence[Heartbeat]) -> int:
-    """The last step at which these members' workers may all be restored, and prove themselves."""
+    """The latest step from which the job may start if every worker has to be restored.
+
+    It usually lies below the last commit, so that the workers prove themselves by a replay.
+    """
     ended = history.cursor == history.limit and history.cursor in history.checkpoints
     ended &= not _must_break_again(history, heartbeats)
     if _begins_again(history):
@@ -45,7 +49,10 @@ def latest_restore(history: History, policy: Policy, heartbeats: Sequence[Heartb
 def reason_to_go_back(
     history: History, view: View, policy: Policy, heartbeats: Sequence[Heartbeat]
 ) -> str:
-    """Why the view starts too late, given what its members have said since it was made."""
+    """Why the view must give way to one that starts at an earlier step, or an empty string.
+
+    Its members may have reported something since the view was made.
+    """
     if view.source is StateSource.LIVE:
         missed_break = view.start == history.broke_at and _must_break_again(history, heartbeats)
         lost_pass = missed_break or any(heartbeat.rewind for heartbeat in heartbeats)
@@ -56,13 +63,20 @@ def reason_to_go_back(
 
 
 def _must_break_again(history: History, heartbeats: Sequence[Heartbeat]) -> bool:
-    """A new worker must take the `break` itself, since the code that follows may depend on it."""
+    """Whether the program left its loop with a `break` that some worker has not taken.
+
+    That worker must run the last pass itself, since the code after the loop may depend on it.
+    """
     end = history.broke_at
     return end is not None and not all(heartbeat.all_left_at == end for heartbeat in heartbeats)
 
 
 def _begins_again(history: History) -> bool:
-    """Whether only workers that have run every step can be trusted, and that is affordable."""
+    """Whether the job should replay from its first step, and not from a checkpoint.
+
+    It should if a trial asks for that, or if a restore is suspected of losing something and the job
+    is still short.
+    """
     if history.trial is not None:
         return history.trial.restart is Restart.FROM_ORIGIN
     young = history.cursor - history.origin <= _YOUNG_STEPS or history.run_s <= _YOUNG_S
@@ -72,7 +86,7 @@ def _begins_again(history: History) -> bool:
 def newest_checkpoint(
     history: History, heartbeats: Mapping[int, Heartbeat], first: int, last: int
 ) -> tuple[Checkpoint, list[Machine]] | None:
-    """The newest from step `first` to step `last` that a live machine has, and who has it."""
+    """The newest checkpoint from `first` to `last` that a live machine has, and who has it."""
     for step in sorted(
         (each for each in history.checkpoints if first <= each <= last), reverse=True
     ):
@@ -84,7 +98,7 @@ def newest_checkpoint(
 
 
 def slow_donor(view: View, heartbeats: Mapping[int, Heartbeat]) -> Machine | None:
-    """One whose read may never end, if a new view could do without it."""
+    """A donor that is slow to read the view's checkpoint, if another donor is not."""
     donors = [heartbeats[each.id] for each in view.donors if each.id in heartbeats]
     slow = [heartbeat.machine for heartbeat in donors if heartbeat.slow_disk]
     return (
@@ -100,9 +114,10 @@ def plan_recovery(
     *,
     patient: bool,
 ) -> Recovery | None:
-    """`beats` must hold the old view's answers to the roll call.
+    """Chooses the next view's first step, and where its state comes from. Raises `MustHalt`.
 
-    If no machine has a state that the committed steps depend on, a `patient` caller gets None.
+    `heartbeats` must hold the old view's answers to the roll call. If steps are committed but no
+    machine has a usable state, a `patient` caller gets None, and can wait for one that has.
     """
 
     def plan(start: int, source: StateSource, digest: int | None, have: list[Machine]) -> Recovery:
@@ -118,7 +133,8 @@ def plan_recovery(
     ):
         checkpoint, keepers = found
         return plan(checkpoint.step, StateSource.CHECKPOINT, checkpoint.digest, keepers)
-    # Version 0.2 recorded no code, and may have written the same state as other bytes.
+    # A job that version 0.2 began has no `code` in its ledger. That version may have encoded the
+    # same state as other bytes, so its first checkpoint's digest cannot be compared.
     comparable = history.cursor and history.first_start and history.first_start.code
     initial = history.checkpoints.get(0) if comparable else None
     if live >= 0:
@@ -151,9 +167,10 @@ def _live_state(
     heartbeats: Mapping[int, Heartbeat],
     policy: Policy,
 ) -> tuple[int, list[Machine]]:
-    """The latest step whose state may be copied from live workers, and who has it. Or else -1."""
+    """The latest step whose state may be copied from live workers, or -1, and who has it."""
     view, trial = history.view, history.trial
-    # Until the initial state is in the ledger, nobody can tell whose it is.
+    # Workers may build different initial states, and none of them is the job's until the ledger has
+    # one.
     restarts_all = trial and trial.restart is not Restart.LAST_RANK and not history.trial_begun
     if view is None or not history.begun or restarts_all:
         return -1, []

@@ -1,7 +1,7 @@
 """The leader's phase between two views. The next is made once each member has answered, or is lost.
 
-An answer is a beat that was sent after its agent heard of the roll call and stopped, so the state
-that it claims to hold is still the one that it holds when the view arrives.
+An answer is a heartbeat that was sent after its agent heard of the roll call and stopped, so the
+state that it claims to hold is still the one that it holds when the view arrives.
 """
 
 from typing import NamedTuple
@@ -21,12 +21,12 @@ from samestep.protocol.leader.term import Term
 
 class EndOfView(NamedTuple):
     reason: str
-    planned: bool = False  # It is no fault, so `status` does not list it.
+    planned: bool = False  # No fault caused it, so `status` does not list it.
     resize: bool = False  # The next view may have another number of machines.
 
 
 class RollCall:
-    """Making one tells every agent to stop, and to say what it holds."""
+    """Creating a roll call tells every agent to stop, and to say which state it holds."""
 
     def __init__(self, term: Term, end: EndOfView) -> None:
         self.waiting_for = ""
@@ -34,11 +34,11 @@ class RollCall:
         self._port, self._history, self._roster = term.port, term.history, term.roster
         self._members = members = term.members
         self._unanswered = {agent for agent, each in members.items() if not term.roster.lost(each)}
-        self._tenants = {each.home: agent for agent, each in members.items()}
+        self._agent_by_home = {each.home: agent for agent, each in members.items()}
         self._began_at = term.port.now()
-        self._staffed_at: float | None = None
+        self._complete_at: float | None = None
         self._links_counted = False
-        term.saving.cancel()
+        term.checkpoint_schedule.cancel()
         waiting = replace(term.directive, task=Action.WAIT, save=False, inquire=False)
         term.tell_all(replace(waiting, restart=rank_to_restart(term.history)))
         self._directive = term.directive
@@ -51,8 +51,8 @@ class RollCall:
         """Returns whether this was the last answer missing."""
         if isinstance(message, Vote):
             return False
-        member = self._tenants.get(message.machine.home)
-        # If a successor has locked the member's folder, that member will never answer.
+        member = self._agent_by_home.get(message.machine.home)
+        # If a new agent has locked the member's folder, the member is dead and will never answer.
         if member not in self._unanswered or (
             member == message.machine.id and not self._is_answer(message)
         ):
@@ -61,23 +61,27 @@ class RollCall:
         return not self._unanswered
 
     def decide(self, *, review: bool) -> View | None:
-        """None while the job must wait. A `review` gives up on the lost. Raises `MustHalt`."""
+        """Returns the next view, or None while the job must wait. Raises `MustHalt`.
+
+        With `review`, it stops waiting for the members that have gone silent.
+        """
         if self._unanswered and not review:
             return None
         self._choose_policy()
         wanted, resize = self._term.wanted_machines, self._end.resize
-        staffed_at, self._staffed_at = self._staffed_at, None  # Any other wait starts it anew.
+        # The wait for a checkpoint, below, starts again if the job has to wait for anything else.
+        complete_at, self._complete_at = self._complete_at, None
         if not self._settled():
             return None
         roster, now, old = self._roster, self._port.now(), tuple(self._members.values())
-        machines = roster.staff(old, wanted, resize=resize)
+        machines = roster.choose_machines(old, wanted, resize=resize)
         if isinstance(machines, str):
             self._wait_for(machines)
             return None
         # The machines with checkpoints may be back in a moment, as after a reboot of them all.
         # An empty folder at a holder's old address proves nothing, since its disk may have moved.
-        self._staffed_at = now if staffed_at is None else staffed_at
-        patient = now - self._staffed_at <= roster.policy.machine_timeout_s
+        self._complete_at = now if complete_at is None else complete_at
+        patient = now - self._complete_at <= roster.policy.machine_timeout_s
         recovery = plan_recovery(
             self._history, machines, roster.heartbeats, roster.policy, patient=patient
         )
@@ -107,7 +111,10 @@ class RollCall:
         self._roster.choose_policy(view.policy if view else None, self._members)
 
     def _cut_short(self) -> tuple[int, ...]:
-        """A machine that is lost cannot say how far its ranks had come, so all of them count."""
+        """The ranks that may not have finished the loop's pass.
+
+        A machine that is lost cannot say how far its ranks had come, so all of them count.
+        """
         view, heartbeats = self._history.view, self._roster.heartbeats
         assert view is not None
         return tuple(

@@ -1,7 +1,8 @@
 """Which agents are alive, and which of them should make up the next view.
 
-Only missed direct heartbeats make an agent silent, or a successor that has locked its folder.
-A wrong guess costs time and nothing else, since an evicted agent is fenced by the next view.
+An agent counts as lost only if the leader misses its heartbeats, or a new agent has locked its
+folder. A wrong guess costs time and nothing else, since the next view's members ignore all that an
+evicted agent sends.
 """
 
 from collections import Counter
@@ -11,39 +12,46 @@ from itertools import takewhile
 from samestep.core.entries import Machine, Policy
 from samestep.core.messages.agents import Heartbeat
 
-_QUIET_S = 2.0  # With no arrival for this long, stop expecting more.
-_BENCH_TIMEOUTS = 30  # Trying a bad link again costs two time-outs, so it must be rare.
+_QUIET_S = 2.0  # If no new agent has come for this long, no more are expected.
+# An agent with bad links is left out for this many time-outs. Trying such a link again costs two
+# time-outs, so it must be rare.
+_EXCLUDED_TIMEOUTS = 30
 
 
 class Roster:
     def __init__(self, now: float, policy: Policy | None = None) -> None:
-        self.heartbeats: dict[int, Heartbeat] = {}  # Each live agent's latest.
+        self.heartbeats: dict[int, Heartbeat] = {}  # The latest of each live agent, by its id.
         self.policy = policy or Policy(machines=1)
         self._heard_at: dict[int, float] = {}
-        self._tenants: dict[str, int] = {}
+        self._agent_by_home: dict[str, int] = {}
         self._began_at = self._arrival_at = self._now = now
         self._bad_links: Counter[frozenset[int]] = Counter()
         self._failed_attempts = 0
-        self.may_shrink = False  # Whether the program balances, so survivors cover for the lost.
+        # True with `balance`, where the survivors take over a lost machine's slots.
+        self.may_shrink = False
         self._slow: set[int] = set()  # Agents that gave, or are to give, their place to a spare.
         self._leaving: set[int] = set()
-        self._benched_at: dict[int, float] = {}  # Agents that were dropped for their bad links.
+        self._excluded_at: dict[int, float] = {}  # Agents that were dropped for their bad links.
 
     def hear(self, heartbeat: Heartbeat, now: float) -> bool:
-        """Returns False for a beat that a newer one has overtaken."""
+        """Returns False for a heartbeat that a newer one has overtaken."""
         machine = heartbeat.machine
         last = self.heartbeats.get(machine.id)
         if last is not None and last.number >= heartbeat.number:
             return False
         if last is None:
-            self.forget(self._tenants.get(machine.home, machine.id))
-            self._tenants[machine.home] = machine.id
+            self.forget(self._agent_by_home.get(machine.home, machine.id))
+            self._agent_by_home[machine.home] = machine.id
             self._arrival_at = now
         self.heartbeats[machine.id], self._heard_at[machine.id] = heartbeat, now
         return True
 
     def choose_policy(self, recorded: Policy | None, members: Iterable[int]) -> None:
-        """The ledger's holds while a member lives. Otherwise new agents are resuming the job."""
+        """Decides whose options are in force: the ledger's, or those that new agents ask for.
+
+        The ledger's hold while any member lives. Otherwise new agents are resuming the job, and the
+        options that most of them were started with win.
+        """
         asked = Counter(
             heartbeat.policy for heartbeat in self.heartbeats.values() if not heartbeat.enlisted
         )
@@ -55,7 +63,7 @@ class Roster:
     @property
     def known(self) -> set[int]:
         """The latest agent of each folder that was ever heard, even if it is silent now."""
-        return set(self._tenants.values())
+        return set(self._agent_by_home.values())
 
     def forget(self, agent: int) -> None:
         self.heartbeats.pop(agent, None)
@@ -66,27 +74,30 @@ class Roster:
         oldest = now - self.policy.machine_timeout_s
         for agent in [agent for agent, heard in self._heard_at.items() if heard < oldest]:
             self.forget(agent)
-        oldest = now - _BENCH_TIMEOUTS * self.policy.machine_timeout_s
-        self._benched_at = {agent: at for agent, at in self._benched_at.items() if at >= oldest}
+        oldest = now - _EXCLUDED_TIMEOUTS * self.policy.machine_timeout_s
+        self._excluded_at = {agent: at for agent, at in self._excluded_at.items() if at >= oldest}
 
     @property
     def next_expiry(self) -> float:
-        """When a machine will be lost, unless it is heard before."""
+        """The next time at which a machine will count as lost, unless it is heard before then."""
         timeout_s = self.policy.machine_timeout_s
         ends = (heard + timeout_s for heard in (self._began_at, *self._heard_at.values()))
         return min((end for end in ends if end >= self._now), default=float("inf"))
 
     def lost(self, machine: Machine) -> bool:
-        """A new leader gives each machine one time-out to be heard."""
+        """Whether the machine has gone silent.
+
+        A new leader gives each one a time-out to be heard.
+        """
         if machine.id in self.heartbeats:
             return False
         waited_s = self._now - self._began_at
-        return machine.home in self._tenants or waited_s > self.policy.machine_timeout_s
+        return machine.home in self._agent_by_home or waited_s > self.policy.machine_timeout_s
 
     def spares(self, members: Sequence[Machine]) -> list[Machine]:
         """The live agents that are not members, those with no bad link first."""
         taken = {machine.id for machine in members}
-        blame = self._blame() + Counter(self._benched_at.keys())
+        blame = self._blame() + Counter(self._excluded_at.keys())
         free = (
             heartbeat.machine for agent, heartbeat in self.heartbeats.items() if agent not in taken
         )
@@ -98,15 +109,15 @@ class Roster:
     def should_resize(self, members: Sequence[Machine], wanted: int) -> bool:
         if wanted <= len(members):
             return wanted < len(members)
-        benched = self._benched_at.keys() - {machine.id for machine in members}
-        available = len(self.heartbeats.keys() - benched)
+        excluded = self._excluded_at.keys() - {machine.id for machine in members}
+        available = len(self.heartbeats.keys() - excluded)
         elastic = (self.policy.min_machines is not None or self.may_shrink) and self._quiet
         return available >= wanted or (elastic and available > len(members))
 
-    def staff(
+    def choose_machines(
         self, members: Sequence[Machine], wanted: int, *, resize: bool
     ) -> tuple[Machine, ...] | str:
-        """The next view's machines, or whom the job waits for.
+        """The next view's machines, or a phrase that says how many the job waits for.
 
         Survivors keep their places. The number changes only with `resize`, or for lack of spares.
         """
@@ -114,7 +125,7 @@ class Roster:
         if suspect is not None:
             without = self._fill(members, wanted, resize, {suspect})
             if not isinstance(without, str):
-                self._benched_at[suspect] = self._now
+                self._excluded_at[suspect] = self._now
                 return without
         if self._leaving:
             without = self._fill(members, wanted, resize, self._leaving)
@@ -122,8 +133,8 @@ class Roster:
                 return without
         return self._fill(members, wanted, resize, set())
 
-    def relieve(self, slow: Sequence[Machine], members: Sequence[Machine]) -> list[Machine]:
-        """The slow members whose places will go to spares of their size in the next view."""
+    def replace_slow(self, slow: Sequence[Machine], members: Sequence[Machine]) -> list[Machine]:
+        """Chooses the slow members that spares of the same size will replace in the next view."""
         spares = [each for each in self.spares(members) if each.id not in self._slow]
         pairs = zip(slow, spares, strict=False)
         leaving = [old for old, _ in takewhile(lambda p: p[0].workers == p[1].workers, pairs)]
@@ -142,14 +153,15 @@ class Roster:
         self._bad_links.update(links)
         self._failed_attempts += bool(links)
 
-    def forgive(self) -> None:
+    def forget_failures(self) -> None:
+        """Call when a step has passed, which shows that the view's links work."""
         self._bad_links.clear()
         self._leaving = set()
         self._failed_attempts = 0
 
     @property
     def retry_pause_s(self) -> float:
-        """A link that is refused fails at once, so retries must not spin."""
+        """The pause before the next view. A refused link fails at once, so retries would spin."""
         return min(0.1 * max(self._failed_attempts - 1, 0), 2.0)
 
     def bad_links(self) -> str:
@@ -181,21 +193,21 @@ class Roster:
         if available < floor or (available < goal and not staying and not self._quiet):
             return f"{goal - available} more of {goal} machines"
         places: list[Machine] = []
-        heirs = {spare.home: spare for spare in spares}
+        successors = {spare.home: spare for spare in spares}
         homes = {member.home for member in members}
         spares = [each for each in spares if each.home not in homes]
         for member in members:
             if member.id in staying:
                 places.append(member)
-            elif member.home in heirs:
-                places.append(heirs[member.home])
+            elif member.home in successors:
+                places.append(successors[member.home])
             elif spares:
                 places.append(spares.pop(0))
         return _aligned(_trimmed(places + spares, goal, staying))
 
 
 def _trimmed(machines: list[Machine], size: int, staying: set[int]) -> list[Machine]:
-    """The first `size` of them, but newcomers go before any machine that has the state."""
+    """Keeps `size` of the machines, dropping newcomers before any machine that has the state."""
     kept = set(sorted(machines, key=lambda machine: machine.id not in staying)[:size])
     return [machine for machine in machines if machine in kept]
 

@@ -21,7 +21,7 @@ class Running:
         self._agreement = Agreement(term.history, term.members)
         self._monitor = Monitor(term, view)
         self._admitting = self._stopping = self._resizing = False
-        # The rank on whose work the view's restored workers prove themselves.
+        # The witness's rank, if the view has restored workers. They must reproduce its work.
         self._proof = proofs.rank_to_prove(view, term.roster.heartbeats)
         term.tell_all(self._open(view.start), view)
 
@@ -30,9 +30,9 @@ class Running:
         term = self._term
         if links := term.roster.bad_links():
             return f"the link between {links}"
-        if term.saving.step is not None and self._all_voted:
-            return f"the checkpoint of step {term.saving.step}"
-        return term.watch.waiting_for
+        if term.checkpoint_schedule.step is not None and self._all_voted:
+            return f"the checkpoint of step {term.checkpoint_schedule.step}"
+        return term.deadlines.waiting_for
 
     def welcome(self, heartbeat: Heartbeat) -> None:
         if heartbeat.policy != self._term.roster.policy and not heartbeat.enlisted:
@@ -71,15 +71,18 @@ class Running:
         return EndOfView(monitor.fault) if monitor.fault else None
 
     def pass_step(self) -> EndOfView | None:
-        """The step is committed, or its replay matched. Opens the next, or ends for a resize."""
+        """The step is committed, or its replay matched.
+
+        Opens the next step, or ends the view for a resize.
+        """
         term, following = self._term, self._term.directive.step + 1
         self._learn_from_step()
         if self._resizing and following == term.history.cursor:
             term.announce(replace(term.directive, step=following))
             return EndOfView(f"resizing to {term.wanted_machines} machines", resize=True)
         policy, date = term.roster.policy, term.port.date()
-        if following == term.history.cursor and term.saving.due(policy, date):
-            term.saving.begin(following, date, essential=False)
+        if following == term.history.cursor and term.checkpoint_schedule.due(policy, date):
+            term.checkpoint_schedule.begin(following, date, essential=False)
         term.announce(self._open(following))
         for machine in vote_heads(self._view):
             term.port.send(machine.id, term.directive)
@@ -105,7 +108,10 @@ class Running:
         return self._agreement.complete and not self._admitting
 
     def _admit(self) -> Entry | EndOfView | None:
-        """The members run one program. Once the ledger has it, their workers may get the state."""
+        """Lets the workers get the state, now that the members agree on their program.
+
+        If the ledger does not have that program yet, this first returns the entry that records it.
+        """
         term, view = self._term, self._view
         if start := self._agreement.to_record():
             return start
@@ -118,7 +124,7 @@ class Running:
         return None
 
     def _open(self, step: int) -> Directive:
-        """Begins an attempt at the step, and returns the standing that must be announced next."""
+        """Begins an attempt at the step, and returns the directive that must be announced next."""
         term, until = self._term, self._term.roster.policy.until
         self._stopping = term.stop_requested or (until is not None and step >= until)
         self._tally = Tally(self._view.number, step)
@@ -128,15 +134,16 @@ class Running:
     def _directive_for(self, step: int) -> Directive:
         term, history, policy = self._term, self._term.history, self._term.roster.policy
         if step == history.limit:
-            task = Action.FINISH if history.finished else Action.CLOSE
+            action = Action.FINISH if history.finished else Action.CLOSE
         elif self._stopping:
-            task = Action.CLOSE
+            action = Action.CLOSE
         else:
-            task = Action.SKIP if history.skips(step) else Action.RUN
-        if task in (Action.CLOSE, Action.FINISH) or not history.begun:
-            term.saving.insist(step, term.roster.heartbeats, term.port.date())
+            action = Action.SKIP if history.skips(step) else Action.RUN
+        if action in (Action.CLOSE, Action.FINISH) or not history.begun:
+            term.checkpoint_schedule.insist(step, term.roster.heartbeats, term.port.date())
         recorded, vouched = term.recorded(step), proofs.vouched(history, step)
-        # A pass that evaluated or left the loop made a decision, so none of it may be skipped.
+        # A replay lets the program skip parts of a pass that has run before. It must not if that
+        # pass evaluated or left the loop, since later steps may depend on what it decided.
         decisive = step + 1 in history.evaluations or step + 1 == history.broke_at
         testing = proofs.steps_to_self_test(history, policy) is not None
         return Directive(
@@ -144,12 +151,12 @@ class Running:
             0,
             self._view.number,
             step,
-            task,
+            action,
             slots=recorded.slots if recorded else history.slots,
             replayed=step < history.cursor,
             admit=self._admitting,
-            save=term.saving.step == step,
-            shares=term.balance.shares,
+            save=term.checkpoint_schedule.step == step,
+            shares=term.slice_shares.shares,
             check=testing or policy.keeps(step) or term.recorded_state(step) is not None,
             pass_done=step < history.checked and not decisive,
             last=step == history.limit,
@@ -160,8 +167,8 @@ class Running:
 
     def _learn_from_step(self) -> None:
         term, tally, now = self._term, self._tally, self._term.port.now()
-        term.watch.passed(now - self._opened_at, term.roster.policy)
-        term.roster.forgive()
+        term.deadlines.passed(now - self._opened_at, term.roster.policy)
+        term.roster.forget_failures()
         if term.directive.task is Action.RUN:
             self._proof = None
             term.pace.learn(
@@ -172,4 +179,4 @@ class Running:
                 slots=term.directive.slots,
                 balance=term.balances,
             )
-        term.balance.learn(tally.arrivals)
+        term.slice_shares.learn(tally.arrivals)

@@ -1,8 +1,9 @@
-"""The leader's choice of how much of each vector a machine owns. It cannot change a bit.
+"""The leader's choice of how much of each vector a machine owns. No result depends on it.
 
-A machine that owns a fraction f of the vector moves it 1 + (M - 2) f times each way: twice with an
-equal share, and once with none. So one whose transfers end late is given less. A machine with time
-to spare only waits, which looks like work, so shares also drift back towards equal.
+A vector is cut into slices, and each slice is added up by the machine that owns it. Of M machines,
+one that owns a fraction f sends and receives 1 + (M - 2) f vectors: about two with an equal share,
+and one with none. So a machine whose transfers end late is given less. The timings cannot show that
+a machine has time to spare, so the shares also drift back towards equal.
 """
 
 from collections.abc import Mapping, Sequence
@@ -12,14 +13,17 @@ from numpy.typing import NDArray
 
 from samestep.core.entries import Machine
 
-_STEPS = 4  # Between changes. Their median ignores one odd step, and new shares need new plans.
+# The steps between two changes. Their median ignores one unusual step, and each change makes the
+# agents plan their reductions again.
+_STEPS = 4
 _DRIFT = 0.03
 _EQUAL, _LEAST, _MOST = 64, 4, 128
 
-Arrivals = Mapping[int, Sequence[float]]
-"""For each place, how far into the attempt it had each owner's results.
+ArrivalTimes = Mapping[int, Sequence[float]]
+"""For each machine, the seconds into the attempt at which it had each owner's results.
 
-A machine's entry for itself is when it had its own contributions.
+Machines are known by their places in the view. A machine's entry for itself is when it had its own
+contributions.
 """
 
 
@@ -30,12 +34,12 @@ class SliceShares:
         self._by_agent: dict[int, float] = {}
         self._lateness: list[NDArray[np.float64]] = []
 
-    def seat(self, machines: Sequence[Machine]) -> None:
+    def enter_view(self, machines: Sequence[Machine]) -> None:
         """A machine keeps its share from one view to the next."""
         self._machines, self._lateness = machines, []
         self._set([self._by_agent.get(machine.id, _EQUAL) for machine in machines])
 
-    def learn(self, arrivals: Arrivals) -> None:
+    def learn(self, arrivals: ArrivalTimes) -> None:
         """Call only between steps, since all machines must cut an attempt's vectors alike."""
         count = len(self._machines)
         if len(arrivals) < count:
@@ -59,7 +63,10 @@ class SliceShares:
 
 
 def _lateness(times: NDArray[np.float64]) -> NDArray[np.float64]:
-    """By what part of the exchange each machine ends its receiving or its sending after most."""
+    """How much later than the median each machine ends, as a fraction of the exchange's time.
+
+    A machine ends when both its receiving and its sending have.
+    """
     ends = np.maximum(np.median(times, axis=1), np.median(times, axis=0))
     usual = np.median(ends)
     took = max(usual - np.median(times.diagonal()), 1e-3)

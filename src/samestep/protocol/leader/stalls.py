@@ -1,8 +1,9 @@
-"""Why nothing moves: from every idle machine's account, tell a program's mistake from a delay.
+"""When every rank waits, tells a mistake in the program from a mere delay.
 
-The accounts were given at different times, but contributions only grow. So if none of the awaited
-reductions has all its contributions, no rank can ever wake, and stopping is safe.
-The same goes for a reduction that lacks a rank whose body has returned.
+Each machine reports what its ranks have contributed, and what they wait for. The reports were made
+at different times, but a contribution is never taken back. So if none of the awaited reductions has
+all its contributions, no rank can ever wake, and stopping is safe. The same goes for a reduction
+that lacks a rank whose body has returned.
 """
 
 from collections import defaultdict
@@ -38,7 +39,7 @@ def diagnose(stalls: Sequence[Stall], *, step: int) -> None:
             raise MustHalt(Exit.MISMATCH, f"step {step}: {_disagreement(name, variants)}")
     held = {rank: slots for stall in stalls for rank, slots in stall.held.items()}
     returned = {rank for stall in stalls for rank in stall.returned}
-    complaints, hopeless, coming = [], False, False
+    complaints, never_completes, coming = [], False, False
     for name, waiting in sorted(awaited.items()):
         key = repr(label(name)) if name != KEY_LIST else "the keys of `map_reduce`"
         if name not in specs:
@@ -47,7 +48,7 @@ def diagnose(stalls: Sequence[Stall], *, step: int) -> None:
         ((spec, ranks),) = specs[name].items()
         owing = [r for r in held if not ranks.get(r) and spec.leaves_of(held[r])]
         if owing:
-            hopeless |= not returned.isdisjoint(owing)
+            never_completes |= not returned.isdisjoint(owing)
             complaints.append(
                 f"key {key} came from {_ranks(ranks)}, but not from every slot of {_ranks(owing)}"
             )
@@ -55,7 +56,7 @@ def diagnose(stalls: Sequence[Stall], *, step: int) -> None:
             complaints.append(f"key {key} holds up {_ranks(outside)}, outside its group")
         else:
             coming = True
-    if complaints and (hopeless or not coming):
+    if complaints and (never_completes or not coming):
         more = len(complaints) - _MAX_NAMED
         listed = "; ".join(complaints[:_MAX_NAMED]) + (f"; and {more} more" if more > 0 else "")
         raise MustHalt(

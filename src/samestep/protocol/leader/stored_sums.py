@@ -52,7 +52,7 @@ class _Draft:
     """What the leader knows about a call, for as long as that is more than the ledger has."""
 
     results: list[EvaluationResult]
-    changed: bool = True  # Since it was last handed to the ledger.
+    changed: bool = True  # Whether it has changed since it was last handed to the ledger.
     in_flight: bool = False
 
 
@@ -101,7 +101,11 @@ class StoredSums:
         return True
 
     def _has_room_for(self, call: Call) -> bool:
-        """Ranks that each evaluate other data make calls with other keys, which are limited too."""
+        """Whether another call may be stored for this step.
+
+        Ranks that each evaluate their own data make calls with different keys. Without a limit, the
+        ledger would grow with the number of ranks.
+        """
         keys = {key for step, key in self._drafts if step == call.step}
         keys.update(self._history.evaluations.get(call.step, ()))
         return len(keys) < MAX_RESULTS * call.number

@@ -1,25 +1,32 @@
 """When a follower should take the lead because agents can reach it, but not the leader.
 
-An agent calls on followers only while the leader does not answer it. The leader would see a silent
-machine and wait for ever, and no election would come, since it still has its majority.
+An agent sends heartbeats to the followers only while the leader does not answer it. The leader
+would see a silent machine and wait for ever, and no election would come, since the leader still has
+its majority.
 """
 
 from samestep.core.messages.agents import Heartbeat
 from samestep.protocol.history import History
 
-_GAP_HEARTBEATS = 3  # An agent that got an answer leaves the followers alone for longer than this.
+# A gap of more heartbeats than this means that the leader has answered the agent in between.
+_GAP_HEARTBEATS = 3
 
 
 class Takeover:
     def __init__(self, history: History, place: int) -> None:
-        """Each `place` among the coordinators waits its own time, or two would stand at once."""
+        """`place` is this coordinator's index among all of them.
+
+        Each waits for a different time, so that two do not start an election at once.
+        """
         self._history, self._timeouts = history, 2 + place / 2
-        self._calls: dict[int, tuple[float, float]] = {}  # Each agent's first and latest.
+        # When each agent's first and latest heartbeats came.
+        self._calls: dict[int, tuple[float, float]] = {}
 
     def hear(self, heartbeat: Heartbeat, now: float) -> bool:
-        """Returns True once a machine that the job needs has called for two time-outs or more.
+        """Returns True once a needed machine has been sending its heartbeats here for too long.
 
-        By then a spare would have replaced it, so a new leader interrupts no step.
+        That is two time-outs or more. By then a spare would have replaced it if there were one, so
+        a new leader interrupts no step.
         """
         view, policy = self._history.view, heartbeat.policy
         if view and not self._history.halt and heartbeat.machine not in view.machines:

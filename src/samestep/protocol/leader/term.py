@@ -22,8 +22,9 @@ class Term:
             number, 0, view.number if view else 0, history.step_in_view, Action.WAIT
         )
         self.members: dict[int, Machine] = {}  # By agent id. There are none after a halt.
-        self.watch, self.saving = Deadlines(), CheckpointSchedule(history)
-        self.balance, self.pace = SliceShares(), Pace()
+        self.deadlines = Deadlines()
+        self.checkpoint_schedule = CheckpointSchedule(history)
+        self.slice_shares, self.pace = SliceShares(), Pace()
         self.stop_requested = False
         self.commit_us = 0  # How long the ledger took over the last entry.
         self.take_members()
@@ -32,8 +33,8 @@ class Term:
         """Call when the ledger has a new view or a halt."""
         view = None if self.history.halt else self.history.view
         self.members = {machine.id: machine for machine in view.machines} if view else {}
-        self.balance.seat(view.machines if view else ())
-        self.pace.seat(view)
+        self.slice_shares.enter_view(view.machines if view else ())
+        self.pace.enter_view(view)
 
     @property
     def member_heartbeats(self) -> list[Heartbeat]:
@@ -56,7 +57,7 @@ class Term:
     # What the ledger holds about a step.
 
     def recorded(self, step: int) -> Commit | None:
-        """Its results: those of its commit, or of its trial."""
+        """The results that the step must reproduce: those of its commit, or of its trial."""
         if step >= self.history.cursor:
             return self.history.trial.commit if self.history.trial else None
         commit = self.port.read(self.history.commit_index(step))
@@ -72,7 +73,10 @@ class Term:
     # Telling the agents.
 
     def announce(self, directive: Directive) -> None:
-        """Makes it the current one. An agent hears of it at its next heartbeat, if not before."""
+        """Makes the directive current.
+
+        An agent hears of it at its next heartbeat, if not before.
+        """
         self.directive = replace(directive, serial=self.directive.serial + 1)
 
     def tell_all(self, directive: Directive, view: View | None = None) -> None:
@@ -81,7 +85,9 @@ class Term:
             self.reply(heartbeat, view)
 
     def reply(self, heartbeat: Heartbeat, view: View | None) -> None:
-        unwanted = self.saving.unwanted(heartbeat, self.directive.step, self.roster.policy)
+        unwanted = self.checkpoint_schedule.unwanted(
+            heartbeat, self.directive.step, self.roster.policy
+        )
         self.port.send(heartbeat.machine.id, HeartbeatReply(self.directive, view, unwanted))
 
     def send_away(self, agents: tuple[int, ...]) -> None:
