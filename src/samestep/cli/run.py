@@ -6,7 +6,6 @@ from typing import Annotated
 from typer import Option
 
 from samestep.cli.agent_options import takes_agent_options
-from samestep.launcher.local import reserve_port as reserve_port
 from samestep.launcher.local import run_job
 from samestep.launcher.options import MAX_LOCAL_MACHINES, AgentOptions
 
