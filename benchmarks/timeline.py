@@ -48,7 +48,8 @@ class Timeline:
         self.mark("worker-cpu", time.process_time())
         if os.environ["LOCAL_RANK"] == "0":
             times = psutil.cpu_times()
-            self.mark("machine-cpu", times.user + times.system + times.irq + times.softirq)
+            busy_s = times.user + times.nice + times.system + times.irq + times.softirq
+            self.mark("machine-cpu", busy_s)
             self.mark("agent-cpu", sum(psutil.Process(_parent()).cpu_times()[:2]))
 
 
