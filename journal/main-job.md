@@ -89,3 +89,28 @@ modules first, so a spare preloads almost nothing, and its eight workers then sh
 import, build a manifest and fill fresh memory. Running the program's start on a spare was built and
 taken out again (`starting-workers.md`). `experiments/target_on_one_machine.py` rehearses this run
 in network namespaces. There, with 40 one-worker machines, a lost one cost 0.2 s beyond the time-out.
+
+## The figures of that run, at `4d5e84d`
+
+512 workers on 64 four-core machines, with two spares, 3.2 billion records, and 64 MiB vectors and
+state. Every worker adds each result to its state. Both runs committed 606 steps and ended with the
+same digest.
+
+| | Steps an hour | p50 | p99 | Of the fault-free rate |
+| --- | --- | --- | --- | --- |
+| No faults | 5,346 | 656 ms | 926 ms | |
+| Five faults, a minute apart | 4,407 | 680 ms | 1,012 ms | 82% |
+| Its first 275 s, with four of them | 4,842 | | | 92.8%, over the same steps |
+
+| Fault | Gap between two steps | Seconds lost |
+| --- | --- | --- |
+| A worker is killed | 1.7 s | 1.0 |
+| A machine is paused | 7.9 s | 7.2 |
+| A machine is cut off | 6.0 s | 5.3 |
+| The leader is killed | 1.5 s | 0.8 |
+| Every machine loses power, with its unsynced writes, and restarts a second later | 62 s | 61 |
+
+Three seconds of each lost machine are the time-out. In the rest a spare starts the program on
+eight workers and copies the state. About 45 s of the power loss are a replay of the 66 steps since
+the last checkpoint, so `--checkpoint-every` sets that cost. Steps were no slower after a fault than
+before it.

@@ -7,7 +7,7 @@ The bare 64 MiB step took 310 ms on 64 four-core machines, but a GPT of 16.4 mil
 520 ms if it were shared evenly, so we aimed at twice the speed of 0.2.0. **We missed that by far.**
 [docs/scale.md](../docs/scale.md) has the final figures. This file says why, and what was tried.
 
-We had two clusters of 64 machines, A and B, an hour apart. Both were slower than the one on which
+We had two clusters of 64 machines, A and B, one after the other. Both were slower than the one on which
 the goal was set: their median machine received 370 MB/s, not 598, and ran the bare PyTorch step in
 510 ms, not 439. A's machines differed smoothly. B was the same, with five or six very slow ones.
 
@@ -96,7 +96,7 @@ then showed machines that took twice the usual time. There a giver's idle worker
 to the others, so below one slot a worker the model is linear again, and the trial decides.
 
 Fed the recorded times of three runs on A, the old rule wanted new counts in every window, and
-swaps in 24 windows of 33. The new one wanted neither, ever. On B it acts:
+swaps in 23 windows of 33. The new one wanted neither, ever. On B it acts:
 
 | On B, at `1e71529` | Step |
 | --- | --- |
@@ -107,3 +107,15 @@ swaps in 24 windows of 33. The new one wanted neither, ever. On B it acts:
 A swap beats moving slots because it adds no vector. It stalled the job for 8 to 10 s, which B repaid
 within 25 steps.
 
+## Faults
+
+The run with a fault a minute lost 29 s to its five faults, and 28 s to four swaps. Three of those
+were needless returns of one kind: with only two spares, a lost machine's place went to one that had
+been swapped out, and when the lost one came back they changed places again. A new leader also
+forgot which spares were slow. Two mends are open, and neither was built: swap only once the time
+lost exceeds what the last change of machines cost, and keep the slow ones in the ledger. Even with
+both, the five faults alone would leave about 91%. A spare needs 5 s or more to start the
+program on four cores, and the goal allows 4.2 s for a whole fault.
+
+We meant to time the plain loop, `balance` and the swaps again at the final commit. A mistake in our
+own start script left the machines waiting for nine minutes, and those runs were dropped.
