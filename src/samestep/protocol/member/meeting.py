@@ -18,15 +18,19 @@ class Meetings:
     def __init__(self, port: MemberPort, local_workers: LocalWorkers) -> None:
         self._port, self._local_workers = port, local_workers
         self._brought: tuple[Worker, Bytes] | None = None
+        self._called = False  # Whether any worker has come since the last meeting ended.
 
     def arrive(self, worker: Worker, meet: Meet, memory: Bytes) -> None:
         worker.begin_meeting(meet)
+        self._called = True
         if memory.size:
             self._brought = worker, memory
         self.review()
 
     def review(self) -> None:
         """Ends the meeting if nobody is missing. Call it whenever a worker may have gone."""
+        if not self._called:  # The usual case, which every step of most programs goes through.
+            return
         workers = self._local_workers.all
         expected = [
             worker for worker in workers if worker.writing or (worker.in_pass and not worker.exited)
@@ -34,6 +38,7 @@ class Meetings:
         meets = [worker.meeting for worker in expected if worker.meeting is not None]
         if len(meets) < len(expected):
             return
+        self._called = False
         (bringer, memory), self._brought = self._brought or (None, None), None
         if not any(worker is bringer for worker in expected):
             memory = None
