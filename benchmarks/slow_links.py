@@ -105,7 +105,7 @@ if __name__ == "__main__":
         network = Network(namespaces, given.machines, given.mbit)
         work = [WORKER, str(folder), f"--ranks={given.machines}", f"--steps={given.steps}"]
         bits = 8 * (folder / "0.npy").stat().st_size * 2 * (1 - 1 / given.machines)
-        print(f"the wire, unpacked: {bits / given.mbit / 1000:.0f} ms")
+        print(f"the wire, uncompressed: {bits / given.mbit / 1000:.0f} ms")
         print(f"samestep: {(ours := samestep(network, folder, work)):.0f} ms", flush=True)
         if not given.no_gloo:
             print(f"Gloo: {(theirs := gloo(network, folder, work)):.0f} ms, {theirs / ours:.2f}x")

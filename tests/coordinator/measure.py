@@ -16,7 +16,7 @@ from pathlib import Path
 
 from replicas import Served, free_addresses, until
 
-from samestep.storage.rollback_guard import remove_mark
+from samestep.storage.rollback_guard import remove_note
 
 PAYLOAD = os.urandom(100)
 
@@ -163,7 +163,7 @@ def main():
         finally:
             for coordinator in coordinators:
                 coordinator.kill()
-                remove_mark(coordinator.arguments[0])
+                remove_note(coordinator.arguments[0])
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ from xxhash import xxh3_128_digest
 from samestep.core.errors import DataError
 from samestep.protocol.consensus import Block, Outline, Position, Write
 from samestep.storage.ledger import DATABASE, Ledger, most_advanced_log, read_log
-from samestep.storage.rollback_guard import RollbackGuard, mark_path, remove_mark
+from samestep.storage.rollback_guard import RollbackGuard, note_path, remove_note
 
 PAYLOADS = [b"entry %d" % number for number in range(300)]
 
@@ -112,7 +112,7 @@ def addresses():
     addresses = free_addresses(2)
     yield addresses
     for address in addresses:
-        remove_mark(address)
+        remove_note(address)
 
 
 def vouches(address, folder, name="id", promised=5, position=(4, 10)):
@@ -156,7 +156,7 @@ def test_notes_of_deleted_folders_are_swept(tmp_path, addresses):
     gone.mkdir()
     vouches(addresses[0], gone)
     vouches(addresses[1], tmp_path)
-    assert mark_path(addresses[0]).exists()
+    assert note_path(addresses[0]).exists()
     shutil.rmtree(gone)
     vouches(addresses[1], tmp_path)
-    assert not mark_path(addresses[0]).exists()
+    assert not note_path(addresses[0]).exists()

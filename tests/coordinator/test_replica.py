@@ -10,7 +10,7 @@ from replicas import Served, free_addresses, until
 
 from samestep.core.errors import UsageError
 from samestep.storage.ledger import DATABASE, most_advanced_log, read_log
-from samestep.storage.rollback_guard import mark_path, remove_mark
+from samestep.storage.rollback_guard import note_path, remove_note
 
 
 class Cluster:
@@ -47,7 +47,7 @@ def cluster(tmp_path, request):
     cluster = Cluster(tmp_path, getattr(request, "param", 3))
     yield cluster
     for address in cluster.addresses:
-        remove_mark(address)
+        remove_note(address)
 
 
 def on_a_loop(test):
@@ -77,7 +77,7 @@ async def test_entries_survive_a_resume_on_other_ports(cluster):
     assert replica.read(2) == b"c"
     assert replica.read_range(1, 9) == [(1, b""), (2, b"c")]
     assert list(read_log(cluster.folders[0]).payloads) == [b"a", b"", b"c"]
-    assert not any(mark_path(address).exists() for address in {*old} - {*cluster.addresses})
+    assert not any(note_path(address).exists() for address in {*old} - {*cluster.addresses})
 
 
 @on_a_loop

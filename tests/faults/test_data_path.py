@@ -7,12 +7,12 @@ from itertools import count
 import numpy as np
 import pytest
 
-from samestep.agent import data_path, packer
+from samestep.agent import compressor, data_path
 from samestep.core.entries import Machine, StateSource, View
 from samestep.core.messages.peers import Greeting
 from samestep.core.reduce import arithmetic, schedule
 from samestep.core.reduce.spec import Spec
-from samestep.protocol.layout import Layout
+from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.plans import Plans
 from samestep.transport.memory import region_of
 from samestep.transport.tcp import Endpoint
@@ -62,7 +62,7 @@ class Job:
             agent.path.move_to(number, 0)
 
     def start(self, place, spec, leaves):
-        layout = Layout(self.view, place, self.slots)
+        layout = MachineLayout(self.view, place, self.slots)
         own = {
             (leaf, leaf + 1): leaves[leaf].view(np.uint8)
             for run in spec.leaves_of(layout.own_slots)
@@ -132,7 +132,7 @@ def check(job, places, right):
 
 @pytest.mark.parametrize("seed", range(60))
 def test_every_machine_gets_the_bits_of_the_tree(job, monkeypatch, seed):
-    """In teams or not, packed or not, on one stripe or several, and with machines that lag."""
+    """In teams or not, compressed or not, on one stripe or several, and with machines that lag."""
     choose, values = random.Random(seed), np.random.default_rng(seed)
     monkeypatch.setattr(schedule, "DIRECT_MACHINES", choose.choice([2, 64]))
     monkeypatch.setattr(schedule, "MIN_SLICE_BYTES", choose.choice([64, 4096]))
@@ -146,7 +146,7 @@ def test_every_machine_gets_the_bits_of_the_tree(job, monkeypatch, seed):
     job.enter(machines, slots)
     for place in choose.sample(range(machines), machines):
         path = job.agents[place].path
-        path._packer.on, path.stripes._fast = choose.random() < 0.4, choose.random() < 0.5
+        path._compressor.on, path.stripes._fast = choose.random() < 0.4, choose.random() < 0.5
         job.start(place, spec_of(op, leaves, first), leaves)
         job.loop.run_until_complete(asyncio.sleep(choose.choice([0, 0.01])))
     check(job, machines, expected(op, leaves))
@@ -207,7 +207,7 @@ def through_relay(job, limit, meddle):
     leaves = [np.full(128 << 10, leaf + 1, np.float32) for leaf in range(2)]
     job.enter([job.agents[0].machine, relay.machine], 2)
     for place in range(2):
-        job.agents[place].path._packer.on = job.agents[place].path.stripes._fast = False
+        job.agents[place].path._compressor.on = job.agents[place].path.stripes._fast = False
         job.start(place, spec_of("sum", leaves), leaves)
     return relay
 
@@ -265,26 +265,26 @@ def gradient(*, autocast=False):
     return values.astype(arithmetic.DTYPES["bfloat16"]).astype(np.float32) if autocast else values
 
 
-def test_packing_keeps_every_bit_pattern():
+def test_compression_keeps_every_bit_pattern():
     words = np.random.default_rng(0).integers(2**32, size=50_001, dtype=np.uint32)
     out = np.ones_like(words)
-    packer.unpack(packer.pack(words.data.cast("B")), out.data.cast("B"))
+    compressor.expand(compressor.compress(words.data.cast("B")), out.data.cast("B"))
     assert np.array_equal(out, words)
 
 
 @pytest.mark.parametrize(("autocast", "most"), [(False, 0.87), (True, 0.38)])
-def test_packing_shrinks_gradients(autocast, most):
+def test_compression_shrinks_gradients(autocast, most):
     data = gradient(autocast=autocast).data.cast("B")
-    assert len(packer.pack(data)) < most * len(data)
+    assert len(compressor.compress(data)) < most * len(data)
 
 
-def test_packing_is_on_only_for_a_slow_link_and_data_that_shrinks(monkeypatch):
-    monkeypatch.setattr(packer.time, "thread_time", lambda: 0.0)
-    deciding, slow, fast = packer.ChunkCompressor(), 1 / 60e6, 1 / 500e6
+def test_compression_is_on_only_for_a_slow_link_and_data_that_shrinks(monkeypatch):
+    monkeypatch.setattr(compressor.time, "thread_time", lambda: 0.0)
+    deciding, slow, fast = compressor.ChunkCompressor(), 1 / 60e6, 1 / 500e6
 
     def after(wire_s_a_byte, data=None):
         if data is not None:
-            deciding.pack(data.data.cast("B"))
+            deciding.compress(data.data.cast("B"))
         deciding.review(wire_s_a_byte)
         return deciding.on
 

@@ -13,7 +13,7 @@ import pytest
 
 from samestep.cli.control import stop
 from samestep.launcher.run_folder import RunFolder
-from samestep.storage.rollback_guard import mark_path
+from samestep.storage.rollback_guard import note_path
 
 RUN = "run", "--dir", "run"
 SMALL = *RUN, "--coordinators", 1
@@ -82,7 +82,7 @@ def test_a_signal_leaves_nothing_behind(shell, number, code, state):
     status = shell.run("status", "--dir", "run", "--json").json
     assert status["state"] == state
     assert status["committed_steps"] >= seen.committed_steps
-    assert not mark_path(seen.coordinators[0].address).exists() or number == signal.SIGKILL
+    assert not note_path(seen.coordinators[0].address).exists() or number == signal.SIGKILL
     assert state != "stopped" or status["checkpoints"][-1] == status["committed_steps"]
 
 

@@ -25,7 +25,7 @@ from samestep.core.entries import (
 )
 from samestep.core.order.order import ORDER_VERSION
 from samestep.core.order.shuffle import FullShuffle
-from samestep.core.order.steps import Steps
+from samestep.core.order.steps import BatchSchedule
 from samestep.protocol.consensus import Block, Outline, Write
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import Checkpoints
@@ -152,7 +152,13 @@ def test_a_damaged_or_lost_checkpoint_fails(tmp_path, failures):
     [
         (61, FullShuffle, "record_at", lambda _, places, __: places // 2, "a record twice"),
         (10**9, FullShuffle, "record_at", lambda _, places, __: places // 2, "does not lead back"),
-        (61, Steps, "_cursor", lambda _, __, step: (step // 7, step % 7 * 8), "take 56 of 61"),
+        (
+            61,
+            BatchSchedule,
+            "_cursor",
+            lambda _, __, step: (step // 7, step % 7 * 8),
+            "take 56 of 61",
+        ),
     ],
 )
 def test_a_broken_order_fails(tmp_path, failures, monkeypatch, records, owner, method, bug, words):

@@ -15,7 +15,7 @@ from samestep.protocol.leader.roster import Roster
 from samestep.protocol.leader.running import Running
 from samestep.protocol.leader.term import Term
 from samestep.protocol.member.attempt import Attempt
-from samestep.protocol.member.follower import Follower
+from samestep.protocol.member.directives import Directives
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.packs import Packs
 from samestep.protocol.member.peer_router import PeerRouter
@@ -53,7 +53,7 @@ JOB_BUGS = {
     ),
     "no fence on votes": (Tally.add, "(vote.view, vote.step) != (self.view, self.step)", "False"),
     "no fence on the leader's word": (
-        Follower._hear,
+        Directives._hear,
         "<= (old.term, old.serial)",
         "== (old.term, old.serial)",
     ),

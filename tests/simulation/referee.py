@@ -111,15 +111,15 @@ class Referee:
     def entered(self, worker):
         step, task = worker.step, worker.go.assignment
         require(step <= self.history.cursor, f"{worker.address} is past the cursor")
-        if task.task is Action.FINISH:
+        if task.action is Action.FINISH:
             require(step == self._finished_at == self._job.end, "left the loop early")
             took_break = worker.left or self.history.broke_at is None or self.history.view.unproven
             require(took_break, "a worker went past a `break` that it had not taken")
             self._finishers.add((step, task.rank))
-        sure = self._job.habits.forgets != "update" or task.task is Action.FINISH
+        sure = self._job.habits.forgets != "update" or task.action is Action.FINISH
         if self._sound and sure and step:  # A fresh initial state is on trial until step 0 passes.
             require(_same(worker.state, self._states[step]), f"wrong state at step {step}")
-        if step and task.task is Action.RUN:
+        if step and task.action is Action.RUN:
             require(task.slots == self._commits[step - 1].next_slots, f"step {step} changed slots")
 
     def discarded(self, file):

@@ -165,7 +165,7 @@ class Worker(Process):
         require(go.assignment.step == self.step, f"{self.address} was told to run another step")
         self.go, self._results, self._body = go, {}, None
         self.job.referee.entered(self)
-        if go.assignment.task is Action.FINISH:
+        if go.assignment.action is Action.FINISH:
             self._work(self.world.duration(0.3), self.agent.after, 0, self.agent.exited, self, None)
         elif go.assignment.last or not self.left:
             self._body = self._run(go)
@@ -178,7 +178,7 @@ class Worker(Process):
 
     def _run(self, go):
         task, random = go.assignment, self.world.random
-        if task.task is Action.RUN:
+        if task.action is Action.RUN:
             held = []
             for slots in self._claims(go):
                 if slots is None:
@@ -230,7 +230,7 @@ class Worker(Process):
                 yield None
 
     def _proof(self, task):
-        if task.task is not Action.RUN or task.proof is None:
+        if task.action is not Action.RUN or task.proof is None:
             return {}
         self.world.events["proof before a witness"] += 1
         value = program.leaf("grad", self.state, {}, self.step, 0, task.slots)

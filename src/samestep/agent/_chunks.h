@@ -150,8 +150,8 @@ static void finish(struct engine *engine, struct chunk *chunk, uint64_t checksum
     const struct route *route = chunk->route;
     const int64_t *children = task->children + route->first_child;
     chunk->checksum = checksum;
-    if (task->packs && route->children)
-        chunk->packed = pack(engine, task->result + route->offset, route->size);
+    if (task->compresses && route->children)
+        chunk->compressed = compress(engine, task->result + route->offset, route->size);
     LOCK(engine);
     if (!task->cancelled) {
         for (int64_t i = 0; i < route->children; i++) send_to(chunk, children[i], true);

@@ -33,13 +33,13 @@ static int as_address(PyObject *array, void *address) {
 
 static PyObject *py_new_engine(PyObject *module, PyObject *args) {
     int bell, threads;
-    PyObject *packer;
-    if (!PyArg_ParseTuple(args, "iiO", &bell, &threads, &packer)) return NULL;
+    PyObject *compressor;
+    if (!PyArg_ParseTuple(args, "iiO", &bell, &threads, &compressor)) return NULL;
     struct engine *engine = must(calloc(1, sizeof *engine));
     pthread_mutex_init(&engine->lock, NULL);
     pthread_cond_init(&engine->queued, NULL);
     engine->bell = bell;
-    engine->packer = Py_NewRef(packer);
+    engine->compressor = Py_NewRef(compressor);
     for (int i = 0; i < threads && i < MAX_THREADS; i++) {
         struct thread *thread = &engine->threads[i];
         struct epoll_event alarm = {EPOLLIN | EPOLLET};
@@ -124,7 +124,7 @@ static PyObject *py_add_receiver(PyObject *module, PyObject *args) {
 static void free_task(struct task *task) {
     for (size_t i = 0; i < task->chunk_count; i++) {
         free_buffers(task->chunks[i].received);
-        free(task->chunks[i].packed);
+        free(task->chunks[i].compressed);
     }
     free(task->own);
     free(task->senders);
@@ -168,19 +168,19 @@ static PyObject *py_start(PyObject *module, PyObject *args) {
     struct task given = {.users = 1};
     const struct route *routes;
     PyObject *owner, *own, *senders;
-    int packs;
+    int compresses;
     if (!PyArg_ParseTuple(args, "O&O(KKKK)(LLLLL)(nO&O&O&O&)O!O&O&O!p", as_engine, &engine, &owner,
                           &given.view, &given.step, &given.key, &given.me,
                           &given.op, &given.partial, &given.result_type, &given.divisor, &given.stripes,
                           &given.chunk_count, as_address, &routes, as_address, &given.folds,
                           as_address, &given.inputs, as_address, &given.children,
                           &PyList_Type, &own, as_address, &given.result, as_address, &given.heard_at,
-                          &PyList_Type, &senders, &packs))
+                          &PyList_Type, &senders, &compresses))
         return NULL;
     struct task *task = must(calloc(1, sizeof *task + given.chunk_count * sizeof(struct chunk)));
     *task = given;
     task->owner = Py_NewRef(owner);
-    task->packs = packs;
+    task->compresses = compresses;
     task->unfinished = task->chunk_count;
     for (size_t i = 0; i < task->chunk_count; i++)
         task->chunks[i] = (struct chunk){task, &routes[i], .missing = routes[i].sources};

@@ -2,12 +2,12 @@ from typing import Any, NewType, NoReturn
 
 from numpy.typing import NDArray
 
-from samestep.agent.packer import ChunkCompressor
+from samestep.agent.compressor import ChunkCompressor
 
 Engine = NewType("Engine", object)
 Sender = NewType("Sender", object)
 
-def new_engine(bell: int, threads: int, packer: ChunkCompressor, /) -> Engine:
+def new_engine(bell: int, threads: int, compressor: ChunkCompressor, /) -> Engine:
     """`bell` is an eventfd, which is readable while there is `news`. No thread is started."""
 
 def serve(engine: Engine, thread: int = ..., /) -> NoReturn:
@@ -35,7 +35,7 @@ def start(
     result: NDArray[Any],
     heard_at: NDArray[Any],
     senders: list[Sender | None],
-    packs: bool,
+    compresses: bool,
     /,
 ) -> None:
     """Starts a reduction. `names` are its view, its step, its key and this machine's place.

@@ -33,7 +33,7 @@ struct input_row {
     int64_t offset, type, merges;
 };
 
-/* What goes before each payload. Only `wire_size` bytes follow, if the payload is packed. */
+/* What goes before each payload. Only `wire_size` bytes follow, if the payload is compressed. */
 struct header {
     uint64_t view, step, key, index, sender, is_result, offset, size, wire_size, checksum;
     uint64_t guard; /* The checksum of the other fields. */
@@ -51,7 +51,7 @@ struct chunk {
     const struct route *route;
     struct chunk *next;      /* In the queue of the threads that only add. */
     struct buffer *received; /* The children's payloads, or a result that came early. */
-    struct buffer *packed;   /* The result as it goes to every child. */
+    struct buffer *compressed;   /* The result as it goes to every child. */
     int64_t missing;
     uint64_t checksum;
     bool claimed, placed;
@@ -64,7 +64,7 @@ struct task {
     uint64_t view, step, key, me, checksum;
     int64_t op, partial, result_type, divisor, stripes;
     size_t unfinished, users, chunk_count;
-    bool cancelled, packs;
+    bool cancelled, compresses;
     const struct fold_row *folds;
     const struct input_row *inputs;
     const int64_t *children;
@@ -125,7 +125,7 @@ struct engine {
     struct chunk *ready, *last_ready;
     struct news *news, *last_news;
     int bell;
-    PyObject *packer;
+    PyObject *compressor;
     atomic_ulong moves, sent_bytes;
     int blocked_senders;
     double blocked_since, blocked_s;
@@ -181,31 +181,32 @@ static void release(struct engine *engine, struct task *task) {
     if (!--task->users) tell(engine, (struct news){.kind = RELEASED, .task = task});
 }
 
-/* ---- Packing is done in Python, since it is used only where the link is far slower. ---- */
+/* ---- Compression is done in Python, since it is used only where the link is far slower. ---- */
 
 /* Gives NULL if the payload is better sent as it is. */
-static struct buffer *pack(struct engine *engine, const char *data, size_t size) {
-    struct buffer *packed = NULL;
+static struct buffer *compress(struct engine *engine, const char *data, size_t size) {
+    struct buffer *compressed = NULL;
     PyGILState_STATE state = PyGILState_Ensure();
-    PyObject *bytes = PyObject_CallMethod(engine->packer, "pack", "N",
+    PyObject *bytes = PyObject_CallMethod(engine->compressor, "compress", "N",
                                           PyMemoryView_FromMemory((char *)data, size, PyBUF_READ));
-    if (!bytes) PyErr_WriteUnraisable(engine->packer);
+    if (!bytes) PyErr_WriteUnraisable(engine->compressor);
     else if ((size_t)PyBytes_Size(bytes) < size) {
-        packed = new_buffer(PyBytes_Size(bytes));
-        memcpy(packed->data, PyBytes_AsString(bytes), packed->header.wire_size);
+        compressed = new_buffer(PyBytes_Size(bytes));
+        memcpy(compressed->data, PyBytes_AsString(bytes), compressed->header.wire_size);
     }
     Py_XDECREF(bytes);
     PyGILState_Release(state);
-    return packed;
+    return compressed;
 }
 
 /* If this fails, `out` fails its checksum. */
-static void unpack(struct engine *engine, char *packed, size_t wire_size, char *out, size_t size) {
+static void expand(struct engine *engine, char *compressed, size_t wire_size, char *out,
+                   size_t size) {
     PyGILState_STATE state = PyGILState_Ensure();
-    PyObject *none = PyObject_CallMethod(engine->packer, "unpack", "NN",
-                                         PyMemoryView_FromMemory(packed, wire_size, PyBUF_READ),
+    PyObject *none = PyObject_CallMethod(engine->compressor, "expand", "NN",
+                                         PyMemoryView_FromMemory(compressed, wire_size, PyBUF_READ),
                                          PyMemoryView_FromMemory(out, size, PyBUF_WRITE));
-    if (!none) PyErr_WriteUnraisable(engine->packer);
+    if (!none) PyErr_WriteUnraisable(engine->compressor);
     Py_XDECREF(none);
     PyGILState_Release(state);
 }

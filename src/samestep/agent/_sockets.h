@@ -14,7 +14,7 @@ struct receiver {
     bool in_payload;
     struct chunk *chunk;   /* Set if the payload goes straight into this chunk's result. */
     struct buffer *buffer; /* Otherwise it goes here. */
-    struct buffer *packed; /* A packed payload goes here first. */
+    struct buffer *compressed; /* A compressed payload goes here first. */
 };
 
 static uint64_t guard_of(const struct header *header) {
@@ -61,7 +61,7 @@ static void prepare(struct engine *engine, struct sender *sender) {
     struct chunk *chunk = sender->current->chunk;
     const struct task *task = chunk->task;
     struct header *header = &sender->header;
-    struct buffer *packed = NULL;
+    struct buffer *compressed = NULL;
     *header = (struct header){task->view, task->step, task->key, chunk - task->chunks, task->me,
                               .is_result = sender->current->is_result};
     if (header->is_result) {
@@ -69,7 +69,7 @@ static void prepare(struct engine *engine, struct sender *sender) {
         header->size = chunk->route->size;
         header->checksum = chunk->checksum;
         sender->payload = task->result + header->offset;
-        packed = chunk->packed;
+        compressed = chunk->compressed;
     } else {
         header->size = chunk->route->payload_size;
         if ((sender->payload = ready_made(chunk))) {
@@ -79,13 +79,13 @@ static void prepare(struct engine *engine, struct sender *sender) {
             header->checksum = compute(engine, chunk, sender->scratch->data);
             sender->payload = sender->scratch->data;
         }
-        if (task->packs && (packed = pack(engine, sender->payload, header->size))) {
+        if (task->compresses && (compressed = compress(engine, sender->payload, header->size))) {
             free(sender->scratch);
-            sender->scratch = packed;
+            sender->scratch = compressed;
         }
     }
-    if (packed) sender->payload = packed->data;
-    header->wire_size = packed ? packed->header.wire_size : header->size;
+    if (compressed) sender->payload = compressed->data;
+    header->wire_size = compressed ? compressed->header.wire_size : header->size;
     header->guard = guard_of(header);
     sender->sent = 0;
 }
@@ -176,7 +176,7 @@ static bool begin_payload(struct engine *engine, struct receiver *receiver) {
     }
     UNLOCK(engine);
     if (!receiver->chunk) receiver->buffer = new_buffer(header->size);
-    if (header->wire_size < header->size) receiver->packed = new_buffer(header->wire_size);
+    if (header->wire_size < header->size) receiver->compressed = new_buffer(header->wire_size);
     receiver->in_payload = true;
     receiver->header_bytes = receiver->payload_bytes = 0;
     return true;
@@ -189,9 +189,9 @@ static void drop_payload(struct engine *engine, struct receiver *receiver) {
         UNLOCK(engine);
     }
     free(receiver->buffer);
-    free(receiver->packed);
+    free(receiver->compressed);
     receiver->chunk = NULL;
-    receiver->buffer = receiver->packed = NULL;
+    receiver->buffer = receiver->compressed = NULL;
     receiver->in_payload = false;
 }
 
@@ -219,7 +219,8 @@ static void deliver(struct engine *engine, struct buffer *buffer) {
 static void end_payload(struct engine *engine, struct receiver *receiver) {
     const struct header *header = &receiver->header;
     char *data = destination(receiver);
-    if (receiver->packed) unpack(engine, receiver->packed->data, header->wire_size, data, header->size);
+    if (receiver->compressed)
+        expand(engine, receiver->compressed->data, header->wire_size, data, header->size);
     engine->moves++;
     if (level.checksum(data, header->size, header->offset) != header->checksum) {
         LOCK(engine);
@@ -243,7 +244,7 @@ static bool read_some(struct engine *engine, struct receiver *receiver) {
                                       sizeof(struct header) - receiver->header_bytes}};
         bool in_payload = receiver->in_payload;
         if (in_payload) {
-            char *start = receiver->packed ? receiver->packed->data : destination(receiver);
+            char *start = receiver->compressed ? receiver->compressed->data : destination(receiver);
             parts[0].iov_base = start + receiver->payload_bytes;
             parts[0].iov_len = receiver->header.wire_size - receiver->payload_bytes;
         }

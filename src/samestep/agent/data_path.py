@@ -17,7 +17,7 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from samestep.agent import _data_path
-from samestep.agent.packer import ChunkCompressor
+from samestep.agent.compressor import ChunkCompressor
 from samestep.agent.stripes import THREADS, Stripes
 from samestep.agent.tables import Tables, make_tables
 from samestep.core.entries import Machine
@@ -68,9 +68,9 @@ class _Running:
 class ThreadedDataPath:
     def __init__(self, loop: AbstractEventLoop, secret: bytes, timeout_s: float) -> None:
         self.now = time.monotonic
-        self._loop, self._pool, self._packer = loop, Pool(), ChunkCompressor()
+        self._loop, self._pool, self._compressor = loop, Pool(), ChunkCompressor()
         bell = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
-        self._engine = _data_path.new_engine(bell, THREADS, self._packer)
+        self._engine = _data_path.new_engine(bell, THREADS, self._compressor)
         self.stripes = Stripes(loop, self._engine, secret, timeout_s, self._unreachable)
         self._tables: WeakKeyDictionary[Plan, tuple[Spans, Tables]] = WeakKeyDictionary()
         self._adders = self._moves = self._sent_bytes = 0
@@ -135,7 +135,7 @@ class ThreadedDataPath:
             result,
             running.heard_at,
             senders,
-            self._packer.on,
+            self._compressor.on,
         )
         while self._adders < _ADDERS:
             threading.Thread(target=self._add, args=[self._adders], daemon=True).start()
@@ -146,7 +146,7 @@ class ThreadedDataPath:
         if sent_bytes - self._sent_bytes >= _SAMPLE_BYTES:
             wire_s_a_byte = (blocked_s - self._blocked_s) / (sent_bytes - self._sent_bytes)
             self._sent_bytes, self._blocked_s = sent_bytes, blocked_s
-            self._packer.review(wire_s_a_byte)
+            self._compressor.review(wire_s_a_byte)
             self.stripes.review(wire_s_a_byte)
 
     def _add(self, index: int) -> None:

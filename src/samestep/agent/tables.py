@@ -1,5 +1,8 @@
 """A plan's routes and recipes as tables of integers, which is how the data threads read them.
 
+A route says which machines a chunk comes from and goes to, and a recipe says how its inputs are
+added. Two agents have several connections, one for each data thread, which are called stripes.
+
 `_engine.h` names the columns. This file only converts a plan, and makes no choices of its own.
 """
 
@@ -22,7 +25,7 @@ class Tables:
     key: int  # Names the spec on the wire.
     settings: tuple[int, int, int, int, int]
     rows: tuple[int, Table, Table, Table, Table]
-    links: set[tuple[int, int]]  # The place and stripe of every connection that it sends on.
+    links: set[tuple[int, int]]  # Each connection that it sends on: the peer's index, and a stripe.
 
 
 def make_tables(plan: Plan, own: Spans, stripes: int) -> Tables:

@@ -94,7 +94,7 @@ def _live(history: History, leader: Leader, request: StatusRequest) -> Status:
     status.wanted_machines = leader.term.wanted_machines
     if not history.halt or heartbeats.keys() - history.exit_orders.keys():
         status.waiting_for = leader.waiting_for
-        if history.halt or directive.task is Action.WAIT:
+        if history.halt or directive.action is Action.WAIT:
             status.state = "waiting"
         else:
             status.state = "replaying" if directive.replayed else "running"

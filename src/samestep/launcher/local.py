@@ -17,7 +17,7 @@ from samestep.launcher.options import MAX_LOCAL_MACHINES, AgentOptions, check_co
 from samestep.launcher.progress import Progress
 from samestep.launcher.run_folder import RunFolder
 from samestep.launcher.supervisor import RunResult, Supervisor
-from samestep.storage.rollback_guard import remove_mark
+from samestep.storage.rollback_guard import remove_note
 from samestep.storage.run_files import Note
 
 # How often the leader is asked for the job's status. This is less than an agent takes to start, so
@@ -45,7 +45,7 @@ def run_job(
         for address in addresses:
             # A coordinator's rollback guard is named for its address. The next run has other ports,
             # so it would never be used again.
-            stack.callback(remove_mark, address)
+            stack.callback(remove_note, address)
         home.make_secret()
         home.publish(Note(addresses, str(home.secret_file)))
         commands = Commands(

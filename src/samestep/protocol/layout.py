@@ -66,7 +66,7 @@ def aligned_slots(counts: Sequence[int]) -> list[Spans]:
     return [tree.joined(spans) for spans in found]
 
 
-class Layout:
+class MachineLayout:
     """One machine's ranks and slots in a view, and the slots of every other machine.
 
     `counts` comes from the directive, and is None unless the job balances. If it does, a machine's
@@ -88,7 +88,7 @@ class Layout:
         sizes = zip(self.slots_by_place, ranks, strict=True)
         self.all_work = all(tree.size(spans) >= len(run) for spans, run in sizes)
         # The slots that each worker may come to hold, and so whose groups' results it gets.
-        self.slots_by_seat = [
+        self.slots_by_local_rank = [
             self.own_slots
             if counts is not None
             else slots_by_rank(slots, self.world_size, range(rank, rank + 1))

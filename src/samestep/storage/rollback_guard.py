@@ -30,15 +30,15 @@ def _folder() -> Path:
     return folder
 
 
-def mark_path(address: str) -> Path:
+def note_path(address: str) -> Path:
     # An address names a coordinator only within one network namespace.
     namespace = os.stat("/proc/self/ns/net").st_ino
     return _folder() / f"{quote(address, safe=':')}@{namespace}"
 
 
-def remove_mark(address: str) -> None:
+def remove_note(address: str) -> None:
     """Forget an address, as a reboot would. Its next start is as a non-voter."""
-    mark_path(address).unlink(missing_ok=True)
+    note_path(address).unlink(missing_ok=True)
 
 
 class RollbackGuard:
@@ -51,7 +51,7 @@ class RollbackGuard:
         """
         self._database_id = database_id
         self._ledger_folder = os.fsencode(folder.resolve())
-        path = mark_path(address)
+        path = note_path(address)
         self.vouches = False
         with suppress(FileNotFoundError, struct.error):
             version, noted_id, noted_promise, *noted = _NOTE.unpack_from(path.read_bytes())

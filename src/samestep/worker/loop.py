@@ -100,7 +100,7 @@ class Loop:
             self._session.queue(Left())
         while True:
             go = self._wait_for_go()
-            if go.assignment.task is Action.FINISH:
+            if go.assignment.action is Action.FINISH:
                 return
             if go.assignment.last:
                 self._vote_to_end(go)
@@ -148,7 +148,7 @@ class Loop:
     ) -> list[tuple[Step, Value]]:
         """Carries out the agent's next `Go`. Returns the step, if it ran and was committed."""
         go = self._wait_for_go()
-        action, number = go.assignment.task, go.assignment.step
+        action, number = go.assignment.action, go.assignment.step
         committed = []
         if action is Action.FINISH:
             self._over = True
@@ -186,7 +186,7 @@ class Loop:
             self._state.check_once()
         if thorough:
             self_check.look_once()
-        if go.assignment.task is Action.RUN:
+        if go.assignment.action is Action.RUN:
             rank = self._rank_to_prove(run)
             own = rank == step.rank and go.first is None
             run.work = {_FAILED: 0} if own else None
@@ -207,7 +207,7 @@ class Loop:
             now = self_check.require_unchanged("the body", why) if thorough else self_check.look()
         busy_s = time.perf_counter() - self._resumed_at - session.waited_s
         has_records = any(start < self._order.size(step.number) for start, _ in run.held.spans[:1])
-        computed = go.assignment.task is Action.RUN and has_records
+        computed = go.assignment.action is Action.RUN and has_records
         run.finish(self_check.findings(now, run.work, computed=computed), busy_s)
         session.step_took(time.perf_counter() - self._resumed_at)
         self._resumed_at, session.waited_s = time.perf_counter(), 0.0

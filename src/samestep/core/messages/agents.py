@@ -37,7 +37,7 @@ class Directive(Record, frozen=True, tag=True):
     serial: int
     view: int
     step: int
-    task: Action
+    action: Action
     slots: int = 0
     replayed: bool = False
     admit: bool = False  # The members' programs agree with each other and with the ledger.

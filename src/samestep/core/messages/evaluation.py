@@ -47,7 +47,7 @@ class Ask(Record, frozen=True, tag=True):
     """From an agent to the leader, repeated until the answer comes."""
 
     agent: int
-    seat: int
+    local_rank: int
     wanted: Wanted
     free: bool  # Whether the worker is waiting for a task.
     quiet_s: float = 0.0  # How long ago the agent last heard from the worker.
@@ -57,7 +57,7 @@ class Grant(Record, frozen=True, tag=True):
     """The leader has the sums of `done`. With no `task`, all the rest are with other workers."""
 
     key: int
-    seat: int
+    local_rank: int
     done: int | None
     task: int | None
     overdue: bool = False  # The worker may have hung, so the deadline applies to it again.

@@ -17,7 +17,7 @@ class Assignment(Record, frozen=True):
     """While this stays the same, a new view needs nothing from the worker."""
 
     step: int
-    task: Action
+    action: Action
     slots: int
     rank: int
     world_size: int

@@ -24,8 +24,8 @@ from samestep.core.order.mixture import Interleave
 from samestep.core.order.shuffle import Blocks, BlockShuffle, FullShuffle, Ids, derive_key
 from samestep.core.order.steps import (
     BatchRun,
+    BatchSchedule,
     GlobalBatch,
-    Steps,
     cut_holding,
     normalise,
     whole_number,
@@ -69,7 +69,7 @@ class Order:
             raise UsageError("the manifest has no records, so there is nothing to train on")
         *self._first_ids, self.records = accumulate(self._sizes, initial=0)
         self.lanes = max((source.blocks.lanes for source in sources if source.blocks), default=0)
-        self._steps = Steps(self.records, self.batches)
+        self._steps = BatchSchedule(self.records, self.batches)
         self._interleave = Interleave([source.weight for source in sources])
         self._shuffles = [self._shuffle(number, source) for number, source in enumerate(sources)]
 

@@ -58,7 +58,7 @@ class BatchRun(NamedTuple):
     """Where in the epoch the first of them starts."""
 
 
-class Steps:
+class BatchSchedule:
     def __init__(self, records: int, batches: Sequence[tuple[int, int]]) -> None:
         self._records = records
         self._firsts = [first for first, _ in batches]

@@ -34,13 +34,13 @@ def close_step(
     """Returns None while the step must stay open. Raises `MustHalt`."""
     history, directive, policy = term.history, term.directive, term.roster.policy
     step = directive.step
-    if directive.task is Action.FINISH:
+    if directive.action is Action.FINISH:
         return None  # The tally still holds the votes that closed the job.
     if mismatch := state_mismatch(term.recorded_state(step), tally):
         raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
     if _must_save_first(term, view, tally):
         return None
-    if directive.task is Action.CLOSE:
+    if directive.action is Action.CLOSE:
         if step == history.limit != policy.until:
             return Finish(step)
         raise MustHalt(Exit.STOPPED, f"stopped at step {step}, with a checkpoint")
@@ -59,7 +59,7 @@ def close_step(
         raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
     if step < history.cursor:
         return REPLAYED
-    if directive.task is Action.SKIP:
+    if directive.action is Action.SKIP:
         return commit
     if not tally.dispute and not history.trial and (swap := _swap_slow_machines(term, view)):
         return swap
@@ -89,7 +89,7 @@ def _all_workers_end_next(term: Term, view: View) -> bool:
     checkpoint.
     """
     history, policy, following = term.history, term.roster.policy, term.directive.step + 1
-    if term.directive.task is not Action.RUN or (
+    if term.directive.action is not Action.RUN or (
         history.start and history.start.settings.stateless
     ):
         return False

@@ -125,7 +125,7 @@ class EvaluationScheduler:
     # Calls with a name.
 
     def _share(self, ask: Ask, now: float) -> None:
-        wanted, call, worker = ask.wanted, ask.wanted.call, (ask.agent, ask.seat)
+        wanted, call, worker = ask.wanted, ask.wanted.call, (ask.agent, ask.local_rank)
         if stored := self._stored.durable(call):
             return self._port.send(ask.agent, Answer(call.reply_key, stored[0].sums))
         if call.place not in self._open:
@@ -147,7 +147,7 @@ class EvaluationScheduler:
         if shared.sum.total is not None:
             self._stored.add_shared(call, shared.sum.total)
         elif ask.free:
-            grant = Grant(call.reply_key, ask.seat, wanted.done, shared.give(worker, now))
+            grant = Grant(call.reply_key, ask.local_rank, wanted.done, shared.give(worker, now))
             self._port.send(ask.agent, grant)
 
     def _close(self, place: tuple[int, int], answer: Answer) -> None:
@@ -168,7 +168,7 @@ class EvaluationScheduler:
         if new or stored.has_every_rank(call):
             stored.write(call.place)
         if new:
-            self._waiting.setdefault(call.place, {})[ask.agent, ask.seat] = ask
+            self._waiting.setdefault(call.place, {})[ask.agent, ask.local_rank] = ask
         else:
             self._port.send(ask.agent, Answer(call.reply_key, sums))
         return True
@@ -181,6 +181,8 @@ class EvaluationScheduler:
         """
         call = ask.wanted.call
         if ask.free:
-            self._port.send(ask.agent, Grant(call.reply_key, ask.seat, None, 0))
+            self._port.send(ask.agent, Grant(call.reply_key, ask.local_rank, None, 0))
         elif ask.quiet_s > deadline_s and self._stored.durable(call):
-            self._port.send(ask.agent, Grant(call.reply_key, ask.seat, None, None, overdue=True))
+            self._port.send(
+                ask.agent, Grant(call.reply_key, ask.local_rank, None, None, overdue=True)
+            )

@@ -61,7 +61,7 @@ class Monitor:
         history, step = self._term.history, self._term.directive.step
         if history.start is None:
             return MustHalt(Exit.USAGE, "the program ended without calling `samestep.join`")
-        if self._term.directive.task is Action.FINISH:
+        if self._term.directive.action is Action.FINISH:
             return MustHalt(Exit.FINISHED, closing_words(history))
         if self._term.directive.replayed:
             return MustHalt(

@@ -39,7 +39,7 @@ class RollCall:
         self._complete_at: float | None = None
         self._links_counted = False
         term.checkpoint_schedule.cancel()
-        waiting = replace(term.directive, task=Action.WAIT, save=False, inquire=False)
+        waiting = replace(term.directive, action=Action.WAIT, save=False, inquire=False)
         term.tell_all(replace(waiting, restart=rank_to_restart(term.history)))
         self._directive = term.directive
 

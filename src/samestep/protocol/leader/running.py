@@ -169,7 +169,7 @@ class Running:
         term, tally, now = self._term, self._tally, self._term.port.now()
         term.deadlines.passed(now - self._opened_at, term.roster.policy)
         term.roster.forget_failures()
-        if term.directive.task is Action.RUN:
+        if term.directive.action is Action.RUN:
             self._proof = None
             term.pace.learn(
                 tally.busy_s,

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from samestep.core.messages.agents import Action, Directive
 from samestep.core.messages.workers import Assignment, Go, SlotClaim, Slots
-from samestep.protocol.layout import Layout
+from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.worker import Worker
 from samestep.protocol.member.worker_run import WorkerRun
@@ -25,7 +25,7 @@ class Assignments:
 
         `witness` means that this machine must supply the proven worker to compare them with.
         """
-        if directive.task is not Action.RUN or directive.vouched:
+        if directive.action is not Action.RUN or directive.vouched:
             return True
         if directive.proof is None:
             return not any(worker.needs_witness for worker in self._local_workers.all)
@@ -35,7 +35,7 @@ class Assignments:
         self,
         step: int,
         directive: Directive,
-        layout: Layout,
+        layout: MachineLayout,
         *,
         thorough: bool,
         saves_soon: bool,
@@ -50,7 +50,7 @@ class Assignments:
         workers, dealer, now = self._local_workers.all, self._local_workers.dealer, self._port.now()
         chosen = next((worker for worker in workers if worker.proven), None) if witness else None
         donors = [worker for worker in workers if worker.proven][-1:] if saves_soon else []
-        claims = layout.counts is not None and directive.task is Action.RUN
+        claims = layout.counts is not None and directive.action is Action.RUN
         world_size = layout.view.world_size
         due: list[tuple[Worker, Assignment]] = []
         for worker in workers:
@@ -58,7 +58,7 @@ class Assignments:
                 continue
             assignment = Assignment(
                 step,
-                directive.task,
+                directive.action,
                 directive.slots,
                 worker.rank,
                 world_size,
@@ -79,7 +79,7 @@ class Assignments:
             dealer.deal(layout.own_slots, {at: run.slots for at, run in runs.items()}, closed)
         for worker, assignment in due:
             self._runs += 1
-            slots = () if claims else layout.slots_by_seat[worker.local_rank]
+            slots = () if claims else layout.slots_by_local_rank[worker.local_rank]
             worker.set_run(WorkerRun(self._runs, assignment, slots))
             go = Go(self._runs, assignment, directive.check, thorough, save=directive.save)
             if donors and worker is donors[0]:

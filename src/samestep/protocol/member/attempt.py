@@ -209,7 +209,9 @@ class Attempt:
         self._completed_at = self._port.now()
         self._complete |= result.names
         self._pending.difference_update(specs)
-        for worker, slots in zip(self._local_workers.all, self.layout.slots_by_seat, strict=True):
+        for worker, slots in zip(
+            self._local_workers.all, self.layout.slots_by_local_rank, strict=True
+        ):
             if spec.reaches(slots):
                 self._undelivered[worker.local_rank].append(result)
                 self._deliver_if_awaited(worker)

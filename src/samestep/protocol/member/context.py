@@ -19,13 +19,13 @@ class Context:
         self.meetings = Meetings(port, self.local_workers)
         self.evaluations = EvaluationRelay(port, self.local_workers, me.id)
 
-        # Only `Follower` changes these.
+        # Only `directives.py` changes these, when it hears from the leader.
         self.view: View | None = None
         self.place: int | None = None  # This machine's index in the view, or None for a spare.
         self.directive = Directive(0, 0, 0, 0, Action.WAIT)
         self.policy = policy  # The agent's own options apply until a view brings the job's.
 
-        # Only `Steps` changes these. The attempt and the transfer belong to this view and step.
+        # Only `steps.py` changes these. The attempt and the transfer belong to this view and step.
         self.step = 0
         self.attempt: Attempt | None = None
         self.transfer: StateTransfer | None = None

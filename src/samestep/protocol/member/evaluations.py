@@ -46,7 +46,10 @@ class EvaluationRelay:
             elif reply.overdue:
                 if not ask.free:
                     worker.set_ask(None)  # Deadlines apply to it again until its next request.
-            elif ask.free and (reply.seat, reply.done) == (worker.local_rank, ask.wanted.done):
+            elif ask.free and (reply.local_rank, reply.done) == (
+                worker.local_rank,
+                ask.wanted.done,
+            ):
                 wanted = replace(ask.wanted, sums=None)
                 worker.set_ask(replace(ask, wanted=wanted, free=reply.task is None))
                 if reply.task is not None:

@@ -1,6 +1,6 @@
 """An agent's state machine. Every event enters here, and is handed to the part that handles it.
 
-    Follower      takes directives and views from the leader.
+    Directives    takes directives and views from the leader.
     Steps         does what the directive allows at the current step.
     WorkerRouter  takes messages and exits from this machine's workers.
     PeerRouter    takes messages from other agents.
@@ -19,7 +19,7 @@ from samestep.core.messages.peers import OfAttempt
 from samestep.core.messages.workers import FromWorker
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.member.context import Context
-from samestep.protocol.member.follower import Follower
+from samestep.protocol.member.directives import Directives
 from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.steps import Steps
 from samestep.protocol.member.worker_router import WorkerRouter
@@ -33,7 +33,7 @@ class Member:
         self.context = Context(port, me, policy)
         self.heartbeats = Heartbeats(self.context, policy)
         steps = Steps(self.context, self.heartbeats)
-        self._follower = Follower(self.context, self.heartbeats, steps)
+        self._directives = Directives(self.context, self.heartbeats, steps)
         self._workers = WorkerRouter(self.context, self.heartbeats, steps)
         self._peers = steps.peers
 
@@ -42,7 +42,7 @@ class Member:
         self.heartbeats.tick()
 
     def from_leader(self, message: FromLeader) -> None:
-        self._follower.receive(message)
+        self._directives.receive(message)
 
     def from_peer(self, message: OfAttempt, payload: Bytes = NOTHING) -> None:
         self._peers.receive(message, payload)

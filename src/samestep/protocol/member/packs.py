@@ -1,7 +1,7 @@
 """Decides whether each pack is reduced whole or key by key. Every machine decides alike.
 
-A pack is several small keys that a worker sends as one array. The packs of keys that have the same
-group and leaves are numbered in order, and make up a series.
+A pack is several small keys that a worker sends as one array. The packs of keys to which the same
+slots contribute are numbered in order, and make up a series.
 
 Ranks may contribute their keys in any order, so their packs may differ. Those packs and all later
 ones of their series can then never be added to each other, so each machine feeds their keys to the
@@ -27,7 +27,7 @@ from samestep.core.reduce.pack_comparison import PackComparison
 from samestep.core.reduce.packing import Pack, Series
 from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.tree import Span
-from samestep.protocol.layout import Layout
+from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.exchange import Exchange
 from samestep.protocol.ports import Network
 
@@ -38,7 +38,7 @@ class Packs:
     def __init__(
         self,
         network: Network,
-        layout: Layout,
+        layout: MachineLayout,
         step: int,
         exchange: Exchange,
         on_result: Callable[[Pack, Bytes], None],
@@ -107,7 +107,7 @@ class _Ring(NamedTuple):
 
 
 @lru_cache(maxsize=256)
-def _ring(layout: Layout, series: Series) -> _Ring:
+def _ring(layout: MachineLayout, series: Series) -> _Ring:
     """The series' ring as seen from this machine, which must contribute to the series."""
     group, members, leaves = series
     any_key = Spec(group, "", "sum", "", (), False, members, 0, leaves)

@@ -8,7 +8,7 @@ from samestep.core.reduce import schedule, tree
 from samestep.core.reduce.combine import Adding, Bytes, Copying, Recipe, combiner
 from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.tree import Span, Spans
-from samestep.protocol.layout import Layout
+from samestep.protocol.layout import MachineLayout
 
 _MAX_PLANS = 4096
 LARGE_BYTES = 1 << 20  # Reading and writing less than this takes no longer than waking a thread.
@@ -42,7 +42,7 @@ class Plan:
 
 
 class Plans:
-    def __init__(self, layout: Layout) -> None:
+    def __init__(self, layout: MachineLayout) -> None:
         self.layout = layout
         self._plans: dict[Spec, Plan] = {}
         self._shares = b""

@@ -9,7 +9,7 @@ from samestep.core.messages.agents import Action, ResultDigest
 from samestep.core.messages.workers import Committed
 from samestep.core.reduce.spec import Name
 from samestep.protocol.halt import MustHalt
-from samestep.protocol.layout import Layout
+from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.attempt import Attempt
 from samestep.protocol.member.checkpoints import CheckpointWriter
 from samestep.protocol.member.context import Context
@@ -56,7 +56,7 @@ class Steps:
         """Does whatever has become possible. Calling it too often does no harm."""
         context, heartbeats = self._context, self._heartbeats
         view, directive = context.view, context.directive
-        if view is None or directive.task is Action.WAIT:
+        if view is None or directive.action is Action.WAIT:
             return
         if heartbeats.trouble or heartbeats.failure:
             return
@@ -108,7 +108,7 @@ class Steps:
             return
         wanted = directive.slots, directive.counts
         if self._plans is None or (self._plans.layout.slots, self._plans.layout.counts) != wanted:
-            self._plans = Plans(Layout(view, place, *wanted))
+            self._plans = Plans(MachineLayout(view, place, *wanted))
         plans, attempt = self._plans, context.attempt
         if attempt is None:
             plans.share_out(directive.shares)
@@ -127,4 +127,4 @@ class Steps:
             attempt.began(worker)
         if context.attempt is None:
             context.attempt = attempt
-            attempt.resume(reduces=directive.task is Action.RUN)
+            attempt.resume(reduces=directive.action is Action.RUN)

@@ -107,7 +107,7 @@ class Worker:
     def commit(self, step: int, *, resumed: bool) -> None:
         """Moves on from `step`. `resumed` means that the view did not begin with a live state."""
         assert self.run is not None
-        ran = self.run.assignment.task is Action.RUN
+        ran = self.run.assignment.action is Action.RUN
         self._move(Event.STEP_COMMITTED if ran else Event.STEP_SKIPPED)
         # After a resume, the ranks that had slots have shown for all that the restore is sound.
         if ran and self._proofs_due and (resumed or not self.needs_witness or self.run.computes):
@@ -182,7 +182,7 @@ class Worker:
     @property
     def finished(self) -> bool:
         """Whether it has been told that the job is over, so that it may run on to its exit."""
-        return self.run is not None and self.run.assignment.task is Action.FINISH
+        return self.run is not None and self.run.assignment.action is Action.FINISH
 
     @property
     def can_donate(self) -> bool:

@@ -20,7 +20,7 @@ else:
 
 _MOST_RATIO = 0.95
 _FASTEST_LINK = 150e6  # Bytes a second. On a faster link, compression is not worth its CPU time.
-_WIRE_OVER_CPU = 1.5  # One core must keep up with the link, and unpacking takes time too.
+_WIRE_OVER_CPU = 1.5  # One core must keep up with the link, and expanding takes time too.
 _RETRY_SAMPLES = 64
 _GUESSED_CPU_S_A_BYTE = 2e-9
 _Option = zstd.CompressionParameter
@@ -28,7 +28,7 @@ _Option = zstd.CompressionParameter
 _OPTIONS: dict[int, int] = {_Option.compression_level: 1, _Option.hash_log: 6, _Option.min_match: 7}
 
 
-def pack(data: memoryview) -> bytes:
+def compress(data: memoryview) -> bytes:
     """The length must be a multiple of four."""
     words, coder = np.frombuffer(data, np.uint32), zstd.ZstdCompressor(options=_OPTIONS)
     planes = ((words >> shift).astype(np.uint8) for shift in (24, 16, 8, 0))
@@ -36,8 +36,8 @@ def pack(data: memoryview) -> bytes:
     return b"".join([*blocks, coder.flush()])
 
 
-def unpack(packed: memoryview, out: memoryview) -> None:
-    plain = zstd.ZstdDecompressor().decompress(packed, len(out))
+def expand(compressed: memoryview, out: memoryview) -> None:
+    plain = zstd.ZstdDecompressor().decompress(compressed, len(out))
     words = np.frombuffer(out, np.uint32)
     for plane in np.frombuffer(plain, np.uint8).reshape(4, -1):
         words <<= 8  # Four shifts push out whatever was there.
@@ -50,27 +50,29 @@ class ChunkCompressor:
     def __init__(self) -> None:
         self.on = False
         self._cpu_s_a_byte = _GUESSED_CPU_S_A_BYTE
-        self._packed: list[tuple[int, int, float]] = []  # Bytes before and after, and CPU seconds.
+        self._compressed: list[
+            tuple[int, int, float]
+        ] = []  # Bytes before and after, and CPU seconds.
         self._pause = 0
         # One thread compresses at a time, or they would waste time competing for the GIL.
         self._turn = threading.Lock()
 
-    def pack(self, data: memoryview) -> bytes:
+    def compress(self, data: memoryview) -> bytes:
         """The result is used only if it is shorter than `data`."""
         with self._turn:
             began = time.thread_time()
-            packed = bytes(data) if len(data) % 4 else pack(data)
-            self._packed.append((len(data), len(packed), time.thread_time() - began))
-        return packed
+            compressed = bytes(data) if len(data) % 4 else compress(data)
+            self._compressed.append((len(data), len(compressed), time.thread_time() - began))
+        return compressed
 
-    def unpack(self, packed: memoryview, out: memoryview) -> None:
+    def expand(self, compressed: memoryview, out: memoryview) -> None:
         with self._turn, suppress(zstd.ZstdError, ValueError):  # The checksum will show damage.
-            unpack(packed, out)
+            expand(compressed, out)
 
     def review(self, wire_s_a_byte: float) -> None:
         """Turns compression on or off, given the links' recent seconds for each byte sent."""
-        packed, self._packed = self._packed, []
-        before, after, cpu_s = map(sum, zip((0, 0, 0.0), *packed, strict=True))
+        compressed, self._compressed = self._compressed, []
+        before, after, cpu_s = map(sum, zip((0, 0, 0.0), *compressed, strict=True))
         self._pause = max(self._pause - 1, 0)
         if before:
             self._cpu_s_a_byte = cpu_s / before

@@ -21,7 +21,7 @@ from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.steps import Steps
 
 
-class Follower:
+class Directives:
     def __init__(self, context: Context, heartbeats: Heartbeats, steps: Steps) -> None:
         self._context, self._port = context, context.port
         self._heartbeats, self._steps = heartbeats, steps
@@ -67,7 +67,7 @@ class Follower:
         context.meetings.review()  # A new view or the self-test may have replaced a worker.
         # In each view, the leader admits no worker until it has heard what all passed to `join`.
         awaited = new_view and local_workers.start is not None
-        if directive.task is Action.WAIT or directive.inquire or awaited:
+        if directive.action is Action.WAIT or directive.inquire or awaited:
             self._heartbeats.send()
 
     def _relay(self, directive: Directive) -> None:
