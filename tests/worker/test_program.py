@@ -147,3 +147,8 @@ def test_a_workers_children_end_when_its_agent_is_killed(shell, victim):
     shell.until(lambda: not children & set(shell.processes()))
     run.signal(signal.SIGKILL)
     shell.until(lambda: not shell.processes())
+
+
+def test_a_forked_child_that_joins_too_stops_the_job_with_the_cause(shell):
+    write(shell, "job.py", "import os, samestep\nos.fork()\n", steps=1_000_000)
+    assert "Does a forked child call `join`" in shell.run(*RUN, "job.py", code=2).err

@@ -69,7 +69,7 @@ TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
 
 
 class IllegalTransition(RuntimeError):
-    """An event came in a phase that does not allow it, which is a bug in samestep."""
+    """An event came in a phase that does not allow it."""
 
 
 class Worker:

@@ -1,5 +1,6 @@
 """Hands each message from a worker to the part of the member that it is for, and handles exits."""
 
+from samestep.core.errors import Exit
 from samestep.core.messages.evaluation import Evaluated, Wanted
 from samestep.core.messages.meeting import Meet
 from samestep.core.messages.workers import (
@@ -21,7 +22,7 @@ from samestep.protocol.halt import MustHalt
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.steps import Steps
-from samestep.protocol.member.worker import Worker
+from samestep.protocol.member.worker import IllegalTransition, Worker
 
 
 class WorkerRouter:
@@ -30,7 +31,14 @@ class WorkerRouter:
         self._heartbeats, self._steps = heartbeats, steps
 
     def receive(self, local_rank: int, message: FromWorker, data: Bytes) -> None:
-        context, worker = self._context, self._local_workers.all[local_rank]
+        try:
+            self._route(self._local_workers.all[local_rank], message, data)
+        except IllegalTransition as error:
+            hint = "Does a forked child call `join`, or is a loop used after it has failed?"
+            self._heartbeats.fail(MustHalt(Exit.USAGE, f"{error}. {hint}"))
+
+    def _route(self, worker: Worker, message: FromWorker, data: Bytes) -> None:
+        context = self._context
         context.note_progress()
         match message:
             case Contribution() | Waiting() | Done():
