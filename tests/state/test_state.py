@@ -13,7 +13,7 @@ from hypothesis.extra import numpy as arrays
 
 from samestep.core.errors import DataError, UsageError
 from samestep.state.digest import digests
-from samestep.state.state import State, time_to_next_check, decode
+from samestep.state.state import State, decode, time_to_next_check
 
 
 def snapshot(state, fill=0xAB):
