@@ -180,3 +180,17 @@ Three changes leave every answer as it was:
 
 Their gains were not measured one by one. We did not choose to look less often: a copy that only
 rank 0 keeps would be lost if that rank died between two looks.
+
+## What the new checks cost a small step
+
+The proofs, the whole-state comparison and the watch on the loop's variables made the 4 KiB step
+slower than 0.2.0's. With 8 workers on a quiet 32-core machine, five alternating runs of 1,500 steps
+gave a p50 of 3.67 to 4.24 ms (median 4.08), against 2.91 to 3.38 (median 3.27). That was after the
+three changes above, which a comparison of four pairs could not tell from noise: 3.71 against 3.89.
+
+In four earlier pairs p99 was also about twice p50, where 0.2.0's was 1.5 times. We suspected the
+look for unsaved objects, which was 343 of the 2,953 samples. Each rank times its own, so the more
+ranks there are, the more steps wait for one. We aimed all ranks' looks at the same moments of the
+wall clock (`experiments/aligned_checks.patch`). In the two calm pairs of five, p99 was still 1.7 to
+2.2 times p50, and in the others both versions had tails of 8 to 16 ms. With no gain to show, we took
+it out. The idea may still pay with hundreds of ranks, where we have not tried it.

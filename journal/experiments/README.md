@@ -7,6 +7,7 @@ An experiment that is not listed runs at the commit that added it.
 
 | Experiment | Commit |
 | --- | --- |
+| `aligned_checks.patch` | 49bf90d |
 | `checksum_mixers.py` | 94a50ac |
 | `coordinator_memory.py` | b52cd46 |
 | `copy_pipeline.py` | de47aa2 |

@@ -13,7 +13,7 @@ from hypothesis.extra import numpy as arrays
 
 from samestep.core.errors import DataError, UsageError
 from samestep.state.digest import digests
-from samestep.state.state import State, decode, time_to_next_check
+from samestep.state.state import State, decode
 
 
 def snapshot(state, fill=0xAB):
@@ -206,17 +206,3 @@ def test_torch_is_never_imported():
         print("torch" in sys.modules, sorted(environment.describe()))"""
     output = subprocess.check_output([sys.executable, "-c", program], text=True)
     assert output == "False ['cpu', 'numpy', 'python', 'threads']\n"
-
-
-@pytest.mark.parametrize("cost_s", [0.0004, 0.003, 0.25])
-def test_ranks_aim_their_checks_at_the_same_moments(cost_s):
-    def next_check(cost_s, date):
-        wait_s = time_to_next_check(cost_s, date)
-        assert 0 < wait_s <= 200 * cost_s
-        return date + wait_s
-
-    first = next_check(cost_s, 1000.0)
-    second = next_check(cost_s, first)
-    assert second - first > 100 * cost_s
-    assert next_check(cost_s, first + 0.3 * (second - first)) == pytest.approx(second, abs=1e-9)
-    assert next_check(2 * cost_s, first) in (second, next_check(cost_s, second))

@@ -8,7 +8,6 @@ and shared memory. A state that needs no such record is written as version 1.
 """
 
 import json
-import math
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -32,7 +31,7 @@ from samestep.state.tree import Builder, Flattener, Node, array_of, child_name, 
 Record = dict[str, Any]
 
 _VERSIONS = ("1", "2")
-_TIME_PER_CHECK_TIME = 200  # Checks between passes take 0.5% to 1% of the time.
+_TIME_PER_CHECK_TIME = 200  # Checks between passes take about 0.5% of the time.
 
 
 class State:
@@ -76,8 +75,7 @@ class State:
         """Raises `UsageError` if training has changed anything that a restore would miss."""
         began = time.thread_time()
         self._checked_layout(self._flatten()[1])
-        wait_s = time_to_next_check(time.thread_time() - began, time.time())
-        self._check_at = time.monotonic() + wait_s
+        self._check_at = time.monotonic() + _TIME_PER_CHECK_TIME * (time.thread_time() - began)
 
     def moved(self, address: int, tensor: Any) -> None:
         """Notes that samestep has moved a tensor from `address`, so that snapshots ignore it."""
@@ -219,14 +217,3 @@ def _outline(value: Any, name: str) -> dict[str, str]:
         for key, item in items_of(value):
             outline |= _outline(item, child_name(name, key) or "''")
     return outline
-
-
-def time_to_next_check(cost_s: float, date: float) -> float:
-    """A check by any rank holds up the whole step, so all ranks aim for the same moments.
-
-    Those are the multiples of a power of two on the wall clock. A rank whose checks cost more
-    takes a larger power, and so leaves some of the moments out.
-    """
-    _, exponent = math.frexp(_TIME_PER_CHECK_TIME * cost_s)
-    period_s = math.ldexp(0.5, exponent)
-    return period_s - date % period_s
