@@ -415,3 +415,58 @@ from step 0 beside a sound checkpoint, which is the fourth. The simulator had st
 in 47% of its seeds, those with sparse comparisons among them. All three are strict again, and a deleted
 check that passing errors do not add up is back. The simulator's stray agent only edits the options of
 a spare that has already enlisted, so `test_options.py` starts a real one.
+
+## The eleventh round
+
+This round is about `samestep.torch.train`, the reading of the loop's variables, and the new layout
+of the source. It ran while the layout was being changed, at load averages of 8 to 61 on 32 cores.
+
+**A twin that shares nothing.** `training.py` compares a job of `train` with one worker that clips
+and calls `optimizer.step()` itself under `backward`. Both use the product's sums, so this checks
+the update and its recovery, and leaves the sums to the serial reference. Equal final models would
+not show that no pass ever read a half-written update, so every pass of every worker also records
+checksums of its loss and weights. The model has one large table, to make the update a large part
+of a step. Nothing counts the kills that met a half-written update. The logs do show some kills on
+one machine costing a replay, and others not. Each job also resumes under `backward`, and then under
+`train` again, each time in a newly drawn shape.
+
+| Commit | Run | Size | Result |
+| --- | --- | --- | --- |
+| 710be3d | `pytest -m '' tests/promises tests/soak` | 183 tests | 179 passed. The 4 expected failures still end in exit 0 and another model |
+| 710be3d | `tests.promises.training`, seeds 0 to 10 | 11 optimizer settings, 127 faults | The twin's bits |
+| 710be3d | Loops that swap `.data`, keep views, edit moments, add a group, or use two threads, on 3 workers with no fault but the self-test | 9 programs, not kept | The bits of `backward` |
+| 65331d2 | `training`, seeds 11 to 16, and `short_jobs` from 3800 | 71 faults, and 64 jobs | All held |
+| 65331d2 | The upgrade from 6cfad21 | 8 programs, 6 histories each | The release's digests. `finetune` could not start, since `transformers` was not installed |
+| e2a6f2d | The upgrade of `finetune` | 2 histories | The release's digest |
+| e2a6f2d | `tests.promises`, seeds 601 to 603, one in each mix, 60 s each | 91 faults, 3,903 steps | Every promise held. Two recoveries took 9 and 11 s |
+| 49bf90d | `tests.promises`, seeds 604, 606, 607, 609 and 610, in all three mixes, 50 s each | 135 faults, 5,208 steps | Every promise held. One recovery took 12 s |
+| 49bf90d | `training`, seeds 100 to 110 | 130 faults | The twin's bits |
+| 49bf90d | The upgrade from 6cfad21, without `finetune` | 8 programs, 6 histories each | The release's digests |
+| 49bf90d | `short_jobs`, seeds 4000 to 4159 | 160 jobs | 159 held. **Seed 4011 failed** |
+
+**A lone survivor's last pass is compared with nothing.** In seed 4011 one of two ranks drifts in the
+same pass in which the other is killed. Its state had been compared at the last commit, so it is
+trusted as a donor, and the job exits 0 with the drift in its model. The program breaks the rule
+that all ranks change the state alike, but the manual said that such a donor is never copied. It
+takes only that one kill, and `test_short_jobs.py` keeps it as a strict expected failure. Whether
+earlier commits had it was not tried.
+
+A worker that is paused past both deadlines, and wakes as it is replaced, may print a
+`BrokenPipeError` traceback as if the program had crashed. That showed in 4 of the first 11 jobs of
+`training`, and changed no result.
+
+**One wrong verdict of the check's own.** The first run of `training` found every tensor different.
+It imported torch between loading the two states, and `load_state` gives arrays until torch is
+imported. The run was ended, and its seeds were run again with the import first.
+
+**No test had been eased since 804d92a, but renaming broke two.** An argument that was named after
+nftables' verdicts became `halt`, though the partitions by reset still passed it by its old name. The
+script that writes old snapshots imported a module that the release lacks. Both are mended. Three
+other changes were looked at closely:
+
+- The proofs' tests now hide their state where reading the loop cannot find it. Of their 21 earlier
+  cases with hidden state, 19 still pass. In the other two a resume rebuilds the variable, as documented.
+- The simulator now uses a stand-in for large reductions, which moved to C. Their cancellation is
+  left to `tests/faults/test_data_path.py`.
+- The simulator's referee lets a worker finish if the job has ever finished at that step, and no
+  longer only if it is finished now. It has a new rule that the worker took the `break` itself.

@@ -63,3 +63,8 @@ def test_each_kind_under_random_strikes(tmp_path, seed):
 )
 def test_latent_state_never_gives_another_model(tmp_path, latent):
     judge(tmp_path, latent)
+
+
+@pytest.mark.xfail(raises=Broken, strict=True, reason="Nothing checks a lone survivor's last pass")
+def test_a_drift_in_the_pass_that_the_only_other_rank_dies_in_is_not_copied(tmp_path):
+    judge(tmp_path, plan("drift", 2, ("before the update", 9, "worker", 0)) | {"odd rank": 1})
