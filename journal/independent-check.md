@@ -443,6 +443,8 @@ one machine costing a replay, and others not. Each job also resumes under `backw
 | 49bf90d | `training`, seeds 100 to 110 | 130 faults | The twin's bits |
 | 49bf90d | The upgrade from 6cfad21, without `finetune` | 8 programs, 6 histories each | The release's digests |
 | 49bf90d | `short_jobs`, seeds 4000 to 4159 | 160 jobs | 159 held. **Seed 4011 failed** |
+| c4496c6 | `short_jobs` from 4160, and `training`, seeds 111 and 112 | 16 jobs, and 16 faults | All held |
+| c4496c6 | `tests.promises`, seed 611 | 3,001 steps | No verdict. A limit of 110 s on the command ended it during its last faults |
 
 **A lone survivor's last pass is compared with nothing.** In seed 4011 one of two ranks drifts in the
 same pass in which the other is killed. Its state had been compared at the last commit, so it is
