@@ -52,3 +52,5 @@ did. Two of four further runs had one too, of 185 and 318 ms. We have not found 
 A model that had not seen the code chose five changes, and named their files from the listing and the
 architecture page. It got three right. It looked for the workers' environment in `worker/`, and for
 the threshold of compression in the data path, because that module was called `packer.py`.
+We renamed it, and added a line to the page. A second model, allowed two files for each guess as the
+first was, then got five of five, two of them changes that the first had chosen too.
