@@ -35,3 +35,12 @@ Adding a worker's second slot into its first buffer in place would save memory. 
 reads its gradient's norm after contributing it would then see a partial sum, which depends on the
 world size. The library adds in place only into memory that the program never saw.
 `tests/interface/programs/meddling.py` tries all of these.
+
+## Regions that outlived a fault
+
+The short soak failed once because an agent's descriptors grew from 81 to 102. We first blamed the
+data threads' stripes, whose number fitted. A listing of the descriptors showed regions of shared
+memory instead, 21 to 49 of them, rising and then falling at once. That is how Python's rare full
+collections look, so something that a fault leaves behind holds regions in a cycle. At 64 MiB a
+region, that matters. An agent now collects at each new view, and in three soaks held 10 to 20
+regions throughout. We did not find which objects form the cycle.
