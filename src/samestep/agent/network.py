@@ -4,8 +4,8 @@ Copies of the state have links of their own, so a vote or a small key never wait
 heartbeat shares a connection with neither. The links for large chunks belong to the data threads.
 """
 
-from asyncio import AbstractEventLoop
 import gc
+from asyncio import AbstractEventLoop
 from collections.abc import Callable
 from functools import partial
 
