@@ -17,15 +17,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.errors import DataError, UsageError
-from samestep.state import modules, safetensors_file
+from samestep.state import safetensors_file
 from samestep.state.aliasing import Aliasing, Arrays, views_of
 from samestep.state.bulk import copy_all, scan_all
 from samestep.state.contents import Content, parts
 from samestep.state.guard import Guard
-from samestep.state.modes import Modes
-from samestep.state.restore import Restorer, lay_out_like_parameters, optimizer_kept
-from samestep.state.structure import Structure
+from samestep.state.restore import Restorer
 from samestep.state.tensors import is_module, is_optimizer
+from samestep.state.torch import modules
+from samestep.state.torch.modes import Modes
+from samestep.state.torch.optimizers import lay_out_like_parameters, optimizer_kept
+from samestep.state.torch.structure import Structure
 from samestep.state.tree import Builder, Flattener, Node, array_of, child_name, is_array, items_of
 
 Record = dict[str, Any]

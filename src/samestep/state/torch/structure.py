@@ -10,9 +10,9 @@ import weakref
 from collections.abc import Iterator
 from typing import Any
 
-from samestep.state import modules
 from samestep.state.contents import Content
 from samestep.state.tensors import is_module, is_optimizer, is_trainable
+from samestep.state.torch import modules
 from samestep.state.tree import child_name, is_stateful
 
 Record = dict[str, Any]
