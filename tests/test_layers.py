@@ -20,6 +20,7 @@ LAYERS = {
     "agent": 5,
     "worker": 5,
     "client": 6,
+    "torch": 6,
     "launcher": 7,
     "postmortem": 8,
     "cli": 9,
@@ -83,7 +84,7 @@ def test_every_module_keeps_the_rules():
 
 def test_every_package_is_a_layer():
     found = {layer_of(path) for path in SOURCE.rglob("*.py")}
-    assert found == {*LAYERS, "torch", "__init__", "__main__"}
+    assert found == {*LAYERS, "__init__", "__main__"}
 
 
 @pytest.mark.parametrize(

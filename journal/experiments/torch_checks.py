@@ -1,6 +1,8 @@
 """What samestep.torch's checks cost for each step or slot, beside the step's own work.
 
 python journal/experiments/torch_checks.py
+
+It runs at 1f57569. The watch on attributes that it times has since been deleted.
 """
 
 import statistics

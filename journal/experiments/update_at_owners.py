@@ -12,8 +12,8 @@ from pathlib import Path
 import numpy as np
 import torch
 
-from samestep.torch.pieces import cut_share
-from samestep.torch.rules import Rule
+from samestep.torch.shared.pieces import cut_share
+from samestep.torch.shared.rules import Rule
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "examples"))
 from gpt import GPT

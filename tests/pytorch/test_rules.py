@@ -6,8 +6,8 @@ import pytest
 
 torch = pytest.importorskip("torch")
 
-from samestep.torch.pieces import cut_share, whole_share  # noqa: E402
-from samestep.torch.rules import STEP, Rule, is_elementwise  # noqa: E402
+from samestep.torch.shared.pieces import cut_share, whole_share  # noqa: E402
+from samestep.torch.shared.rules import STEP, Rule, is_elementwise  # noqa: E402
 
 OPTIMIZERS = [
     ("SGD", {}),

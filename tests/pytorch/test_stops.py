@@ -6,7 +6,7 @@ pytestmark = pytest.mark.slow
 pytest.importorskip("torch")
 
 PROGRAM = """
-import torch, samestep, samestep.torch
+import os, pathlib, torch, samestep, samestep.torch
 from torch import nn
 
 torch.manual_seed(0)
@@ -30,9 +30,9 @@ print("exported")
 SOUND = {"before": "", "forward": "pass", "update": "optimizer.step()"}
 
 
-def stop_message(shell, changes, workers=2):
+def stop_message(shell, changes, workers=2, code=2):
     (shell.folder / "train.py").write_text(PROGRAM.format(**SOUND | changes))
-    job = shell.run("run", "--workers", workers, "--dir", "run", "train.py", code=2)
+    job = shell.run("run", "--workers", workers, "--dir", "run", "train.py", code=code)
     assert "exported" not in job.out + job.err
     return " ".join(job.err.split())
 
@@ -51,30 +51,27 @@ def test_one_nan_is_named_with_its_step(shell, name, index, step):
 
 
 @pytest.mark.parametrize(
-    ("before", "forward", "name"),
+    ("before", "forward"),
     [
-        (
-            "first.register_buffer('most', torch.tensor(0.01), persistent=False)",
-            "first.most = first.most.maximum(x.max()); x = x / first.most",
-            "0.most",
-        ),
         (
             "first.register_buffer('queue', torch.zeros(1000), persistent=False)",
             "first.queue[part.ids[0]] = 1; x = x + first.queue.mean()",
-            "0.queue",
         ),
         (
             "first.register_buffer('bank', torch.zeros(1, 1), persistent=False)",
             "first.bank = torch.cat([first.bank, x]); x = x - first.bank.mean()",
-            "0.bank",
         ),
-        ("first.calls = 0", "first.calls += 1; x = x * (first.calls > 25)", "0.calls"),
+        ("first.calls = 0", "first.calls += 1; x = x * (first.calls > 25)"),
     ],
-    ids=["assigned", "in place", "only grows", "acts late"],
+    ids=["in place", "only grows", "acts late"],
 )
-def test_an_unsaved_value_that_feeds_the_loss_is_named(shell, before, forward, name):
-    message = stop_message(shell, {"before": before, "forward": forward})
-    assert f"earlier forward passes left in {name!r}" in message
+def test_an_unsaved_value_that_feeds_the_loss_stops_the_job_after_a_kill(shell, before, forward):
+    update = """optimizer.step()
+        if (step.number, step.rank) == (30, 1) and not os.path.exists("died"):
+            pathlib.Path("died").touch()
+            os.kill(os.getpid(), 9)"""
+    message = stop_message(shell, {"before": before, "forward": forward, "update": update}, code=4)
+    assert "other bits" in message
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,7 @@ from torch.nn.utils import prune
 
 import samestep
 import samestep.torch
-from samestep.torch import one_copy, rules, sharing, update
+from samestep.torch.shared import one_copy, rules, sharing, update
 
 warnings.simplefilter("error", UserWarning)  # Such as a scheduler's, about the order of calls.
 

@@ -5,7 +5,6 @@ A run may be abandoned or repeated, so it changes nothing in the state. It retur
 """
 
 from collections.abc import Callable
-from functools import partial
 from itertools import compress
 from typing import Any
 
@@ -13,16 +12,15 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from samestep import Part, Step
 from samestep.core.errors import UsageError
 from samestep.torch.buckets import Sender, plan_buckets
 from samestep.torch.buffers import Buffers, Values
 from samestep.torch.extras import SlotExtras, StepExtras, exchange_extras
 from samestep.torch.inventory import Inventory
-from samestep.torch.leftovers import Leftovers
 from samestep.torch.means import Means
 from samestep.torch.outcome import PendingUpdate
 from samestep.torch.unshared import UnsharedLeaves
+from samestep.worker.step import Part, Step
 
 LossFunction = Callable[[Part], Tensor | tuple[Tensor, float | Tensor]]
 
@@ -44,7 +42,6 @@ class Body:
     ) -> None:
         self.model, self.loss, self.state = model, loss, state
         self.whole_gradients = whole_gradients
-        self.leftovers = Leftovers()
         self.unshared = UnsharedLeaves()
 
     def __call__(self, step: Step) -> PendingUpdate:
@@ -75,20 +72,10 @@ class _Pass:
 
     def contribute(self) -> None:
         self._clear_gradients()
-        for index, part in enumerate(self._step.parts):
-            start = self._initialized if part.slot else None
-            is_trial_due = self._body.leftovers.is_trial_due()
-            with (
-                self._body.leftovers.watching(self._inventory.modules),
-                self._buffers.restored_afterwards(start),
-            ):
-                loss = self._run_slot(part)
+        for part in self._step.parts:
+            with self._buffers.restored_afterwards(self._initialized if part.slot else None):
+                self._run_slot(part)
             self._clear_gradients()
-            if is_trial_due and loss is not None:
-                with self._buffers.restored_afterwards(start):
-                    again = partial(self._compute_again, index)
-                    self._body.leftovers.refuse_influence(self._inventory.modules, loss, again)
-                self._clear_gradients()
 
     def initialized_buffers(self) -> Values | None:
         """Slot 0's buffers, if its forward pass has shaped a buffer that was only a placeholder."""
@@ -129,11 +116,10 @@ class _Pass:
             unshared=self._body.unshared,
         )
 
-    def _run_slot(self, part: Part) -> float | None:
-        """Runs one slot, contributes all but its extras, and returns its loss."""
+    def _run_slot(self, part: Part) -> None:
+        """Runs one slot, and contributes all but its extras."""
         mean, weight = _weighted_loss(self._body.loss, part)
-        loss = None if mean is None else mean.item()
-        totals = np.array([weight, 0.0 if loss is None else weight * loss])
+        totals = np.array([weight, 0.0 if mean is None else weight * mean.item()])
         vector = file = None
         if part.slot == 0:
             values = self._buffers.copy()
@@ -156,12 +142,6 @@ class _Pass:
         flags = np.array([each in sender.used for each in self._parameters] or [False], np.int64)
         flags[0] += _HAS_EXTRAS if extras else 0
         part.contribute(self._prefix + _USED, flags)
-        return loss
-
-    def _compute_again(self, index: int) -> float:
-        # Taking the part again seeds the random generators as they were.
-        mean, _ = _weighted_loss(self._body.loss, self._step.parts[index])
-        return float("nan") if mean is None else mean.item()
 
     def _result(self, key: str) -> Any:
         return self._step.result(self._prefix + key)

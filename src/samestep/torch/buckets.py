@@ -12,11 +12,11 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from samestep import Part
 from samestep.core.errors import UsageError
 from samestep.state.tensors import as_dtype, tensor_view
 from samestep.torch.inventory import Names
 from samestep.worker.body.subtrees import PartialSum
+from samestep.worker.step import Part
 
 _BUCKET_BYTES = 8 << 20
 # A gradient times its slot's weight could overflow float16.
@@ -39,7 +39,7 @@ class Bucket:
     def new_draft(self, part: Part) -> PartialSum | None:
         """A sum that takes the bucket's gradients one by one, or None if they must go whole."""
         is_float32 = self.dtype is torch.float32
-        return part._run.draft(part.slot, self.key, self.size) if is_float32 else None
+        return part.draft(self.key, self.size) if is_float32 else None
 
     def new_vector(self, part: Part) -> NDArray[Any]:
         length = self.size * (2 if self.dtype.is_complex else 1)
@@ -142,7 +142,7 @@ class Sender:
         if not self._missing[bucket]:
             del self._targets[bucket]
             if isinstance(target, PartialSum):
-                self._part._run.finish_draft(target)
+                self._part.finish_draft(target)
             else:
                 self._part.contribute(bucket.key, target)
 

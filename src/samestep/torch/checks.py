@@ -9,11 +9,11 @@ from torch import Tensor
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 from xxhash import xxh3_64_intdigest
 
-from samestep import Step
 from samestep.core.errors import UsageError
 from samestep.core.reduce.tree import cut
 from samestep.state.tensors import as_array, parameters_of
 from samestep.torch.inventory import Names
+from samestep.worker.step import Step
 
 _CHECKED_STEPS = 2
 

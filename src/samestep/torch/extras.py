@@ -13,10 +13,10 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from samestep import Step
 from samestep.torch.buckets import Sender, plan_buckets
 from samestep.torch.inventory import Inventory
 from samestep.torch.means import Means
+from samestep.worker.step import Step
 
 # A gradient's kind is one of these, or the number of its sparse dimensions. The largest wins.
 _UNUSED, _DENSE = 0, 255

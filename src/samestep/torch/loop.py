@@ -8,16 +8,17 @@ from typing import Any, cast
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from samestep import Job, Step
 from samestep.core.errors import UsageError
 from samestep.torch.body import Body, LossFunction
 from samestep.torch.checks import LostGradientCheck, NanCheck
 from samestep.torch.inventory import Inventory
 from samestep.torch.outcome import PendingUpdate
-from samestep.torch.sharing import Sharing
-from samestep.torch.update import Update
+from samestep.torch.shared.sharing import Sharing
+from samestep.torch.shared.update import Update
+from samestep.worker.job import Job
 from samestep.worker.one_loop import one_loop
 from samestep.worker.session import session
+from samestep.worker.step import Step
 
 _Steps = Iterator[tuple[Step, Tensor]]
 

@@ -9,9 +9,9 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from samestep import Step
 from samestep.state.tensors import as_array, empty_tensor
 from samestep.torch.buckets import Bucket, shaped_like
+from samestep.worker.step import Step
 
 _THREADED_BYTES = 1 << 20  # A smaller copy takes less time than starting a thread does.
 

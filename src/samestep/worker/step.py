@@ -17,6 +17,7 @@ from samestep.core.reduce.spec import Name, Op
 from samestep.data.feed import Feed
 from samestep.state.tensors import as_dtype, empty_like, is_torch_dtype
 from samestep.worker.body.run import MAX_KEY_LENGTH, BodyRun
+from samestep.worker.body.subtrees import PartialSum
 from samestep.worker.group import Group
 from samestep.worker.seeding import part_seed, seed_generators
 
@@ -136,6 +137,16 @@ class Part:
         if op not in OPS:
             raise UsageError(f"key {key!r}: op must be one of {', '.join(OPS)}, not {op!r}")
         self._give(name_of(key, group), array, op, group)
+
+    def draft(self, key: str, length: int) -> PartialSum | None:
+        """Begins a float32 vector to be summed, which is written piece by piece.
+
+        None if it must be given whole to `contribute`. This is for `samestep.torch`.
+        """
+        return self._run.draft(self.slot, key, length)
+
+    def finish_draft(self, draft: PartialSum) -> None:
+        self._run.finish_draft(draft)
 
     def gather(self, key: str, array: Any, *, group: Group | None = None) -> None:
         """The result stacks every slot's array, by rising slot."""

@@ -8,7 +8,7 @@ import torch
 from torch import Tensor, nn
 
 from samestep.state.tensors import ALIGNMENT
-from samestep.torch.rules import Rule, State
+from samestep.torch.shared.rules import Rule, State
 
 WEIGHT = ""
 """The key of the parameter itself, in a dict that also has its optimizer's state."""

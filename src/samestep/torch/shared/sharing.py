@@ -22,9 +22,9 @@ from xxhash import xxh3_64_intdigest
 from samestep.core.errors import Exit
 from samestep.core.messages.meeting import Meet, Met
 from samestep.system.written_pages import can_tell_writes
-from samestep.torch.entries import Entry, Form
-from samestep.torch.one_copy import OneCopy, SharedPlace, lay_out
-from samestep.torch.pieces import whole_share
+from samestep.torch.shared.entries import Entry, Form
+from samestep.torch.shared.one_copy import OneCopy, SharedPlace, lay_out
+from samestep.torch.shared.pieces import whole_share
 from samestep.transport.memory import Region, region_of
 from samestep.worker.machine_memory import MachineMemory
 from samestep.worker.session import Session

@@ -16,8 +16,8 @@ from torch import Tensor
 from samestep.state.digest import array_digest
 from samestep.state.state import State
 from samestep.state.tensors import ALIGNMENT, forget_idle_blocks, memory_at
-from samestep.torch.aliases import Aliases
-from samestep.torch.entries import WEIGHT, Entry, Form
+from samestep.torch.shared.aliases import Aliases
+from samestep.torch.shared.entries import WEIGHT, Entry, Form
 from samestep.worker.machine_memory import MachineMemory
 
 

@@ -13,13 +13,13 @@ from torch.optim import Optimizer
 from torch.utils._foreach_utils import _group_tensors_by_device_and_dtype
 
 from samestep.state.tensors import parameters_of
-from samestep.torch.entries import WEIGHT, Entry, list_entries
 from samestep.torch.means import Means
-from samestep.torch.one_copy import OneCopy
 from samestep.torch.outcome import PendingUpdate
-from samestep.torch.pieces import cut_share, whole_share
-from samestep.torch.rules import STEP, Rule, State, is_elementwise
-from samestep.torch.sharing import Sharing
+from samestep.torch.shared.entries import WEIGHT, Entry, list_entries
+from samestep.torch.shared.one_copy import OneCopy
+from samestep.torch.shared.pieces import cut_share, whole_share
+from samestep.torch.shared.rules import STEP, Rule, State, is_elementwise
+from samestep.torch.shared.sharing import Sharing
 
 _PIECE = 1 << 18  # In elements. Smaller ones cost more in calls than they gain from the cache.
 

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from typing import TypeVar
 
 from samestep.core.reduce.tree import cut
-from samestep.torch.rules import CUT
+from samestep.torch.shared.rules import CUT
 
 Key = TypeVar("Key")
 
