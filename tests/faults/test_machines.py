@@ -45,6 +45,20 @@ def test_with_no_spare_the_job_waits_and_says_so(make, fault_free, how):
 
 
 @slow
+@pytest.mark.parametrize("other", ["a spare", "the same machine"])
+def test_a_machine_of_another_size_does_not_change_the_bits(make, fault_free, other):
+    job = make(machines=2, workers=2, machine_timeout=2)
+    trap = job.hold("between", 5, 0)
+    lost = fall_silent(job, "killed", 2)
+    job.options["workers"] = 1
+    job.start("agent-7" if other == "a spare" else lost)
+    trap.release()
+    assert job.waits_for("1 more of 2 machines, with --workers 2").committed_steps == 5
+    job.options["workers"] = 2
+    assert job.start("agent-8").result() == fault_free(job)
+
+
+@slow
 @pytest.mark.parametrize("slots", [None, 7])
 def test_the_job_shrinks_to_its_minimum_and_grows_back(make, fault_free, slots):
     job = make(min_machines=2, machine_timeout=2, program={"slots": slots, "steps": 18})

@@ -62,3 +62,17 @@ def test_with_one_slot_for_each_worker_a_very_slow_machine_still_gives_some_away
     assert took[-1] < 0.6 * took[0]
     _, took = play([1] * 7 + [4], cores=8, **job)  # Nothing can gain here, so few trials follow.
     assert np.mean(took) <= 1.01 * took[0]
+
+
+@pytest.mark.parametrize(("well_steps", "swaps"), [(0, 2), (30, 5)])
+def test_a_place_is_left_alone_only_while_its_new_machines_stay_slow(well_steps, swaps):
+    machines = tuple(Machine(at, f"m{at}", 1, f"home{at}") for at in range(3))
+    pace, made = Pace(), 0
+    pace.enter_view(View(1, machines, 0, StateSource.FRESH, None, (), (), (), "", 0.0))
+    for _ in range(5):
+        for slowness in [1.0] * well_steps + [4.0] * 30:
+            pace.learn({0: 1.0, 1: 1.0, 2: slowness}, slowness, 0.1, 0.0, slots=3, balance=False)
+        if leaving := pace.to_swap(np.inf):
+            pace.swapped(leaving)
+            made += 1
+    assert made == swaps

@@ -69,6 +69,7 @@ class Referee:
                 require(entry.policy == self._job.policy, "a stray agent changed the options")
                 if history.view and history.view.world_size != entry.world_size:
                     self._world.events["new world size"] += 1
+                    self._require_leave_to_resize(entry)
             case Checkpoint():
                 require((entry.step, entry.digest) in self.saved, "no disk had that checkpoint")
                 if self._sound and self._states:
@@ -92,6 +93,12 @@ class Referee:
                     left = {(limit, rank) for rank in range(history.view.world_size)}
                     require(left <= self._finishers, "a rank never reached the end of its program")
         history.apply(index, entry)
+
+    def _require_leave_to_resize(self, view):
+        job, history = self._job, self.history
+        asked = job.slots or job.policy.min_machines or history.resize or history.halt
+        survivors = set(view.machines) & set(history.view.machines)
+        require(asked or not survivors, "a fault changed the world size")
 
     def _halted(self, halt):
         if halt.code is Exit.FAILED:

@@ -31,7 +31,8 @@ _SLOW = 1.25  # A slow machine takes this many times as long as the median one f
 _LEAST_COST = 0.1
 _LEAST_COST_S = 0.01
 _SLOW_WINDOWS = 3
-# The limit for one place. If its new machines are slow too, the cause is its ranks' work.
+# The most swaps in a row for one place. If its new machines are slow too, the cause is its ranks'
+# work.
 _MOST_SWAPS = 2
 _LEAST_GAIN = 0.05  # The fraction of a step that a swap, or new counts of slots, must save.
 _LONGEST_REST = 64  # The most windows to wait after new counts have failed to help.
@@ -61,6 +62,7 @@ class Pace:
         self._before: tuple[tuple[int, ...], float] | None = None
         self._rest, self._next_rest = 0, 2
         self._swaps: Counter[int] = Counter()
+        self._well: Counter[int] = Counter()  # The windows since each swapped place was last slow.
 
     def enter_view(self, view: View | None) -> None:
         if not (view and self._view and view.machines == self._view.machines):
@@ -123,6 +125,9 @@ class Pace:
         for place in np.flatnonzero(working & (busy > _SLOW * usual) & (costs > least)).tolist():
             since, windows = (old[place].since, old[place].windows) if place in old else (now, 0)
             self.slow[place] = Slow(machines[place], float(costs[place]), since, windows + 1)
+        self._well = Counter({at: self._well[at] + 1 for at in self._swaps if at not in self.slow})
+        for place in [place for place, windows in self._well.items() if windows > _SLOW_WINDOWS]:
+            del self._swaps[place]
 
     def _choose_swaps(self, rounds: Times, step_s: float) -> list[Slow]:
         """The machines that stay slow, unless the steps would end about as late without them."""

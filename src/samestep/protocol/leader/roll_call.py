@@ -106,8 +106,9 @@ class RollCall:
         )
 
     def _choose_policy(self) -> None:
-        view = self._history.view
+        view, start = self._history.view, self._history.start
         self._roster.may_shrink = self._term.balances
+        self._roster.fixed_slots = bool(start and start.settings.slots)
         self._roster.choose_policy(view.policy if view else None, self._members)
 
     def _cut_short(self) -> tuple[int, ...]:

@@ -3,14 +3,19 @@
 An agent counts as lost only if the leader misses its heartbeats, or a new agent has locked its
 folder. A wrong guess costs time and nothing else, since the next view's members ignore all that an
 evicted agent sends.
+
+Unless a job fixes its slots, it has one for each worker, and so its bits depend on the world size.
+A lost machine's place then goes only to a machine with as many workers.
 """
 
-from collections import Counter
-from collections.abc import Iterable, Sequence
-from itertools import takewhile
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from itertools import product
+from math import inf
 
 from samestep.core.entries import Machine, Policy
 from samestep.core.messages.agents import Heartbeat
+from samestep.core.reduce.spec import spell
 
 _QUIET_S = 2.0  # If no new agent has come for this long, no more are expected.
 # An agent with bad links is left out for this many time-outs. Trying such a link again costs two
@@ -29,7 +34,9 @@ class Roster:
         self._failed_attempts = 0
         # True with `balance`, where the survivors take over a lost machine's slots.
         self.may_shrink = False
-        self._slow: set[int] = set()  # Agents that gave, or are to give, their place to a spare.
+        self.fixed_slots = False  # If so, the world size cannot change a bit.
+        self._slow_at: dict[int, float] = {}  # When each agent last gave its place to a spare.
+        self._newcomers: set[int] = set()  # Agents that came after the last sign of a live worker.
         self._leaving: set[int] = set()
         self._excluded_at: dict[int, float] = {}  # Agents that were dropped for their bad links.
 
@@ -43,6 +50,9 @@ class Roster:
             self.forget(self._agent_by_home.get(machine.home, machine.id))
             self._agent_by_home[machine.home] = machine.id
             self._arrival_at = now
+            self._newcomers.add(machine.id)
+        if heartbeat.start is not None:
+            self._newcomers.clear()
         self.heartbeats[machine.id], self._heard_at[machine.id] = heartbeat, now
         return True
 
@@ -82,7 +92,7 @@ class Roster:
         """The next time at which a machine will count as lost, unless it is heard before then."""
         timeout_s = self.policy.machine_timeout_s
         ends = (heard + timeout_s for heard in (self._began_at, *self._heard_at.values()))
-        return min((end for end in ends if end >= self._now), default=float("inf"))
+        return min((end for end in ends if end >= self._now), default=inf)
 
     def lost(self, machine: Machine) -> bool:
         """Whether the machine has gone silent.
@@ -95,15 +105,15 @@ class Roster:
         return machine.home in self._agent_by_home or waited_s > self.policy.machine_timeout_s
 
     def spares(self, members: Sequence[Machine]) -> list[Machine]:
-        """The live agents that are not members, those with no bad link first."""
+        """The live agents that are not members. Those with a bad link, or once slow, are last."""
         taken = {machine.id for machine in members}
         blame = self._blame() + Counter(self._excluded_at.keys())
         free = (
             heartbeat.machine for agent, heartbeat in self.heartbeats.items() if agent not in taken
         )
+        slow_at = defaultdict(lambda: -inf, self._slow_at)
         return sorted(
-            free,
-            key=lambda each: (blame[each.id], each.id in self._slow, len(each.home), each.home),
+            free, key=lambda each: (blame[each.id], slow_at[each.id], len(each.home), each.home)
         )
 
     def should_resize(self, members: Sequence[Machine], wanted: int) -> bool:
@@ -135,11 +145,14 @@ class Roster:
 
     def replace_slow(self, slow: Sequence[Machine], members: Sequence[Machine]) -> list[Machine]:
         """Chooses the slow members that spares of the same size will replace in the next view."""
-        spares = [each for each in self.spares(members) if each.id not in self._slow]
-        pairs = zip(slow, spares, strict=False)
-        leaving = [old for old, _ in takewhile(lambda p: p[0].workers == p[1].workers, pairs)]
+        free = Counter(each.workers for each in self.spares(members))
+        leaving = []
+        for machine in slow:
+            free[machine.workers] -= 1
+            if free[machine.workers] >= 0:
+                leaving.append(machine)
         self._leaving = {machine.id for machine in leaving}
-        self._slow |= self._leaving
+        self._slow_at |= dict.fromkeys(self._leaving, self._now)
         return leaving
 
     def count_bad_links(self) -> None:
@@ -186,24 +199,49 @@ class Roster:
     ) -> tuple[Machine, ...] | str:
         staying = {each.id for each in members if each.id in self.heartbeats} - left_out
         spares = [each for each in self.spares(members) if each.id not in left_out]
-        available = len(staying) + len(spares)
         goal = len(members) if staying and not resize else wanted
+        vacant = [each for each in members if each.id not in staying]
+        heirs = self._heirs(vacant, spares, abandoned=not any(map(self._lives, members)))
+        places = [heirs.get(each, each) for each in members if each in heirs or each.id in staying]
+        others = [each for each in spares if each not in heirs.values()]
+        places += others[: max(goal - len(members), 0)]
         least = self.policy.min_machines or (1 if self.may_shrink and staying else wanted)
         floor = min(wanted, least, len(members) if staying else wanted)
-        if available < floor or (available < goal and not staying and not self._quiet):
-            return f"{goal - available} more of {goal} machines"
-        places: list[Machine] = []
-        successors = {spare.home: spare for spare in spares}
-        homes = {member.home for member in members}
-        spares = [each for each in spares if each.home not in homes]
-        for member in members:
-            if member.id in staying:
-                places.append(member)
-            elif member.home in successors:
-                places.append(successors[member.home])
-            elif spares:
-                places.append(spares.pop(0))
-        return _aligned(_trimmed(places + spares, goal, staying))
+        if len(places) < floor or (len(places) < goal and not staying and not self._quiet):
+            sizes = spell({each.workers for each in vacant if each not in heirs})
+            why = f", with --workers {sizes} so that no bit changes" if others and sizes else ""
+            return f"{goal - len(places)} more of {goal} machines{why}"
+        return _aligned(_trimmed(places, goal, staying))
+
+    def _heirs(
+        self, vacant: Sequence[Machine], spares: Sequence[Machine], *, abandoned: bool
+    ) -> dict[Machine, Machine]:
+        """The spare that takes each vacant place. `abandoned` means that no member lives.
+
+        Agents that were started only after that are resuming the job, at whatever size they like.
+        """
+        any_size = self.fixed_slots or self.policy.min_machines is not None
+
+        def may_differ(spare: Machine) -> bool:
+            is_new = spare.id in self._newcomers and not self.heartbeats[spare.id].enlisted
+            return any_size or (abandoned and is_new)
+
+        rules: list[Callable[[Machine, Machine], bool]] = [
+            lambda old, new: new.home == old.home and new.workers == old.workers,
+            lambda old, new: new.workers == old.workers,
+            lambda old, new: new.home == old.home and may_differ(new),
+            lambda old, new: may_differ(new),
+        ]
+        heirs: dict[Machine, Machine] = {}
+        free = list(spares)
+        for suits, old in product(rules, vacant):
+            if old not in heirs and (new := next((x for x in free if suits(old, x)), None)):
+                heirs[old] = new
+                free.remove(new)
+        return heirs
+
+    def _lives(self, machine: Machine) -> bool:
+        return machine.id in self.heartbeats
 
 
 def _trimmed(machines: list[Machine], size: int, staying: set[int]) -> list[Machine]:

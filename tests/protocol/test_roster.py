@@ -1,0 +1,66 @@
+"""Which machines the leader chooses for the next view."""
+
+import pytest
+
+from samestep.core.entries import Machine, Policy, Settings, Start
+from samestep.core.messages.agents import Heartbeat
+from samestep.protocol.leader.roster import Roster
+
+START = Start(Settings("corpus", 1, ((0, 8),), None, 1, False), 9, "", (), "", {})
+A, B = Machine(1, "a:1", 2, "a"), Machine(2, "b:1", 2, "b")
+SMALL, EQUAL = Machine(3, "c:1", 1, "c"), Machine(4, "d:1", 2, "d")
+SMALLER_B = Machine(5, "b:2", 1, "b")
+WAITS = "1 more of 2 machines, with --workers 2 so that no bit changes"
+
+
+def hear(roster, *machines, now=0.0):
+    for machine in machines:
+        start = START if machine in (A, B) else None
+        number = roster.heartbeats[machine.id].number + 1 if machine.id in roster.heartbeats else 1
+        roster.hear(Heartbeat(machine, roster.policy, number, (1, 1), 1, start=start), now)
+    roster.expire(now)
+
+
+@pytest.mark.parametrize(
+    ("spares", "chosen"),
+    [
+        ([SMALL, EQUAL], (A, EQUAL)),
+        ([SMALLER_B, EQUAL], (A, EQUAL)),
+        ([SMALL], WAITS),
+        ([SMALLER_B], WAITS),
+    ],
+)
+def test_a_lost_machines_place_goes_only_to_one_of_its_size(spares, chosen):
+    roster = Roster(0.0, Policy(2))
+    hear(roster, *spares, A)
+    assert roster.choose_machines((A, B), 2, resize=False) == chosen
+
+
+@pytest.mark.parametrize("leave", ["slots", "min_machines"])
+def test_a_job_that_allows_another_size_still_prefers_the_same(leave):
+    roster = Roster(0.0, Policy(2, min_machines=1 if leave == "min_machines" else None))
+    roster.fixed_slots = leave == "slots"
+    hear(roster, SMALL, A)
+    assert roster.choose_machines((A, B), 2, resize=False) == (A, SMALL)
+    hear(roster, EQUAL)
+    assert roster.choose_machines((A, B), 2, resize=False) == (A, EQUAL)
+
+
+def test_when_every_member_is_lost_only_a_later_agent_may_resume_at_another_size():
+    roster = Roster(0.0, Policy(1))
+    hear(roster, SMALL, B)
+    hear(roster, SMALL, now=20.0)
+    assert "with --workers 2" in roster.choose_machines((B,), 1, resize=False)
+    hear(roster, SMALLER_B, now=20.0)
+    assert roster.choose_machines((B,), 1, resize=False) == (SMALLER_B,)
+
+
+def test_a_machine_that_was_slow_is_used_again_but_last():
+    roster, fresh = Roster(0.0, Policy(2)), Machine(6, "z:1", 2, "z")
+    hear(roster, A, B, SMALL, EQUAL)
+    assert roster.replace_slow([B], (A, B)) == [B]
+    assert roster.choose_machines((A, B), 2, resize=False) == (A, EQUAL)
+    assert roster.replace_slow([A], (A, EQUAL)) == [A]
+    assert roster.choose_machines((A, EQUAL), 2, resize=False) == (B, EQUAL)
+    hear(roster, fresh)
+    assert roster.choose_machines((A, EQUAL), 2, resize=False) == (fresh, EQUAL)
