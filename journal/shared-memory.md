@@ -42,5 +42,10 @@ The short soak failed once because an agent's descriptors grew from 81 to 102. W
 data threads' stripes, whose number fitted. A listing of the descriptors showed regions of shared
 memory instead, 21 to 49 of them, rising and then falling at once. That is how Python's rare full
 collections look, so something that a fault leaves behind holds regions in a cycle. At 64 MiB a
-region, that matters. An agent now collects at each new view, and in three soaks held 10 to 20
-regions throughout. We did not find which objects form the cycle.
+region, that matters. Collecting at each new view hid it: in three soaks an agent held 10 to 20
+regions throughout.
+
+The cycle was between an `Attempt` and its `Packs`, which kept a bound method of it. The attempt in
+turn kept dead workers and their contributions. Closing an attempt now breaks the cycle, and the
+collection is gone. `tests/faults/test_garbage.py` kills workers under agents whose collector is off,
+and lists what only the collector could have freed.

@@ -4,7 +4,6 @@ Copies of the state have links of their own, so a vote or a small key never wait
 heartbeat shares a connection with neither. The links for large chunks belong to the data threads.
 """
 
-import gc
 from asyncio import AbstractEventLoop
 from collections.abc import Callable
 from functools import partial
@@ -106,9 +105,6 @@ class TcpNetwork:
     def enter(self, view: View) -> None:
         wanted = {machine.id for machine in view.machines + view.donors}
         self._stripes.reset(len(view.machines))
-        # What a fault leaves behind, such as a dead worker's link, can hold shared memory in a
-        # cycle. Python's own full collections are too rare to free that.
-        gc.collect()
         for key, link in list(self._links.items()):
             if key[0] not in wanted or link.closed or link.queued_bytes:
                 link.close()

@@ -78,6 +78,11 @@ class Attempt:
             self._contribute(contribution, data)
         self.try_vote()
 
+    def close(self) -> None:
+        """Cancels what still runs. Its parts then refer to it no more, so it is freed at once."""
+        self.exchange.close()
+        del self.packs
+
     def began(self, worker: Worker) -> None:
         """Notes that the worker runs its body during this attempt."""
         self._recomputed.append(worker)

@@ -78,7 +78,7 @@ class Steps:
     def _begin_step(self, step: int) -> None:
         context = self._context
         if context.attempt is not None:
-            context.attempt.exchange.close()
+            context.attempt.close()
         context.step, context.attempt, context.transfer = step, None, None
         self._port.data.move_to(context.view.number if context.view else 0, step)
         self._port.step_began()
