@@ -43,6 +43,8 @@ def serve(
     threads: int,
     checkpoint_dir: Path | None,
     listen: str | None,
+    zone: str,
+    host_number: int,
     began_at: float,
     quiet_end: bool,
 ) -> Exit:
@@ -64,8 +66,9 @@ def serve(
             WorkerProcesses(loop, command, count=workers, threads=threads),
             BackgroundDisk(loop, folder, checkpoint_dir),
         )
-        host = agent.network.address.rpartition(":")[0]
-        me = Machine(secrets.randbits(63), agent.network.address, workers, f"{host}:{folder}")
+        address = agent.network.address
+        home = f"{address.rpartition(':')[0]}:{folder}"
+        me = Machine(secrets.randbits(63), address, workers, home, zone, host_number)
         return await agent.serve(me, policy, began_at, quiet_end=quiet_end)
 
     try:

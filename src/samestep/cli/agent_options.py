@@ -18,6 +18,9 @@ _ANNOTATIONS: dict[str, object] = {
     ],
     "workers": Annotated[int, Option(min=1, max=MAX_WORKERS, help="Workers on each machine.")],
     "threads": Annotated[int, Option(min=1, help="Compute threads in each worker.")],
+    "zone": Annotated[
+        str | None, Option(metavar="NAME", help="The rack or zone that this machine is in.")
+    ],
     "min_machines": Annotated[
         int | None, Option(min=1, help="Shrink as far as this when machines are lost.")
     ],

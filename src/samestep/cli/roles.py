@@ -66,6 +66,7 @@ def agent(
         ),
     ] = None,
     secret_file: SecretFile = None,
+    host_number: Annotated[int, Option(min=0, hidden=True, help="Its index in --hosts.")] = 0,
     quiet_end: Annotated[
         bool, Option("--quiet-end", hidden=True, help="The parent prints why the job ended.")
     ] = False,
@@ -89,6 +90,8 @@ def agent(
         threads=options.threads,
         checkpoint_dir=options.checkpoint_dir and options.checkpoint_dir.absolute(),
         listen=listen,
+        zone=options.zone or "",
+        host_number=host_number,
         began_at=BEGAN_AT,
         quiet_end=quiet_end,
     )

@@ -77,6 +77,8 @@ class Machine(Record, frozen=True):
     address: str
     workers: int
     home: str  # The agent's host and folder. The folder is locked, so only one live agent has it.
+    zone: str = ""  # Machines of one zone are near each other in the network.
+    host_number: int = 0  # Its index in `--hosts`, if `launch` started it.
 
 
 class StateSource(IntEnum):

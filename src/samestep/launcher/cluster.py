@@ -54,6 +54,7 @@ def run_one_machine(
         addresses=[f"{names[at]}:{port + number}" for number, at in enumerate(host_of)],
         coordinators=[number for number, at in enumerate(host_of) if at == place],
         machines=len(names) - spares,
+        host_number=place,
     )
     supervisor = _OneMachine(commands, place)
     note = Note(

@@ -16,6 +16,7 @@ class Commands:
     coordinators: Sequence[int]  # The indexes in `addresses` of those on this machine.
     machines: int
     agent_listen: str | None = None
+    host_number: int = 0  # This machine's index in `--hosts`.
     locks: Sequence[int] = ()  # Descriptors of folder locks, which every child holds open.
 
     def coordinator(self, place: int) -> list[str]:
@@ -25,6 +26,7 @@ class Commands:
     def agent(self, number: int) -> list[str]:
         own = [f"--machines={self.machines}", *self._common(f"agent-{number}")]
         own += [f"--listen={self.agent_listen}"] if self.agent_listen else []
+        own += [f"--host-number={self.host_number}"] if self.host_number else []
         # The launcher on the first coordinator's machine prints why the job ended, so its agents
         # need not.
         own += ["--quiet-end"] if 0 in self.coordinators else []

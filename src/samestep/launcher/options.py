@@ -20,6 +20,7 @@ class AgentOptions:
     command: list[str]
     workers: int = 1
     threads: int = 1
+    zone: str | None = None
     min_machines: int | None = None
     deadline: float = _DEFAULT.deadline_s
     machine_timeout: float = _DEFAULT.machine_timeout_s

@@ -16,6 +16,7 @@ from math import inf
 from samestep.core.entries import Machine, Policy
 from samestep.core.messages.agents import Heartbeat
 from samestep.core.reduce.spec import spell
+from samestep.protocol.leader import seating
 
 _QUIET_S = 2.0  # If no new agent has come for this long, no more are expected.
 # An agent with bad links is left out for this many time-outs. Trying such a link again costs two
@@ -113,7 +114,7 @@ class Roster:
         )
         slow_at = defaultdict(lambda: -inf, self._slow_at)
         return sorted(
-            free, key=lambda each: (blame[each.id], slow_at[each.id], len(each.home), each.home)
+            free, key=lambda each: (blame[each.id], slow_at[each.id], seating.listed_order(each))
         )
 
     def should_resize(self, members: Sequence[Machine], wanted: int) -> bool:
@@ -204,13 +205,15 @@ class Roster:
         heirs = self._heirs(vacant, spares, abandoned=not any(map(self._lives, members)))
         places = [heirs.get(each, each) for each in members if each in heirs or each.id in staying]
         others = [each for each in spares if each not in heirs.values()]
-        places += others[: max(goal - len(members), 0)]
+        places += seating.seat(places, others, max(goal - len(members), 0), self._is_sound)
         least = self.policy.min_machines or (1 if self.may_shrink and staying else wanted)
         floor = min(wanted, least, len(members) if staying else wanted)
         if len(places) < floor or (len(places) < goal and not staying and not self._quiet):
             sizes = spell({each.workers for each in vacant if each not in heirs})
             why = f", with --workers {sizes} so that no bit changes" if others and sizes else ""
             return f"{goal - len(places)} more of {goal} machines{why}"
+        if not members and not self._quiet and seating.may_improve(places):
+            return "any further machines, to choose the spares among them"
         return _aligned(_trimmed(places, goal, staying))
 
     def _heirs(
@@ -226,10 +229,15 @@ class Roster:
             is_new = spare.id in self._newcomers and not self.heartbeats[spare.id].enlisted
             return any_size or (abandoned and is_new)
 
+        def is_near(old: Machine, new: Machine) -> bool:
+            return new.zone == old.zone and self._is_sound(new)
+
         rules: list[Callable[[Machine, Machine], bool]] = [
             lambda old, new: new.home == old.home and new.workers == old.workers,
+            lambda old, new: new.workers == old.workers and is_near(old, new),
             lambda old, new: new.workers == old.workers,
             lambda old, new: new.home == old.home and may_differ(new),
+            lambda old, new: may_differ(new) and is_near(old, new),
             lambda old, new: may_differ(new),
         ]
         heirs: dict[Machine, Machine] = {}
@@ -239,6 +247,12 @@ class Roster:
                 heirs[old] = new
                 free.remove(new)
         return heirs
+
+    def _is_sound(self, machine: Machine) -> bool:
+        """Whether it has been neither slow nor on a bad link."""
+        return not any(
+            machine.id in each for each in (self._slow_at, self._excluded_at, self._blame())
+        )
 
     def _lives(self, machine: Machine) -> bool:
         return machine.id in self.heartbeats
