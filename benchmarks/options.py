@@ -39,6 +39,7 @@ class Options:
     keys: int = option(1, "cut the vector into this many very uneven keys", type=positive)
     even: bool = option(False, "make the keys equal, like a model's buckets")
     compute_ms: float = option(0.0, "CPU time a step, spread before the keys", type=float)
+    sleep_ms: float = option(0.0, "the same, but asleep, as with an accelerator", type=float)
     refill: bool = option(False, "write the whole input on every step")
     state: bool = option(False, "keep weights of the vector's size, and add every result to them")
     times: str = option("", "append each step's number and Unix time to this file, on rank 0")

@@ -1,5 +1,7 @@
 """The benchmarks' figures count only if their check can fail."""
 
+import lzma
+
 import numpy as np
 import pytest
 from options import Options
@@ -57,3 +59,11 @@ def test_a_fresh_or_foreign_buffer_is_filled_again(length):
     assert workload.is_filled(vector, 1)
     assert not workload.is_filled(vector, 2)
     assert not workload.is_filled(np.zeros_like(vector), 1)
+
+
+def test_the_data_compresses_no_better_than_gradients():
+    """Real ones, and their sums, shrink to 0.85 when their bytes are put in planes."""
+    workload = Workload(Options(size=2**20), exact=True)
+    for (vector,) in inputs(workload, 0, 1), totals(workload, (0, 0), (0, 1), (0, 2)):
+        planes = vector.view(np.uint8).reshape(-1, 4).T.tobytes()
+        assert len(lzma.compress(planes)) > 0.83 * len(planes)

@@ -5,12 +5,13 @@ the first element of each key, and every 65,521st after it (about one in each 25
 are random fractions that differ by step and slot. Every rank checks all of their sums on every
 step: bit for bit against the pairwise sum, or to rounding for peers, which promise no order.
 
-The other elements are the *background*: whole numbers that differ by slot, whose sum is exact in
-any order. On the first and the last step, which are not timed, every rank checks all of them.
+The other elements are the *background*: normal random numbers that differ by slot and repeat only
+after 1 MiB, so that they and their sums compress no better than real gradients. On the first and
+the last step, which are not timed, every rank checks all of them in the same way.
 """
 
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import accumulate, pairwise
 
 import numpy as np
@@ -21,6 +22,7 @@ Vector = NDArray[np.float32]
 
 STRIDE = 65_521  # A prime, so that stamps fall at every place in a page or a chunk.
 PERIOD = 8191  # Stamps are windows on this many random numbers, so one table holds all their sums.
+BACKGROUND = 4 * STRIDE  # The background repeats after this many elements.
 STEP_SHIFT, SLOT_SHIFT = 4099, 13
 SMALL = 2**14
 
@@ -48,17 +50,19 @@ class Workload:
         self._stamp_count = counts[-1]
         self._windows = self._windows_on(self._noise)
         self._sums: dict[int, Vector] = {}  # By the number of slots.
-        self._background = random.randint(1, 1000, STRIDE).astype(np.float32)
-        self._background[1] = -1000  # Found nowhere else, so it marks a vector that was filled.
+        length = min(max(self.lengths), BACKGROUND)
+        self._background = random.normal(size=length + PERIOD).astype(np.float32)
         self._matrix = np.ones((96, 96), np.float32)
 
     def allocate(self) -> list[Vector]:
         return [np.zeros(length, np.float32) for length in self.lengths]
 
     def compute(self, key: int) -> None:
-        """Burn this key's share of the step's CPU time, mostly without the GIL, as torch does."""
+        """Spend this key's share of the step's time. It mostly frees the GIL, as torch does."""
+        share = self.lengths[key] * 4 / self._options.size
+        if self._options.sleep_ms:
+            time.sleep(share * self._options.sleep_ms / 1000)
         if self._options.compute_ms:
-            share = self.lengths[key] * 4 / self._options.size
             end = time.thread_time() + share * self._options.compute_ms / 1000
             while time.thread_time() < end:
                 self._matrix @ self._matrix
@@ -70,9 +74,9 @@ class Workload:
         vector[::STRIDE] = stamps[self._stamps_of[key]]
 
     def fill(self, vector: Vector, slot: int) -> None:
-        block = self._background[: len(vector)] + slot % 512
-        for start in range(0, len(vector), STRIDE):
-            vector[start : start + STRIDE] = block[: len(vector) - start]
+        block = self._background_of(slot)
+        for start in range(0, len(vector), BACKGROUND):
+            vector[start : start + BACKGROUND] = block[: len(vector) - start]
 
     def is_filled(self, vector: Vector, slot: int) -> bool:
         """Whether a reused buffer still has this slot's background, going by its two ends.
@@ -80,36 +84,47 @@ class Workload:
         A small one may come from malloc, which could have lent out its middle since.
         """
         last = len(vector) - 1 - (len(vector) % STRIDE == 1)
-        return len(vector) >= SMALL and (
-            vector.item(1) == self._background.item(1) + slot % 512
-            and vector.item(last) == self._background.item(last % STRIDE) + slot % 512
+        return len(vector) >= SMALL and all(
+            vector.item(at) == self._background_of(slot).item(at % BACKGROUND) for at in (1, last)
         )
 
     def check(self, totals: Sequence[Vector], step: int, slots: int) -> None:
         if slots not in self._sums:
-            self._sums[slots] = self._windows_on(self._pairwise_sum(0, slots))
+            self._sums[slots] = self._windows_on(_pairwise_sum(self._noise_of, 0, slots))
         expected = self._sums[slots][step * STEP_SHIFT % PERIOD]
         found = np.concatenate([total[::STRIDE] for total in totals])
-        if found.tobytes() != expected.tobytes() and (
-            self._exact or not abs(found - expected).max() <= 1e-5 * slots
-        ):
+        if not self._agree(found, expected, slots):
             raise WrongAnswer(f"step {step}: the stamps add up to {expected}, not to {found}")
         if self._options.checks_all(step):
             self._check_background(totals, step, slots)
+
+    def _agree(self, found: Vector, expected: Vector, slots: int) -> bool:
+        if found.tobytes() == expected.tobytes():
+            return True
+        return not self._exact and abs(found - expected).max() <= 1e-5 * slots
 
     def _windows_on(self, cycle: Vector) -> Vector:
         repeated = np.resize(cycle, PERIOD + self._stamp_count)
         return np.lib.stride_tricks.sliding_window_view(repeated, self._stamp_count)
 
-    def _pairwise_sum(self, first: int, slots: int) -> Vector:
-        if slots == 1:
-            return np.roll(self._noise, -first * SLOT_SHIFT)
-        left = 1 << (slots - 1).bit_length() - 1  # The largest power of two below `slots`.
-        return self._pairwise_sum(first, left) + self._pairwise_sum(first + left, slots - left)
+    def _noise_of(self, slot: int) -> Vector:
+        return np.roll(self._noise, -slot * SLOT_SHIFT)
+
+    def _background_of(self, slot: int) -> Vector:
+        shift = slot * SLOT_SHIFT % PERIOD
+        return self._background[shift : shift - PERIOD]
 
     def _check_background(self, totals: Sequence[Vector], step: int, slots: int) -> None:
-        block = self._background * slots + sum(slot % 512 for slot in range(slots))
+        block = _pairwise_sum(self._background_of, 0, slots)
         for key, (total, length) in enumerate(zip(totals, self.lengths, strict=True)):
             for start in range(0, length, STRIDE):
-                if not np.array_equal(total[start + 1 : start + STRIDE], block[1 : length - start]):
+                expected = block[start % BACKGROUND :][1 : min(STRIDE, length - start)]
+                if not self._agree(total[start + 1 : start + STRIDE], expected, slots):
                     raise WrongAnswer(f"step {step}: key {key} is wrong after element {start}")
+
+
+def _pairwise_sum(leaf: Callable[[int], Vector], first: int, slots: int) -> Vector:
+    if slots == 1:
+        return leaf(first)
+    left = 1 << (slots - 1).bit_length() - 1  # The largest power of two below `slots`.
+    return _pairwise_sum(leaf, first, left) + _pairwise_sum(leaf, first + left, slots - left)
