@@ -1,9 +1,16 @@
-"""Asks Linux which pages of a private mapping of a file this process has written to."""
+"""Asks Linux which pages of a private mapping of a file no longer show the file.
 
+Such a page is called written. But Linux also copies a page that is locked or pinned, as by `mlock`
+or a device's driver, and under `mlockall` it copies a whole mapping as soon as it is made.
+"""
+
+import ctypes
 import mmap
 import os
 import resource
 from functools import cache
+
+from samestep.system.linux import memfd_create
 
 # The top bits of a page's entry are: present, swapped, and backed by the file.
 _IS_WRITTEN = bytes(flags >> 5 in (0b100, 0b010) for flags in range(256))
@@ -27,9 +34,26 @@ class Writes:
         return entries[7::8].translate(_IS_WRITTEN)
 
 
+@cache
 def can_tell_writes() -> bool:
-    """Some kernels do not say, such as gVisor's."""
-    return _page_map() is not None
+    """Whether each page that `Writes` does not report shows what is written to the file later.
+
+    Linux does not promise that, and some kernels have no page map, such as gVisor's. So try it.
+    """
+    if _page_map() is None:
+        return False
+    size, writes = 2 * mmap.PAGESIZE, Writes()
+    with open(memfd_create("samestep"), "r+b", buffering=0) as file:
+        file.truncate(size)
+        shared = mmap.mmap(file.fileno(), size)
+        private = mmap.mmap(file.fileno(), size, access=mmap.ACCESS_COPY)
+    address = ctypes.addressof(ctypes.c_char.from_buffer(private))
+    before = writes.pages(address, size)
+    private[0] = private[-1] + 1  # This writes to the first page, and reads the second.
+    shared[:] = b"\2" * size
+    written = writes.pages(address, size) or before
+    shown = private[:: mmap.PAGESIZE]
+    return all(flag or byte == 2 for flag, byte in zip(written, shown, strict=True))
 
 
 @cache

@@ -73,7 +73,10 @@ class ArrayLender:
                 raise MemoryError("this process has too many open files to map shared memory")
             region = Region(descriptors.popleft(), private=self._private)
             self._borrowed[region_id] = region
-        self.tidy()
+        elif self._private:
+            # Only now are the contents final. A page that was locked or pinned since `tidy` holds
+            # a copy of the old ones.
+            region.forget_writes()
         lease = Lease(partial(self._give_back, ticket, region))
         return region.lend(size, lease, writable=not self._private)
 
@@ -83,7 +86,7 @@ class ArrayLender:
         self._borrowed.clear()
 
     def tidy(self) -> None:
-        """Undoes writes to what was given back. It takes time, so call it when there is some."""
+        """Undoes writes to what was given back, which saves `unwrap` the time. Call when idle."""
         while self._used:
             self._used.popleft().forget_writes()
 

@@ -17,6 +17,7 @@ from itertools import count
 
 import numpy as np
 
+from samestep.core.errors import UsageError
 from samestep.core.reduce.combine import Bytes as Bytes
 from samestep.system.linux import memfd_create
 from samestep.system.written_pages import Writes, can_tell_writes
@@ -47,9 +48,14 @@ def raise_descriptor_limit() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
 
 
-def _mmap(address: int | None, size: int, flags: int, descriptor: int) -> int:
+def map_privately(address: int, descriptor: int, span: range) -> None:
+    """Replaces the pages at `address`, locked or not, by a private mapping of a file's bytes."""
+    _mmap(address, len(span), mmap.MAP_PRIVATE | _MAP_FIXED, descriptor, span.start)
+
+
+def _mmap(address: int | None, size: int, flags: int, descriptor: int, offset: int = 0) -> int:
     protection = mmap.PROT_READ | mmap.PROT_WRITE if descriptor >= 0 else 0
-    mapped: int = _libc.mmap(address, size, protection, flags, descriptor, 0)
+    mapped: int = _libc.mmap(address, size, protection, flags, descriptor, offset)
     if mapped == _FAILED:
         raise MemoryError(f"cannot map {size} bytes: {os.strerror(ctypes.get_errno())}")
     return mapped
@@ -87,7 +93,8 @@ class _Window:
 class Region:
     """One shared file and this process's mapping of it. Takes over the descriptor.
 
-    A `private` mapping sees what others write, but its own writes reach nobody else.
+    The writes to a `private` mapping reach nobody else. It is sure to show what others have written
+    only after `forget_writes`.
     """
 
     def __init__(self, descriptor: int, *, private: bool = False) -> None:
@@ -152,12 +159,33 @@ class Region:
         self.addresses = new
 
     def forget_writes(self) -> None:
-        """Makes a private mapping show the shared contents again, if it was written to."""
+        """Makes a private mapping show the shared contents as they are now."""
         if not can_tell_writes() or 1 in self._writes.pages(self.addresses.start, self.size):
             self._map(self.addresses, mmap.MAP_PRIVATE)
 
     def _map(self, addresses: _Addresses, flags: int) -> None:
         _mmap(addresses.start, self.size, flags | _MAP_FIXED, self._descriptor)
+
+
+def check_mappings() -> None:
+    """Raises `UsageError` unless a contribution and a result come through this kernel unharmed."""
+    shared = Region.create(mmap.PAGESIZE)
+    result = Region(os.dup(shared.fileno()), private=True)
+    seen = []
+    for value in 1, 2:
+        buffer = shared.lend(1)
+        buffer[0] = value
+        shared.seal()
+        buffer[0] = 0
+        result.forget_writes()
+        seen.append(result.lend(1)[0])
+        result.lend(1)[0] = 0
+        seen.append(shared.lend(1)[0])
+    if seen != [1, 1, 2, 2]:
+        raise UsageError(
+            "this kernel does not map shared memory as Linux does, so sums would be wrong; "
+            "run the job outside this sandbox"
+        )
 
 
 @cache

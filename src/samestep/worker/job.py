@@ -15,6 +15,7 @@ from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
 from samestep.state.digest import plain_values
 from samestep.state.state import State
+from samestep.transport.memory import check_mappings
 from samestep.worker.body.run import BodyRun
 from samestep.worker.evaluation import Evaluator, Function
 from samestep.worker.loop import Loop
@@ -59,6 +60,7 @@ def join(
     )
     sources = tuple((sum(each.counts), each.weight, bool(each.blocks)) for each in corpus.sources)
     limit = min(*limits, 2**63)
+    check_mappings()
     link, kept = session(), State(state)
     start = Start(
         settings,

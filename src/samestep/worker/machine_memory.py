@@ -12,7 +12,7 @@ import numpy as np
 
 from samestep.core.reduce.tree import cut
 from samestep.system.written_pages import Writes
-from samestep.transport.memory import HUGE_PAGE_BYTES, Region, huge_pages_work
+from samestep.transport.memory import HUGE_PAGE_BYTES, Region, huge_pages_work, map_privately
 
 
 class MachineMemory:
@@ -50,5 +50,5 @@ class MachineMemory:
         np.frombuffer(self.private, np.uint8)[span.start : span.stop : mmap.PAGESIZE] |= 0
 
     def follow(self, span: range) -> None:
-        """Makes these pages show what is shared again."""
-        self.private.madvise(mmap.MADV_DONTNEED, span.start, len(span))
+        """Makes these pages show what is shared now. If they are locked, they count as written."""
+        map_privately(self.address + span.start, self._region.fileno(), span)
