@@ -1,4 +1,4 @@
-"""Manifests of version 1, as the release that wrote them left them in released/."""
+"""Manifests as 6cfad21 (version 1) and 1f57569 (version 2) left them in released/."""
 
 import json
 import shutil
@@ -9,7 +9,11 @@ import pytest
 from samestep.data.manifest import Manifest
 
 RELEASED = Path(__file__).parent / "released"
-EXPECTED = json.loads((RELEASED / "expected.json").read_text())
+EXPECTED = {
+    f"{folder}{name}": facts
+    for folder in ("", "1f57569/")
+    for name, facts in json.loads((RELEASED / folder / "expected.json").read_text()).items()
+}
 
 
 def plain(records):
@@ -29,9 +33,18 @@ def test_a_manifest_keeps_its_records_and_fingerprint(everything, tmp_path, name
     assert [saved.fingerprint, plain(everything(saved))] == EXPECTED[name]
 
 
-@pytest.mark.parametrize("name", ["lines", "megatron"])
-def test_indexing_again_keeps_the_fingerprint(indexed, name):
-    assert indexed(RELEASED / name).fingerprint == EXPECTED[name][0]
+@pytest.mark.parametrize(
+    ("name", "folder"),
+    [
+        ("lines", "lines"),
+        ("megatron", "megatron"),
+        ("1f57569/rows", "rows"),
+        ("1f57569/hive", "1f57569/hive"),
+        ("1f57569/delta", "../folders/delta"),
+    ],
+)
+def test_indexing_again_keeps_the_fingerprint(indexed, name, folder):
+    assert indexed(RELEASED / folder).fingerprint == EXPECTED[name][0]
 
 
 def test_old_and_new_windows_can_be_mixed(corpus, indexed, everything):

@@ -1,4 +1,4 @@
-"""Runs that version 0.2.0 wrote (see `released/make.py`) end in the bits that it would give."""
+"""Runs that a release wrote (see `released/make.py`) end in the bits that it would give."""
 
 import json
 import shutil
@@ -8,18 +8,21 @@ from pathlib import Path
 import pytest
 
 import samestep
+from samestep.storage.run_files import RunFiles
 
 RELEASED = Path(__file__).with_name("released")
 EXPECTED = json.loads((RELEASED / "expected.json").read_text())
 slow = pytest.mark.slow
+only_1f57569 = pytest.mark.parametrize("release", ["1f57569"], indirect=True)
 
 
-@pytest.fixture(autouse=True)
-def runs(shell):
-    with tarfile.open(RELEASED / "runs.tar.xz") as archive:
+@pytest.fixture(autouse=True, params=[pytest.param("6cfad21", marks=slow), "1f57569"])
+def release(request, shell):
+    with tarfile.open(RELEASED / f"{request.param}.tar.xz") as archive:
         archive.extractall(shell.folder, filter="data")
     for script in RELEASED.glob("*_job.py"):
         shutil.copy(script, shell.folder)
+    return request.param
 
 
 def ends_as_expected(shell, kind, *words):
@@ -44,9 +47,10 @@ def test_new_machines_take_up_a_shared_folder(shell):
 
 
 @slow
-def test_a_run_that_ended_by_break_gets_its_final_checkpoint(shell):
-    with pytest.raises(samestep.DataError, match="no checkpoint of step 7"):
-        samestep.load_state(shell.folder / "broke")
+def test_a_run_that_ended_by_break_gets_its_final_checkpoint(shell, release):
+    if release == "6cfad21":
+        with pytest.raises(samestep.DataError, match="no checkpoint of step 7"):
+            samestep.load_state(shell.folder / "broke")
     ends_as_expected(shell, "break", "--dir", "broke", "numpy_job.py", "--break")
     assert samestep.load_state(shell.folder / "broke")["seen"] == 56
 
@@ -66,3 +70,24 @@ def test_a_run_is_replayed_and_forked(shell, name, step):
     shell.run("replay", "--dir", name, "--step", step, "numpy_job.py")
     shell.run("fork", name, "--at", step, "--dir", "new", "--", "numpy_job.py")
     ends_as_expected(shell, "numpy", "--dir", "new", "numpy_job.py")
+
+
+@slow
+@only_1f57569
+@pytest.mark.parametrize("name", ["unsaved", "trial-last-rank", "trial-all", "trial-origin"])
+def test_a_run_resumes_after_its_self_test_or_from_the_middle_of_it(shell, name):
+    history = RunFiles(shell.folder / name).history()
+    assert history.unsaved == ["passes"] and (history.trial is None) == (name == "unsaved")
+    shell.run("verify", "--dir", name)
+    ends_as_expected(shell, "restarted", "--dir", name, "restarted_job.py")
+
+
+@slow
+@only_1f57569
+def test_a_run_under_train_resumes_with_its_evaluations_and_named_checkpoints(shell):
+    pytest.importorskip("torch")
+    named = samestep.load_state(shell.folder / "train", "after-3")
+    ends_as_expected(shell, "train", "--dir", "train", "--keep-every", 3, "train_job.py")
+    assert samestep.load_state(shell.folder / "train")["scores"][:1] == named["scores"]
+    assert samestep.load_state(shell.folder / "train", 3)["scores"] == []
+    shell.run("replay", "--dir", "train", "--step", 4, "train_job.py")

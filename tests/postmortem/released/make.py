@@ -1,4 +1,7 @@
-"""Writes runs.tar.xz and expected.json. Run it with the Python that has samestep 0.2.0."""
+"""Writes the runs of one release. Run `make.py COMMIT` with the Python that has that release.
+
+They go to COMMIT.tar.xz, and how each program ends goes to expected.json.
+"""
 
 import json
 import os
@@ -13,6 +16,7 @@ from pathlib import Path
 
 HERE = Path(__file__).parent.resolve()
 SAMESTEP = sys.executable, "-m", "samestep"
+RELEASE = sys.argv[1]
 
 
 def run(folder, *words, code=0):
@@ -26,33 +30,67 @@ def ending(out):
     return {"model": re.search(r"model .*", out)[0], "digest": out.split()[-1]}
 
 
-def kill_midway(folder):
-    line = [*SAMESTEP, "run", "--dir", folder, "--checkpoint-every", "0", "numpy_job.py"]
-    process = subprocess.Popen(line, env=os.environ | {"HANG": "1"})
-    ask = [*SAMESTEP, "status", "--dir", folder, "--json"]
-    while b'"committed_steps":7' not in subprocess.run(ask, capture_output=True).stdout:
+def kill_when(ready, folder, *words, **variables):
+    process = subprocess.Popen(
+        [*SAMESTEP, "run", "--dir", folder, *words], env=os.environ | variables
+    )
+    while not ready():
         time.sleep(0.1)
+    time.sleep(1)
     process.kill()
     time.sleep(2)
+
+
+def has_seven_steps():
+    ask = [*SAMESTEP, "status", "--dir", "killed", "--json"]
+    return b'"committed_steps":7' in subprocess.run(ask, capture_output=True).stdout
+
+
+def kill_in_self_test(folder, workers, starts):
+    """The ledger is left with a trial that no commit has closed."""
+    Path("starts").write_text("")
+    words = "--workers", str(workers), "restarted_job.py"
+    kill_when(lambda: os.path.getsize("starts") > starts, folder, *words, STARTS=str(starts))
+
+
+def runs_of_every_release(expected):
+    expected["numpy"] = ending(run("finished", "numpy_job.py"))
+    expected["break"] = ending(run("broke", "numpy_job.py", "--break"))
+    expected["torch"] = ending(run("unbroken", "torch_job.py"))
+    run("stopped", "--until", "5", "numpy_job.py", code=75)
+    run("gone", "--checkpoint-dir", "shared", "--until", "5", "numpy_job.py", code=75)
+    run("torch", "--until", "5", "torch_job.py", code=75)
+    subprocess.run([*SAMESTEP, "fork", "stopped", "--at", "3", "--dir", "fork"], check=True)
+    kill_when(has_seven_steps, "killed", "--checkpoint-every", "0", "numpy_job.py", HANG="1")
+    return ["finished", "broke", "stopped", "shared", "torch", "fork", "killed"]
+
+
+def runs_since_1f57569(expected):
+    Path("corpus.txt").write_text("".join(f"{number}\n" for number in range(64)))
+    subprocess.run([*SAMESTEP, "index", "corpus.txt", "-o", "corpus.json"], check=True)
+    expected["train"] = ending(run("trained", "train_job.py"))
+    run("train", "--until", "6", "--keep-every", "3", "train_job.py", code=75)
+    expected["restarted"] = ending(run("whole", "restarted_job.py"))
+    run("unsaved", "--until", "5", "restarted_job.py", code=75)
+    trials = {"trial-last-rank": (2, 2), "trial-all": (1, 1), "trial-origin": (1, 2)}
+    for folder, (workers, starts) in trials.items():
+        kill_in_self_test(folder, workers, starts)
+    return ["corpus.txt", "corpus.json", "corpus.json.samestep", "train", "unsaved", *trials]
 
 
 with tempfile.TemporaryDirectory(prefix="runs-") as scratch:
     os.chdir(scratch)
     for script in HERE.glob("*_job.py"):
         shutil.copy(script, ".")
-    expected = {
-        "numpy": ending(run("finished", "numpy_job.py")),
-        "break": ending(run("broke", "numpy_job.py", "--break")),
-        "torch": ending(run("unbroken", "torch_job.py")),
-    }
-    run("stopped", "--until", "5", "numpy_job.py", code=75)
-    run("gone", "--checkpoint-dir", "shared", "--until", "5", "numpy_job.py", code=75)
-    run("torch", "--until", "5", "torch_job.py", code=75)
-    subprocess.run([*SAMESTEP, "fork", "stopped", "--at", "3", "--dir", "fork"], check=True)
-    kill_midway("killed")
-    with tarfile.open(HERE / "runs.tar.xz", "w:xz") as archive:
-        for name in "finished", "broke", "stopped", "shared", "torch", "fork", "killed":
+    found = {}
+    names = runs_of_every_release(found)
+    if RELEASE != "6cfad21":
+        names += runs_since_1f57569(found)
+    known = json.loads((HERE / "expected.json").read_text())
+    assert found | known == known | found, "two releases gave different bits"
+    with tarfile.open(HERE / f"{RELEASE}.tar.xz", "w:xz") as archive:
+        for name in names:
             for secret in Path(name).glob("secret"):
                 secret.write_text("a secret that only tests use\n")
             archive.add(name)
-    (HERE / "expected.json").write_text(json.dumps(expected, indent=2) + "\n")
+    (HERE / "expected.json").write_text(json.dumps(known | found, indent=2) + "\n")
