@@ -28,24 +28,16 @@ HIDDEN = {  # In places where reading the loop's source cannot find it.
 
 
 @slow
-@pytest.mark.parametrize("workers", [1, 3])
 @pytest.mark.parametrize("hidden", HIDDEN)
-def test_hidden_state_fails_the_self_test(shell, hidden, workers):
+def test_hidden_state_fails_the_self_test_and_running_again_gives_no_other_model(shell, hidden):
     write(shell, **HIDDEN[hidden])
-    assert "`state`" in run(shell, workers=workers, code=4).err
+    error = run(shell, "--self-test", workers=3, code=4).err
+    assert "started anew at step 2 (for the self-test)" in error
     assert status(shell)["committed_steps"] <= 3
-
-
-@slow
-@pytest.mark.parametrize("workers", [1, 3])
-@pytest.mark.parametrize("hidden", HIDDEN)
-def test_running_again_after_a_failed_self_test_gives_no_other_model(shell, hidden, workers):
-    write(shell, **HIDDEN[hidden])
-    assert "The self-test restarted a worker at step 2" in run(shell, workers=workers, code=4).err
-    if (hidden, workers) == ("in the update", 3):  # Step 2 passed, so it begins again from step 0.
-        assert result(run(shell, workers=workers)) == 13 - 2**-12
+    if hidden == "in the update":  # Step 2 passed, so it begins again from step 0.
+        assert result(run(shell, "--self-test", workers=3)) == 13 - 2**-12
     else:
-        run(shell, workers=workers, code=4)
+        run(shell, "--self-test", workers=3, code=4)
         assert status(shell)["committed_steps"] == 2
 
 
@@ -94,9 +86,21 @@ def test_a_program_that_knows_only_its_own_rank_survives_a_kill(shell, use):
     assert "replays from a checkpoint to settle it" in done.err
 
 
+@pytest.mark.parametrize("workers", [1, 3])
+def test_a_run_without_faults_restarts_nothing_and_repeats_no_call(shell, workers):
+    before = """
+        print("started")
+        gradient = lambda part: print("computed") or {"g": np.ones(2)}
+    """
+    write(shell, before=before, loop="print('pass', n)")
+    done = run(shell, workers=workers)
+    counts = [done.out.count(word) for word in ("started", "computed", "pass")]
+    assert (counts, done.err) == ([workers, 4 * 12, workers * 12], "")
+
+
 def test_the_self_test_restarts_one_worker_and_is_no_fault(shell):
     write(shell, before="print('started')", loop="print('pass', n)")
-    done = run(shell, workers=3)
+    done = run(shell, "--self-test", workers=3)
     assert (result(done), done.out.count("started"), done.out.count("pass")) == (12, 4, 3 * 12)
     assert "the self-test restarts rank 2 at step 2" in done.err
     assert (len(done.err.splitlines()), status(shell)["faults"]) == (1, [])
@@ -148,15 +152,68 @@ LATENT = {"before": "held = 0", "loop": "held += 1\nif n % 4 == 3: state['w'] +=
 
 
 @slow
-def test_the_self_test_of_a_lone_worker_leaves_no_trace(shell):
+def test_a_lone_worker_has_no_self_test(shell):
     write(shell, **LATENT)
-    assert result(run(shell, workers=1)) == 24
+    done = run(shell, "--self-test", workers=1)
+    assert (result(done), "--self-test does nothing" in done.err) == (24, True)
+
+
+# An iterator's place is data that nothing can name.
+UNNAMED = {"before": "calls = iter(range(99))", "loop": "if next(calls) == 3: state['w'] += 100"}
+
+
+@slow
+def test_the_self_test_shows_what_a_resume_lost_on_all_ranks_alike(shell):
+    write(shell, **UNNAMED)
+    run(shell, "--until", 6, code=75)
+    assert "started anew at step 6 (for the self-test)" in run(shell, code=4).err
+    assert result(run(shell)) == 112
+
+
+@slow
+def test_the_self_test_after_a_resume_takes_no_new_pass_from_any_rank(shell):
+    write(shell, loop="print('pass', n, os.getpid())")
+    run(shell, "--until", 6, code=75)
+    done = run(shell)
+    passes = [line.split()[-2:] for line in done.out.splitlines() if "pass" in line]
+    assert "the self-test restarts rank 1 at step 6" in done.err
+    assert (len(passes), len({pid for n, pid in passes if int(n) >= 6})) == (2 * 7, 2)
+
+
+@slow
+@pytest.mark.parametrize("workers", [1, 4])
+def test_recover_origin_rebuilds_what_only_the_lost_rank_knew(shell, workers):
+    loop = """
+        if job.rank == 0 and abs(n - 3) < best:
+            best = abs(n - 3)
+            np.save("best.npy", state["w"])
+        if (n, job.rank) == (8, 0): die_once()
+    """
+    write(shell, before="best = 99", loop=loop, after="state['w'] = np.load('best.npy')")
+    done = run(shell, "--recover", "origin", "--keep-every", 2, workers=workers)
+    assert (result(done), "as --recover origin asks" in done.err) == (4, True)
+
+
+@slow
+def test_recover_origin_rebuilds_at_a_resume_and_after_the_loop(shell):
+    write(shell, **UNNAMED, after="if job.rank == 0: die_once()\nstate['w'] += next(calls)")
+    run(shell, "--recover", "origin", "--until", 6, code=75)
+    assert result(run(shell, "--recover", "origin")) == 112 + 12
+
+
+@slow
+def test_a_stop_after_a_kill_names_the_kill(shell):
+    loop = "if (n, job.rank) == (2, 0): die_once()\nif next(calls) == 8: break"
+    write(shell, before=UNNAMED["before"], loop=loop)
+    last = run(shell, workers=4, code=3).err.splitlines()[-1]
+    assert "started anew at step 3 (rank 0 was killed" in last
+    assert "self-test" not in last
 
 
 @slow
 def test_a_young_job_that_was_stopped_for_other_bits_begins_again(shell):
     write(shell, **LATENT)
-    run(shell, "--keep-every", 1, workers=3, code=4)
+    run(shell, "--self-test", "--keep-every", 1, workers=3, code=4)
     assert result(run(shell, workers=3)) == 24
 
 
@@ -184,7 +241,7 @@ LATE_VARIABLES = {
 def test_a_variable_that_acts_later_is_named_and_rebuilt(shell, variable):
     write(shell, **LATE_VARIABLES[variable])
     unbroken = run(shell, workers=1, folder="unbroken")
-    assert "the loop seems to depend on `" in unbroken.err
+    assert "the program carries `" in unbroken.err
     run(shell, "--until", 7, workers=1, code=75)
     resumed = run(shell, workers=1)
     assert result(resumed) == result(unbroken)
@@ -201,7 +258,7 @@ def test_variables_that_are_saved_or_only_logged_are_not_named(shell):
         if n == limit: break
     """
     write(shell, before=before, loop=loop)
-    assert "seems to depend" not in run(shell).err
+    assert "the program carries" not in run(shell).err
 
 
 def test_a_resume_after_a_stop_replays_one_step(shell):
@@ -222,10 +279,30 @@ def test_drift_in_a_large_state_is_found_within_64_steps(shell):
 
 
 @slow
-@pytest.mark.parametrize("workers", [2, 4])
-def test_drift_is_not_lost_by_a_copy(shell, workers):
+@pytest.mark.parametrize(("workers", "recover"), [(2, "origin"), (4, "latest")])
+def test_drift_is_not_lost_by_a_copy(shell, workers, recover):
     write(shell, before=LARGE, loop=DRIFT + "if (n, job.rank) == (12, 0): die_once()", steps=40)
-    assert "the state's key 'large' differs" in run(shell, workers=workers, code=4).err
+    error = run(shell, "--recover", recover, workers=workers, code=4).err
+    assert "the state's key 'large' differs" in error
+
+
+@slow
+def test_a_lone_survivor_is_kept_and_replays_nothing(shell):
+    loop = "print('pass', n, job.rank)\nif (n, job.rank) == (8, 1): die_once()"
+    write(shell, before=LARGE, loop=loop)
+    done = run(shell)
+    assert (result(done), done.out.count("pass")) == (12, 2 * 12)
+
+
+@slow
+def test_a_lone_survivor_shows_what_the_other_rank_lost(shell):
+    loop = """
+        if n >= 5 and next(calls) == 12: state["w"] += 1
+        if n == 3: job.checkpoint("early")
+        if (n, job.rank) == (9, 1): die_once()
+    """
+    write(shell, before=f"{LARGE}\n{UNNAMED['before']}", loop=loop, steps=20)
+    assert "differs between rank 0 and rank 1" in run(shell, code=4).err
 
 
 @slow

@@ -161,7 +161,8 @@ def judge(folder, plan):
         broke = kind == "lonely break" and job.status()["committed_steps"] == plan["turn"] + 1
         plan = plan | {"kind": "break" if broke else "limit"}
     calm = plan | {"strikes": [], "balance": False}
-    twin = Job(folder / "twin", calm, "--no-self-test")
+    calm["options"] = [each for each in plan["options"] if each != "--self-test"]
+    twin = Job(folder / "twin", calm)
     expect(twin.run() == 0, "the twin failed")
     check_finished(job, twin, plan)
     if kind in CORRECT:

@@ -2,17 +2,14 @@
 
 import pytest
 
-from .cluster import Broken
 from .short_jobs import KINDS, draw, judge
 
 pytestmark = pytest.mark.slow
 
-MISSED = pytest.mark.xfail(
-    raises=Broken, strict=True, reason="No proof sees state that has no effect on the work compared"
-)
+EXACT = "--recover", "origin"
 
 
-def plan(kind, workers, strike=None, turn=9):
+def plan(kind, workers, strike=None, turn=9, options=()):
     strikes = (
         [dict(zip(("point", "step", "victim", "rank"), strike, strict=True))] if strike else []
     )
@@ -23,7 +20,7 @@ def plan(kind, workers, strike=None, turn=9):
         "ballast": 8,
         "named": [0],
         "strikes": strikes,
-        "options": ["--workers", workers, "--keep-every", 7],
+        "options": ["--workers", workers, "--keep-every", 7, *options],
     }
 
 
@@ -32,39 +29,40 @@ def test_each_kind_under_random_strikes(tmp_path, seed):
     judge(tmp_path, draw(seed, KINDS))
 
 
-@pytest.mark.parametrize(
-    "latent",
-    [
-        pytest.param(plan("accumulation", 1), id="the self-test of a lone worker"),
-        pytest.param(plan("accumulation", 3), id="run again after exit 4"),
-        pytest.param(
-            plan("occasional generator", 2, turn=5), id="the self-test of two workers", marks=MISSED
-        ),
-        pytest.param(
-            plan("accumulation", 1, ("function", 11, "worker", 0)) | {"named": [8]},
-            id="a resume",
-            marks=MISSED,
-        ),
-        pytest.param(
-            plan("occasional generator", 2, ("function", 10, "worker", 0)),
-            id="a kill between two draws",
-            marks=MISSED,
-        ),
-        pytest.param(
-            plan("one slot's generator", 2, ("function", 9, "worker", 0)),
-            id="a kill of the only rank that draws",
-            marks=MISSED,
-        ),
-        pytest.param(
-            plan("late generator", 4, ("before the update", 9, "worker", 1), turn=10),
-            id="a proof that takes the first draw",
-        ),
-    ],
-)
+LATENT = {
+    "a lone worker": plan("accumulation", 1),
+    "run again after exit 4": plan("accumulation", 3, options=["--self-test"]),
+    "two workers and no fault": plan("occasional generator", 2, turn=5),
+    "a proof that takes the first draw": plan(
+        "late generator", 4, ("before the update", 9, "worker", 1), turn=10
+    ),
+}
+# No proof sees state that has no effect on the work compared. Only a replay from step 0 has it.
+LOST = {
+    "the self-test of two workers": plan(
+        "occasional generator", 2, turn=5, options=["--self-test", *EXACT]
+    ),
+    "a resume": plan("accumulation", 1, ("function", 11, "worker", 0), options=EXACT)
+    | {"named": [8]},
+    "a kill between two draws": plan(
+        "occasional generator", 2, ("function", 10, "worker", 0), options=EXACT
+    ),
+    "a kill of the only rank that draws": plan(
+        "one slot's generator", 2, ("function", 9, "worker", 0), options=EXACT
+    ),
+}
+
+
+@pytest.mark.parametrize("latent", LATENT)
 def test_latent_state_never_gives_another_model(tmp_path, latent):
-    judge(tmp_path, latent)
+    judge(tmp_path, LATENT[latent])
 
 
-@pytest.mark.xfail(raises=Broken, strict=True, reason="Nothing checks a lone survivor's last pass")
+@pytest.mark.parametrize("lost", LOST)
+def test_recover_origin_gives_the_twins_model_whatever_was_lost(tmp_path, lost):
+    assert judge(tmp_path, LOST[lost]) == 0
+
+
 def test_a_drift_in_the_pass_that_the_only_other_rank_dies_in_is_not_copied(tmp_path):
-    judge(tmp_path, plan("drift", 2, ("before the update", 9, "worker", 0)) | {"odd rank": 1})
+    drift = plan("drift", 2, ("before the update", 9, "worker", 0), options=EXACT)
+    assert judge(tmp_path, drift | {"odd rank": 1}) == 4

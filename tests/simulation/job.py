@@ -8,7 +8,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Policy
+from samestep.core.entries import Policy, Recover
 from samestep.core.errors import Exit
 from samestep.core.reduce import schedule
 from samestep.protocol import layout
@@ -257,7 +257,8 @@ def simulate(world):
         machine_timeout_s=1.0,
         checkpoint_every_s=random.choice([0.2, 300.0]),
         keep_every=random.choice([None, None, 3]),
-        self_test=random.random() < 0.6,
+        self_test_new_job=random.random() < 0.6,
+        recover=Recover.ORIGIN if random.random() < 0.1 else Recover.LATEST,
     )
     with shrunk(random):
         job = Job(

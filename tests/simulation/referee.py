@@ -15,7 +15,17 @@ skipped nor pruned, and the ledger's options hold.
 
 from itertools import accumulate
 
-from samestep.core.entries import Break, Checkpoint, Commit, Finish, Halt, StateSource, Trial, View
+from samestep.core.entries import (
+    Break,
+    Checkpoint,
+    Commit,
+    Finish,
+    Halt,
+    Recover,
+    StateSource,
+    Trial,
+    View,
+)
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 from samestep.core.reduce.arithmetic import checksum
@@ -54,12 +64,17 @@ class Referee:
     def reported(self, index, entry):
         history = self.history
         self._world.note(type(entry).__name__, entry)
+        exact = self._job.policy.recover is Recover.ORIGIN
+        require(not (exact and self.restored), "a worker began after step 0 under --recover origin")
         match entry:
             case Commit():
                 self._committed(entry)
             case View():
                 self._world.events[f"View from {entry.source.name}"] += 1
                 self._world.events["slow machine swapped"] += "stayed slow" in entry.reason
+                self._world.events["replay from the origin"] += (
+                    exact and entry.start < history.cursor
+                )
                 if entry.unproven:
                     self._world.events["unproven view"] += 1
                     self.excused.update([_OTHER_BITS] * bool(self._job.habits.forgets))

@@ -22,7 +22,7 @@ MUST_HAPPEN = {
         *("View from LIVE", "View from CHECKPOINT", "replayed by a worker", "extension"),
         *("Halt with FINISHED", "Halt with STOPPED", "packed keys", "keys taken out of packs"),
         *("uneven shares", "Break", "named checkpoint", "failure in a pass", "failed proof"),
-        *("trial of LAST_RANK", "trial of FROM_ORIGIN", "proof before a witness"),
+        *("trial of LAST_RANK", "replay from the origin", "proof before a witness"),
         *("packed keys of a group", "keys taken out of a group's packs", "a pack for an idle rank"),
         *("claim", "uneven counts", "slow machine swapped", "shared update"),
     },

@@ -8,6 +8,7 @@ from typing import Annotated, Any
 from typer import Argument, Option
 
 from samestep.cli.options import CheckpointDir, Verbose
+from samestep.core.entries import Recover
 from samestep.launcher.options import MAX_WORKERS, AgentOptions
 
 # How the command line shows each field of `AgentOptions`, which itself has the defaults.
@@ -40,8 +41,14 @@ _ANNOTATIONS: dict[str, object] = {
         int | None,
         Option(min=1, metavar="STEPS", help="Also keep a checkpoint of every so many steps."),
     ],
+    "recover": Annotated[
+        Recover, Option(help="With origin, a lost worker makes all replay from step 0.")
+    ],
+    "self_test": Annotated[
+        bool, Option("--self-test", help="Restart a worker in a new job's third step, as a test.")
+    ],
     "no_self_test": Annotated[
-        bool, Option("--no-self-test", help="Do not restore a worker in a new job's third step.")
+        bool, Option("--no-self-test", help="Do not restart a worker after a resume, as a test.")
     ],
     "checkpoint_dir": CheckpointDir,
     "until": Annotated[

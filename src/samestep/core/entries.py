@@ -4,7 +4,7 @@ A new field goes last and has a default, so that every older ledger still opens.
 """
 
 import struct
-from enum import IntEnum
+from enum import IntEnum, StrEnum
 
 import msgspec
 from xxhash import xxh3_64_intdigest
@@ -47,6 +47,15 @@ class Start(Record, frozen=True, tag=1):
     balance: bool = False  # Whether slots may move from slow ranks to faster ones.
 
 
+class Recover(StrEnum):
+    """Where the job goes on from when a worker is lost."""
+
+    LATEST = "latest"  # The state of a live worker, or else the newest checkpoint.
+    # The first step, which also rebuilds all that the program keeps outside `state`. It is not the
+    # default because a fault then costs the whole run so far. See journal/recover-origin.md.
+    ORIGIN = "origin"
+
+
 class Policy(Record, frozen=True):
     """The options of `samestep agent` that hold for the whole job."""
 
@@ -59,9 +68,11 @@ class Policy(Record, frozen=True):
     until: int | None = None  # Checkpoint and stop on entering this step.
     replay_from: int | None = None  # Start from no later state than this step's.
     keep_every: int | None = None  # Keep a checkpoint of each multiple of this step for good.
-    # Without the self-test a job starts one worker less, but hidden state shows only at the first
-    # real fault. Turn it off where a worker's start is very costly. See journal/proofs.md.
-    self_test: bool = True
+    self_test: bool = True  # After a resume. See `protocol.leader.proofs`.
+    # This shows hidden state in a job's first minute. It is off because the worker that it restarts
+    # loses whatever else it has collected. Use it to try a program. See journal/recover-origin.md.
+    self_test_new_job: bool = False
+    recover: Recover = Recover.LATEST
 
     @property
     def heartbeat_s(self) -> float:
@@ -107,6 +118,7 @@ class View(Record, frozen=True, tag=2):
     unproven: bool = False  # The only checkpoint left allowed no replay to test it.
     planned: bool = False  # The view before this one was not ended by a fault.
     cut_short: tuple[int, ...] = ()  # Ranks that may have lost the loop's pass before `start`.
+    restores: bool = False  # Some worker is new, and is given the state.
 
     @property
     def world_size(self) -> int:
@@ -130,7 +142,7 @@ class StateCheck(Record, frozen=True):
     digest: int
     part_digests: bytes  # Two bytes for each part of the state, laid out as `Commit.key_digests`.
     nans: tuple[str, ...]  # The state's keys that hold a NaN.
-    unsaved: tuple[str, ...] = ()  # Variables outside the state on which training may depend.
+    unsaved: tuple[str, ...] = ()  # Data that the program carries from pass to pass, outside it.
 
 
 class Commit(Record, frozen=True, tag=3):
@@ -215,7 +227,7 @@ class Restart(IntEnum):
 
     LAST_RANK = 0  # One worker, from the live ranks.
     ALL = 1  # Every worker, from the newest checkpoint.
-    FROM_ORIGIN = 2  # Every worker, from the job's first state, so that nothing is lost.
+    FROM_ORIGIN = 2  # Only 1f57569 wrote this, for a lone worker. It is taken for `ALL`.
 
 
 class Trial(Record, frozen=True, tag=11):

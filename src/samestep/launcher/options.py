@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass, fields
 from pathlib import Path
 
-from samestep.core.entries import Policy
+from samestep.core.entries import Policy, Recover
 from samestep.core.errors import UsageError
 
 MAX_MACHINES = 10_000
@@ -27,6 +27,8 @@ class AgentOptions:
     checkpoint_every: float = _DEFAULT.checkpoint_every_s
     keep_checkpoints: int = _DEFAULT.keep_checkpoints
     keep_every: int | None = None
+    recover: Recover = _DEFAULT.recover
+    self_test: bool = False
     no_self_test: bool = False
     checkpoint_dir: Path | None = None
     until: int | None = None
@@ -41,6 +43,8 @@ class AgentOptions:
                 raise UsageError(f"{_flag(name)} must be a positive number of seconds")
         if not 0 <= self.checkpoint_every < math.inf:
             raise UsageError("--checkpoint-every must be a number of seconds, 0 or more")
+        if self.self_test and self.no_self_test:
+            raise UsageError("give --self-test or --no-self-test, not both")
 
     def policy(self, machines: int) -> Policy:
         if self.min_machines is not None and self.min_machines > machines:
@@ -56,6 +60,8 @@ class AgentOptions:
             replay_from=self.replay_from,
             keep_every=self.keep_every,
             self_test=not self.no_self_test,
+            self_test_new_job=self.self_test,
+            recover=self.recover,
         )
 
     def flags(self, *names: str) -> list[str]:

@@ -32,8 +32,6 @@ from samestep.core.messages.agents import ExitOrder
 
 _LOOK_BACK = 1024  # Steps. No more commits than this are read to find one step's keys.
 
-SELF_TEST_AFTER = 2  # Steps. By then the program has made its first updates.
-
 
 def first_job_id(machines: tuple[Machine, ...], time: float) -> int:
     """The id of the job whose first view this is. Agents' ids are random, so it is too."""
@@ -73,7 +71,6 @@ class History:
         self.named: dict[str, int] = {}  # The step of each checkpoint that the program has named.
         # The ledger's index of each evaluation, by step and key.
         self.evaluations: dict[int, dict[int, int]] = {}
-        self.own_steps = 0  # How many steps were run, and not skipped, since the last fork.
         self.last_run = 0  # The last step that was committed and not skipped.
         self.checked = 0  # The last step on entering which the whole state was recorded.
         self.last_check: StateCheck | None = None  # What was recorded at step `checked`.
@@ -83,8 +80,7 @@ class History:
         self.trial: Trial | None = None  # It is set until its step is committed, or the job halts.
         self.trial_begun = False  # Whether a view has restarted workers for it.
         self.refuted = False  # The job halted as not reproducible, and has committed nothing since.
-        self.self_test: int | None = None  # The self-test's step, if it ran since the last halt.
-        self.unsaved: list[str] = []  # The program's variables that a restore would lose.
+        self.unsaved: list[str] = []  # The data that the program carries outside `state`, by name.
         self.run_s = 0.0  # About how long the steps since the last fork took.
         self.nans: list[TurnedNan] = []
         self.broke_at: int | None = None
@@ -166,11 +162,12 @@ class History:
                 self.slots, self.chain = entry.next_slots, entry.chain
                 self.recent_commits.append(entry)
                 timing = entry.timing
-                self.run_s += (timing.read_us + timing.compute_us + timing.reduce_us) / 1e6
+                busy_us = timing.read_us + timing.compute_us
+                self.run_s += (busy_us + timing.reduce_us + timing.commit_us) / 1e6
                 self._note_state(entry.step, entry.state)
                 self.trial, self.edited, self.refuted = None, False, False
                 if not self.skips(entry.step):
-                    self.own_steps, self.last_run = self.own_steps + 1, entry.step
+                    self.last_run = entry.step
                 # Only version 0.2 set this. It recorded no whole state, so a replay of its steps
                 # can compare only their results.
                 if entry.state_sample:
@@ -207,8 +204,6 @@ class History:
                 self._note_state(entry.step, entry.state)
             case Trial():
                 self.trial, self.trial_begun = entry, False
-                if self.own_steps == SELF_TEST_AFTER:
-                    self.self_test = entry.commit.step
                 self._note_state(entry.commit.step, entry.commit.state)
             case Break():
                 self.broke_at = entry.step
@@ -218,7 +213,7 @@ class History:
                 self.finished, self.edited, self.refuted = True, False, False
             case Halt():
                 self.halt, self.last_halt, self.resize = entry, entry, None
-                self.trial = self.self_test = None
+                self.trial = None
                 self.refuted |= entry.code is Exit.NOT_REPRODUCIBLE
                 exit_order = ExitOrder(entry.code, entry.reason)
                 # A machine that was replaced may wake later, and must not resume the job.
@@ -230,7 +225,7 @@ class History:
             case Fork():
                 self.forks.append(entry)
                 self.job = digest_of((self.job, entry.step, entry.time)) >> 1
-                self.finished, self.broke_at, self.trial, self.own_steps = False, None, None, 0
+                self.finished, self.broke_at, self.trial = False, None, None
                 self.nans, self.unsaved, self.run_s = [], [], 0.0
 
     def _note_state(self, step: int, state: StateCheck | None) -> None:

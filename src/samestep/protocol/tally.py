@@ -8,6 +8,8 @@ from samestep.core.messages.agents import Findings, ResultDigest, Vote
 from samestep.core.reduce.spec import Spec, label
 from samestep.protocol.halt import MustHalt
 
+_MOST_UNSAVED = 16  # Names, so that a commit stays small.
+
 
 class Tally:
     def __init__(self, view: int, step: int) -> None:
@@ -97,7 +99,7 @@ class Tally:
             theirs.names if ours.names is None else ours.names,
             ours.work | theirs.work,
             ours.modes or theirs.modes,
-            max(ours.unsaved, theirs.unsaved, key=len),
+            tuple(sorted({*ours.unsaved, *theirs.unsaved})[:_MOST_UNSAVED]),
         )
 
 

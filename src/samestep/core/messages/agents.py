@@ -27,6 +27,15 @@ class Action(IntEnum):
     FINISH = 4  # Leave the loop.
 
 
+class Trust(IntEnum):
+    """How far a worker is trusted. `protocol.leader.proofs` has the table that moves it on."""
+
+    NO_STATE = 0
+    COMPUTE_UNTESTED = 1
+    UPDATE_UNTESTED = 2
+    TRUSTED = 3
+
+
 class Directive(Record, frozen=True, tag=True):
     """What the leader tells all agents to do now. Each directive replaces the one before.
 
@@ -47,10 +56,9 @@ class Directive(Record, frozen=True, tag=True):
     check: bool = False  # Digest the whole state, even if it is not due.
     pass_done: bool = False  # The loop's pass after this step is known to have run to its end.
     last: bool = False  # The loop ends here.
-    # Restored workers need no witness at this step. See `protocol.leader.proofs`.
-    vouched: bool = False
-    # Unless `vouched`, restored workers and a witness hash this rank's contributions.
-    proof: int | None = None
+    # An untested worker may run this step only before a witness. See `protocol.leader.proofs`.
+    needs_witness: bool = False
+    witness: int | None = None  # The rank whose slots such workers compute too.
     restart: int | None = None  # Replace this rank's worker, for the self-test.
     counts: tuple[int, ...] | None = None  # With `balance`, each place's slots. Empty means even.
 
@@ -161,9 +169,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     # The agent has seen this job pass a step, so its `policy` is not a request for new options.
     enlisted: bool = False
     preparing: bool = False  # The ranks that are starting are the first that this agent has had.
-    holders: int = 0  # How many of its workers have a state that is proven.
-    witness: int = 0  # The local rank of the first of those.
-    unproven: bool = False  # A worker was restored or must be, and has yet to compute a step.
+    trust: tuple[Trust, ...] = ()  # Of each of its workers.
     cut_short: tuple[int, ...] = ()  # Ranks that were replaced during the loop's pass.
     rewind: bool = False  # The program failed in that pass, which must therefore run again.
     left: bool = False  # A rank has left the loop.

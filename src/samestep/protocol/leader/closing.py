@@ -29,7 +29,7 @@ REPLAYED: Final = Closed.REPLAYED
 
 
 def close_step(
-    term: Term, view: View, tally: Tally, *, resizing: bool
+    term: Term, view: View, tally: Tally, *, resizing: bool, self_test: bool
 ) -> Entry | EndOfView | Literal[Closed.REPLAYED] | None:
     """Returns None while the step must stay open. Raises `MustHalt`."""
     history, directive, policy = term.history, term.directive, term.roster.policy
@@ -38,7 +38,7 @@ def close_step(
         return None  # The tally still holds the votes that closed the job.
     if mismatch := state_mismatch(term.recorded_state(step), tally):
         raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
-    if _must_save_first(term, view, tally):
+    if _must_save_first(term, tally):
         return None
     if directive.action is Action.CLOSE:
         if step == history.limit != policy.until:
@@ -63,16 +63,17 @@ def close_step(
         return commit
     if not tally.dispute and not history.trial and (swap := _swap_slow_machines(term, view)):
         return swap
-    return proofs.trial_of(commit, tally.dispute, history, policy) or commit
+    disputed = bool(tally.dispute)
+    return proofs.trial_of(commit, history, disputed=disputed, self_test=self_test) or commit
 
 
-def _must_save_first(term: Term, view: View, tally: Tally) -> bool:
+def _must_save_first(term: Term, tally: Tally) -> bool:
     """Whether a checkpoint of this step has yet to be written, and no fault may skip it."""
     step, schedule = term.directive.step, term.checkpoint_schedule
     names, lasting = tally.findings.names or (), term.roster.policy.keeps(step)
     if step < term.history.cursor:
         names, lasting = (), False
-    elif names or lasting or _all_workers_end_next(term, view):
+    elif names or lasting or _stops_next(term):
         schedule.insist(step, term.roster.heartbeats, term.port.date(), names)
     if schedule.step != step:
         return False
@@ -82,10 +83,10 @@ def _must_save_first(term: Term, view: View, tally: Tally) -> bool:
     return schedule.essential
 
 
-def _all_workers_end_next(term: Term, view: View) -> bool:
-    """Whether every worker will be ended at the next step, by a stop or by the self-test.
+def _stops_next(term: Term) -> bool:
+    """Whether the job will stop on entering the next step.
 
-    The workers that follow them will prove themselves by a replay of this step, so it needs a
+    The workers that resume it will prove themselves by a replay of this step, so it needs a
     checkpoint.
     """
     history, policy, following = term.history, term.roster.policy, term.directive.step + 1
@@ -93,9 +94,7 @@ def _all_workers_end_next(term: Term, view: View) -> bool:
         history.start and history.start.settings.stateless
     ):
         return False
-    tests_next = view.world_size == 1 and proofs.steps_to_self_test(history, policy) == 1
-    stops_next = term.stop_requested or policy.until == following
-    return (tests_next or stops_next) and following != history.limit
+    return (term.stop_requested or policy.until == following) and following != history.limit
 
 
 def _next_slots(term: Term, view: View, *, resizing: bool) -> int:

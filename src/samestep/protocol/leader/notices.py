@@ -2,11 +2,11 @@
 
 from collections.abc import Iterator
 
-from samestep.core.entries import Entry, Start, StateSource, Trial, View
+from samestep.core.entries import Entry, Policy, Recover, Start, StateSource, Trial, View
 from samestep.core.reduce.spec import spell
 from samestep.protocol.agreement import changes
 from samestep.protocol.history import History, TurnedNan
-from samestep.protocol.leader.proofs import rank_to_restart
+from samestep.protocol.leader.proofs import listed, rank_to_restart
 
 
 class Notices:
@@ -23,8 +23,8 @@ class Notices:
         yield from map(_turned_nan, history.nans[self._nans :])
         if fresh := history.unsaved[self._unsaved :]:
             yield (
-                f"the loop seems to depend on {_listed(fresh)}, which a restarted worker would "
-                "begin afresh. Keep such a value in `state`, or work it out from `step.number`"
+                f"the program carries {listed(fresh)} from one pass to the next, outside `state`. "
+                "A worker that is restarted begins such data afresh"
             )
         self._nans, self._unsaved = len(history.nans), len(history.unsaved)
 
@@ -49,16 +49,27 @@ def _about_entry(history: History, entry: Entry) -> Iterator[str]:
                 f"{entry.start - 1}, and will not run it again ({entry.reason}). Whatever only "
                 "that rank does there, such as logging or exporting, may be missing"
             )
-        case View() if (
-            history.unsaved and entry.source is not StateSource.LIVE and not history.trial
-        ):
-            lost = f"step {entry.start}, without" if entry.start > history.origin else ""
-            where = lost or "its first step, to rebuild"
-            yield f"the job replays from {where} what `state` lacks: {_listed(history.unsaved)}"
+        case View() if entry.source is not StateSource.LIVE and history.cursor > history.origin:
+            yield from _about_replay(history, entry)
+        case View(number=1, world_size=1, policy=Policy(self_test_new_job=True)):
+            yield "--self-test does nothing here, since it compares two workers"
 
 
-def _listed(names: list[str]) -> str:
-    return ", ".join(f"`{name}`" if " " not in name else name for name in names)
+def _about_replay(history: History, view: View) -> Iterator[str]:
+    names = listed(history.unsaved)
+    if view.policy and view.policy.recover is Recover.ORIGIN:
+        if view.start == history.origin:
+            yield f"the job replays from its first step, as --recover origin asks ({view.reason})"
+    elif names and view.start == history.origin:
+        yield (
+            f"the job replays from its first step, to rebuild what `state` lacks: {names}. A job "
+            "that had run for over a minute would lose it"
+        )
+    elif names:
+        yield (
+            f"the job goes on from step {view.start}, without what `state` lacks: {names}. "
+            "--recover origin would rebuild it, by a replay from the first step"
+        )
 
 
 def closing_words(history: History) -> str:

@@ -1,73 +1,115 @@
-"""A restored worker must reproduce known work before anything that it computes is committed.
+"""When a restored worker is trusted. `TRUST` is the whole rule, and agents apply it.
 
-After a resume the ledger is the reference. The job starts from a checkpoint below its cursor, and
-replays at least one step and one update, which are compared with the recorded results and state.
+Nothing that a worker computes is committed until it has reproduced known work. There are two ways.
 
-After a worker is replaced in a running job, a surviving worker is the reference. The new workers
-repeat the work of one survivor, the witness, and all of them hash its contributions. The next step
-compares their whole states. Hashes that differ may only mean that the program's results depend on
-its rank. So if they differ, the step is put on trial: the ledger notes its results, and the whole
-job is restored from a checkpoint and must arrive at them.
+After a resume, every worker has the same checkpoint's state, and the ledger is the reference. The
+job starts below its cursor, and replays at least one step and one update, which must come out as
+recorded. So these workers need nothing of their own to be trusted.
 
-A new job puts one of its first steps on trial too. That is the self-test.
+A worker that joins a running job is given a copy of a live state. It computes the slots of a
+trusted worker, the *witness*, and their contributions must hash alike. The next step compares their
+whole states. Hashes that differ may only mean that the program's results depend on its rank. The
+step is then put on *trial*: the ledger notes its results, and the job must arrive at them from a
+checkpoint.
+
+Neither way sees a variable outside `state` that a resume resets on all ranks alike. The *self-test*
+looks for one: it puts the first new step on trial, and restarts one worker, whose variables then
+differ from the others'. It finds mistakes, and proves nothing.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Sequence
+from enum import Enum, auto
+from itertools import takewhile
 
 from samestep.core.entries import Commit, Policy, Restart, StateSource, Trial, View
 from samestep.core.errors import Exit, without_traceback
-from samestep.core.messages.agents import ExitOrder, Heartbeat
+from samestep.core.messages.agents import ExitOrder, Heartbeat, Trust
 from samestep.protocol.agreement import changes
 from samestep.protocol.halt import MustHalt
-from samestep.protocol.history import SELF_TEST_AFTER, History
+from samestep.protocol.history import History
 from samestep.protocol.layout import ranks_by_place
 
+_NEW_JOB_TESTED_AT = 2  # By this step the program has made its first updates.
 
-def vouched(history: History, step: int) -> bool:
-    """Whether restored workers may run this step without a witness.
 
-    They may if the ledger holds the step's results, which are then the reference, or if no step has
-    run yet, so that a restore can have lost nothing. They also may if the only checkpoint left
-    allowed no replay, since there is then nothing to compare with.
+class Evidence(Enum):
+    RESUMED = auto()  # It has the state from which all workers start: step 0's, or a checkpoint's.
+    COPIED = auto()  # It was given a live worker's state.
+    MATCHED = auto()  # A step passed in which it computed, and the ledger or a witness agreed.
+    IDLED = auto()  # A step passed in which it had nothing to compute.
+
+
+# Evidence that a row does not list changes nothing. Only a trusted worker may be a witness, or be
+# the one from whose state the job goes on.
+TRUST: dict[Trust, dict[Evidence, Trust]] = {
+    Trust.NO_STATE: {Evidence.RESUMED: Trust.TRUSTED, Evidence.COPIED: Trust.COMPUTE_UNTESTED},
+    Trust.COMPUTE_UNTESTED: {
+        Evidence.RESUMED: Trust.TRUSTED,
+        Evidence.MATCHED: Trust.UPDATE_UNTESTED,
+    },
+    Trust.UPDATE_UNTESTED: {  # The step that follows its first update compares all states.
+        Evidence.RESUMED: Trust.TRUSTED,
+        Evidence.MATCHED: Trust.TRUSTED,
+        Evidence.IDLED: Trust.TRUSTED,
+    },
+    Trust.TRUSTED: {},
+}
+
+
+def least_trust(heartbeats: Iterable[Heartbeat]) -> Trust:
+    """That of the least trusted worker on these machines. A spare has no workers, and no state."""
+    of_machines = (min(each.trust, default=Trust.NO_STATE) for each in heartbeats)
+    return min(of_machines, default=Trust.NO_STATE)
+
+
+# The witness.
+
+
+def needs_witness(history: History, view: View, step: int) -> bool:
+    """Whether a worker that is new at this step has nothing else to be compared with."""
+    recorded = step < history.cursor or history.trial is not None
+    return view.source is StateSource.LIVE and step > 0 and not recorded
+
+
+def witness(view: View, heartbeats: Sequence[Heartbeat]) -> int | None:
+    """The witness's rank, if the view has an untested worker. `heartbeats` are its members'.
+
+    New workers repeat the witness's own slots. A program may keep something for one rank's slots
+    alone, and only the worker that has been computing those slots would still have it.
     """
-    view = history.view
-    excused = view is not None and view.unproven and history.last_run < view.start
-    return step < history.cursor or history.trial is not None or not history.own_steps or excused
-
-
-def rank_to_prove(view: View, heartbeats: Mapping[int, Heartbeat]) -> int | None:
-    """The witness's rank, if this view has a restored worker.
-
-    The restored workers repeat the witness's own slots. A program may keep something for one rank's
-    slots alone, and only the worker that has been computing those slots would still have it.
-    """
-    answers = [heartbeats.get(machine.id) for machine in view.machines]
-    if not view.needy and not any(heartbeat is None or heartbeat.unproven for heartbeat in answers):
+    untested = bool(view.needy) or least_trust(heartbeats) <= Trust.COMPUTE_UNTESTED
+    if view.source is not StateSource.LIVE or not untested:
         return None
-    if view.source is not StateSource.LIVE or not (donor := heartbeats.get(view.donors[0].id)):
+    donor = next((each for each in heartbeats if each.machine == view.donors[0]), None)
+    if donor is None or Trust.TRUSTED not in donor.trust:
         return None
-    return ranks_by_place(view)[view.machines.index(donor.machine)][donor.witness]
+    ranks = ranks_by_place(view)[view.machines.index(donor.machine)]
+    return ranks[donor.trust.index(Trust.TRUSTED)]
 
 
-def steps_to_self_test(history: History, policy: Policy) -> int | None:
-    """How many steps are to be committed before the self-test. None if it is over, or is off."""
-    ahead = SELF_TEST_AFTER - history.own_steps
-    has_state = history.start is None or not history.start.settings.stateless
-    return ahead if policy.self_test and has_state and ahead >= 0 else None
+# Trials.
 
 
-def trial_of(commit: Commit, dispute: str, history: History, policy: Policy) -> Trial | None:
+def self_test_step(history: History, view: View, policy: Policy) -> int | None:
+    """The step at which a view that is just beginning runs the self-test, if it does."""
+    stateless = history.start is not None and history.start.settings.stateless
+    # A failure in the loop's pass leads to a resume, so a test could otherwise cause the next one.
+    tested = any(
+        _is_self_test(old) for old in history.recent_views if old.machines == view.machines
+    )
+    if view.world_size == 1 or stateless or tested or history.trial is not None:
+        return None
+    if policy.self_test_new_job and history.cursor <= history.origin + _NEW_JOB_TESTED_AT:
+        return history.origin + _NEW_JOB_TESTED_AT
+    resumed = view.source is StateSource.CHECKPOINT and history.origin < view.start < history.cursor
+    return history.cursor if resumed and policy.self_test else None
+
+
+def trial_of(commit: Commit, history: History, *, disputed: bool, self_test: bool) -> Trial | None:
     """The trial that must come before this commit, if any."""
-    assert history.view is not None
-    testing = steps_to_self_test(history, policy) == 0
-    if history.trial is not None:
-        # A lone worker has no survivor to be compared with later, so whatever its restart lost
-        # could go unnoticed. The job therefore starts once more from its first state.
-        again = testing and history.trial.restart is Restart.ALL
-        return Trial(commit, Restart.FROM_ORIGIN) if again else None
-    if dispute or (testing and history.view.world_size == 1):
-        return Trial(commit, Restart.ALL)
-    return Trial(commit, Restart.LAST_RANK) if testing else None
+    if history.trial is not None or not (disputed or self_test):
+        return None
+    return Trial(commit, Restart.ALL if disputed else Restart.LAST_RANK)
 
 
 def rank_to_restart(history: History) -> int | None:
@@ -82,21 +124,41 @@ def rank_to_restart(history: History) -> int | None:
     return 0 if start.balance and working < view.world_size else working - 1
 
 
+def _is_self_test(view: View) -> bool:
+    return view.planned and view.restores and view.source is StateSource.LIVE
+
+
+# What the user is told when a proof fails.
+
+
 def explained(exit_order: ExitOrder, history: History) -> str:
-    """A halt's reason, with a note on the self-test if that may have exposed the cause."""
-    if history.self_test is None or exit_order.code in (Exit.FINISHED, Exit.STOPPED):
+    """A halt's reason, with a note on the last restart if that may have exposed the cause."""
+    ranks_differ = exit_order.code in (Exit.MISMATCH, Exit.NOT_REPRODUCIBLE)
+    views = reversed(history.recent_views)
+    suspects = [
+        view
+        for view in takewhile(lambda each: each.source is StateSource.LIVE, views)
+        if view.restores and view.start > history.origin
+        if ranks_differ or (_is_self_test(view) and history.cursor <= view.start + 1)
+    ]
+    if not suspects or exit_order.code in (Exit.FINISHED, Exit.STOPPED):
         return exit_order.reason
-    lasting = exit_order.code in (Exit.MISMATCH, Exit.NOT_REPRODUCIBLE)
-    if not lasting and history.cursor > history.self_test + 1:
-        return exit_order.reason
-    words = without_traceback(exit_order.reason)
+    view, words = suspects[0], without_traceback(exit_order.reason)
     sentence = words if words.endswith((".", "?")) else f"{words}."
+    cause = (
+        f"The program keeps {listed(history.unsaved)} outside it."
+        if history.unsaved and ranks_differ
+        else "Is a counter, a best value or the index of `enumerate` kept outside it, does a "
+        "result hold a timing, or can the script not start twice?"
+    )
     return (
-        f"{sentence} The self-test restarted a worker at step {history.self_test}, "
-        "which then had only what is in `state`. Is a counter, a best value or the index of "
-        "`enumerate` kept outside it, does a result hold a timing, or can the script not start "
-        "twice?"
+        f"{sentence} A worker was started anew at step {view.start} ({view.reason}), and then had "
+        f"only what is in `state`. {cause}"
     ) + exit_order.reason.removeprefix(words)
+
+
+def listed(names: Sequence[str]) -> str:
+    return ", ".join(f"`{name}`" if " " not in name else name for name in names)
 
 
 def refuted(history: History, step: int, what: str, heartbeats: Sequence[Heartbeat]) -> MustHalt:

@@ -3,15 +3,18 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from samestep.core.entries import Checkpoint, Machine, Policy, Restart, StateSource, View
+from samestep.core.entries import Checkpoint, Machine, Policy, Recover, Restart, StateSource, View
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import Heartbeat
+from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
+from samestep.protocol.leader.proofs import least_trust
 
 _MAX_DONORS = 16
-# A job that has run for fewer steps, or for fewer seconds, is cheap to run again from its start.
-_YOUNG_STEPS, _YOUNG_S = 1000, 600.0
+# How much may be replayed to rebuild data that the program keeps outside `state`. That data may
+# well be harmless, so it is worth less than a halt for other bits, which shows that some is not.
+_REBUILD_S = 60.0
+_AFTER_HALT_STEPS, _AFTER_HALT_S = 1000, 600.0
 
 
 class Recovery(NamedTuple):
@@ -20,6 +23,7 @@ class Recovery(NamedTuple):
     state_digest: int | None
     donors: tuple[Machine, ...]
     needy: tuple[int, ...]
+    restores: bool
     unproven: bool = False
 
 
@@ -35,7 +39,8 @@ def latest_restore(history: History, policy: Policy, heartbeats: Sequence[Heartb
     """
     ended = history.cursor == history.limit and history.cursor in history.checkpoints
     ended &= not _must_break_again(history, heartbeats)
-    if _begins_again(history):
+    nothing_lost = history.finished and least_trust(heartbeats) is Trust.TRUSTED
+    if _begins_again(history, policy) and not nothing_lost:
         provable = history.origin
     elif ended and not history.edited:
         provable = history.cursor  # The last pass has ended, and nothing more will be computed.
@@ -54,12 +59,14 @@ def reason_to_go_back(
     Its members may have reported something since the view was made.
     """
     if view.source is StateSource.LIVE:
+        if policy.recover is Recover.ORIGIN and least_trust(heartbeats) < Trust.TRUSTED:
+            return "a worker was lost during the roll call"
         missed_break = view.start == history.broke_at and _must_break_again(history, heartbeats)
         lost_pass = missed_break or any(heartbeat.rewind for heartbeat in heartbeats)
         return "a worker ended during the roll call, and its pass must run again" * lost_pass
     excused = view.unproven and not history.edited
     is_late = view.start > latest_restore(history, policy, heartbeats) and not excused
-    return "the changed program must reproduce the last steps" * is_late
+    return "the workers must replay from an earlier step" * is_late
 
 
 def _must_break_again(history: History, heartbeats: Sequence[Heartbeat]) -> bool:
@@ -71,16 +78,14 @@ def _must_break_again(history: History, heartbeats: Sequence[Heartbeat]) -> bool
     return end is not None and not all(heartbeat.all_left_at == end for heartbeat in heartbeats)
 
 
-def _begins_again(history: History) -> bool:
-    """Whether the job should replay from its first step, and not from a checkpoint.
-
-    It should if a trial asks for that, or if a restore is suspected of losing something and the job
-    is still short.
-    """
-    if history.trial is not None:
-        return history.trial.restart is Restart.FROM_ORIGIN
-    young = history.cursor - history.origin <= _YOUNG_STEPS or history.run_s <= _YOUNG_S
-    return young and (history.refuted or bool(history.unsaved))
+def _begins_again(history: History, policy: Policy) -> bool:
+    """Whether a resume replays from the first step, which rebuilds what is outside `state`."""
+    young = history.cursor - history.origin <= _AFTER_HALT_STEPS or history.run_s <= _AFTER_HALT_S
+    return (
+        policy.recover is Recover.ORIGIN
+        or (bool(history.unsaved) and history.run_s < _REBUILD_S)
+        or (history.refuted and young)
+    )
 
 
 def newest_checkpoint(
@@ -123,9 +128,11 @@ def plan_recovery(
     def plan(start: int, source: StateSource, digest: int | None, have: list[Machine]) -> Recovery:
         ids = {machine.id for machine in have}
         needy = tuple(machine.id for machine in machines if machine.id not in ids)
-        return Recovery(start, source, digest, tuple(have[:_MAX_DONORS]), needy)
+        restores = bool(needy) or least_trust(answers) is Trust.NO_STATE
+        return Recovery(start, source, digest, tuple(have[:_MAX_DONORS]), needy, restores)
 
-    last = latest_restore(history, policy, [heartbeats[each.id] for each in machines])
+    answers = [heartbeats[each.id] for each in machines]
+    last = latest_restore(history, policy, answers)
     live, holders = _live_state(history, machines, heartbeats, policy)
     stateless = history.start is not None and history.start.settings.stateless
     if found := newest_checkpoint(
@@ -145,7 +152,7 @@ def plan_recovery(
         return plan(last, StateSource.FRESH, None, [machines[0]])
     if patient and history.cursor:
         return None
-    if not (history.edited or history.refuted or history.trial):
+    if not (history.edited or history.refuted or history.trial or policy.recover is Recover.ORIGIN):
         found = newest_checkpoint(history, heartbeats, last, latest_start(history, policy))
     if found:
         checkpoint, keepers = found
@@ -176,6 +183,9 @@ def _live_state(
         return -1, []
     old = {each.id for each in view.machines}
     answers = [heartbeats[each.id] for each in machines if each.id in old]
+    intact = tuple(machines) == view.machines and least_trust(answers) is Trust.TRUSTED
+    if any(each.rewind for each in answers) or (policy.recover is Recover.ORIGIN and not intact):
+        return -1, []
     last = latest_start(history, policy)
     if _must_break_again(history, [heartbeats[each.id] for each in machines]):
         last = min(last, history.cursor - 1)
@@ -185,9 +195,4 @@ def _live_state(
         if heartbeat.holds is not None and heartbeat.holds <= last
     ]
     live = max(steps, default=-1)
-    holding = [heartbeat for heartbeat in answers if heartbeat.holds == live]
-    # A lone survivor may have drifted since the last check, and no other rank could show it.
-    alone = view.world_size > 1 and sum(heartbeat.holders for heartbeat in holding) < 2
-    if any(heartbeat.rewind for heartbeat in answers) or (alone and live > history.checked + 1):
-        return -1, []
-    return live, [heartbeat.machine for heartbeat in holding]
+    return live, [heartbeat.machine for heartbeat in answers if heartbeat.holds == live]

@@ -21,8 +21,8 @@ class Running:
         self._agreement = Agreement(term.history, term.members)
         self._monitor = Monitor(term, view)
         self._admitting = self._stopping = self._resizing = False
-        # The witness's rank, if the view has restored workers. They must reproduce its work.
-        self._proof = proofs.rank_to_prove(view, term.roster.heartbeats)
+        self._witness = proofs.witness(view, term.member_heartbeats)
+        self._self_test_step = proofs.self_test_step(term.history, view, term.roster.policy)
         term.tell_all(self._open(view.start), view)
 
     @property
@@ -65,7 +65,10 @@ class Running:
             if entry := monitor.review(self._opened_serial, all_voted=self._all_voted):
                 return entry
         if self._all_voted:
-            closed = close_step(term, self._view, self._tally, resizing=self._resizing)
+            testing = term.directive.step == self._self_test_step
+            closed = close_step(
+                term, self._view, self._tally, resizing=self._resizing, self_test=testing
+            )
             if decision := self.pass_step() if closed is REPLAYED else closed:
                 return decision
         return EndOfView(monitor.fault) if monitor.fault else None
@@ -94,7 +97,7 @@ class Running:
 
     def reason_for_trial(self) -> EndOfView:
         if not self._tally.dispute:
-            return EndOfView("the self-test restores a worker", planned=True)
+            return EndOfView("for the self-test", planned=True)
         reason = f"a restored worker is in doubt, since {self._tally.dispute}"
         self._term.port.warn(f"{reason}. The job replays from a checkpoint to settle it")
         return EndOfView(reason)
@@ -141,11 +144,10 @@ class Running:
             action = Action.SKIP if history.skips(step) else Action.RUN
         if action in (Action.CLOSE, Action.FINISH) or not history.begun:
             term.checkpoint_schedule.insist(step, term.roster.heartbeats, term.port.date())
-        recorded, vouched = term.recorded(step), proofs.vouched(history, step)
+        recorded, witnessed = term.recorded(step), proofs.needs_witness(history, self._view, step)
         # A replay lets the program skip parts of a pass that has run before. It must not if that
         # pass evaluated or left the loop, since later steps may depend on what it decided.
         decisive = step + 1 in history.evaluations or step + 1 == history.broke_at
-        testing = proofs.steps_to_self_test(history, policy) is not None
         return Directive(
             term.directive.term,
             0,
@@ -157,11 +159,11 @@ class Running:
             admit=self._admitting,
             save=term.checkpoint_schedule.step == step,
             shares=term.slice_shares.shares,
-            check=testing or policy.keeps(step) or term.recorded_state(step) is not None,
+            check=policy.keeps(step) or term.recorded_state(step) is not None,
             pass_done=step < history.checked and not decisive,
             last=step == history.limit,
-            vouched=vouched,
-            proof=None if vouched else self._proof,
+            needs_witness=witnessed,
+            witness=self._witness if witnessed else None,
             counts=term.pace.counts if term.balances else None,
         )
 
@@ -170,7 +172,7 @@ class Running:
         term.deadlines.passed(now - self._opened_at, term.roster.policy)
         term.roster.forget_failures()
         if term.directive.action is Action.RUN:
-            self._proof = None
+            self._witness = None
             term.pace.learn(
                 tally.busy_s,
                 now - self._opened_at,

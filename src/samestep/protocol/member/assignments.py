@@ -23,13 +23,13 @@ class Assignments:
     def can_prove(self, directive: Directive, *, witness: bool) -> bool:
         """Whether the directive lets each restored worker prove itself. If not, none may run.
 
-        `witness` means that this machine must supply the proven worker to compare them with.
+        `witness` means that this machine must supply the trusted worker to compare them with.
         """
-        if directive.action is not Action.RUN or directive.vouched:
+        if directive.action is not Action.RUN or not directive.needs_witness:
             return True
-        if directive.proof is None:
-            return not any(worker.needs_witness for worker in self._local_workers.all)
-        return not witness or any(worker.proven for worker in self._local_workers.all)
+        if directive.witness is None:
+            return not any(worker.untested for worker in self._local_workers.all)
+        return not witness or any(worker.trusted for worker in self._local_workers.all)
 
     def assign(
         self,
@@ -44,12 +44,12 @@ class Assignments:
     ) -> list[Worker]:
         """Starts the body on each worker at this step that needs a new run, and returns those.
 
-        With `witness`, one proven worker of this machine takes part in the directive's proof.
+        With `witness`, one trusted worker of this machine takes part in the directive's proof.
         `fresh` means that the attempt is only now beginning.
         """
         workers, dealer, now = self._local_workers.all, self._local_workers.dealer, self._port.now()
-        chosen = next((worker for worker in workers if worker.proven), None) if witness else None
-        donors = [worker for worker in workers if worker.proven][-1:] if saves_soon else []
+        chosen = next((worker for worker in workers if worker.trusted), None) if witness else None
+        donors = [worker for worker in workers if worker.trusted][-1:] if saves_soon else []
         claims = layout.counts is not None and directive.action is Action.RUN
         world_size = layout.view.world_size
         due: list[tuple[Worker, Assignment]] = []
@@ -65,7 +65,7 @@ class Assignments:
                 directive.replayed,
                 directive.pass_done,
                 directive.last,
-                directive.proof if worker.needs_witness or worker is chosen else None,
+                directive.witness if worker.untested or worker is chosen else None,
                 layout.own_slots if claims else None,
                 claims and layout.all_work,
             )

@@ -12,6 +12,7 @@ from samestep.core.messages.workers import Crashing
 from samestep.core.reduce.tree import Spans, joined
 from samestep.protocol.agreement import require_same
 from samestep.protocol.halt import MustHalt
+from samestep.protocol.leader.proofs import Evidence
 from samestep.protocol.member.dealer import Dealer
 from samestep.protocol.member.worker import Worker
 from samestep.protocol.ports import Workers
@@ -38,8 +39,8 @@ class LocalWorkers:
 
     @property
     def holds(self) -> int | None:
-        """The step whose state a proven worker of this machine could donate."""
-        return next((each.step for each in self.all if each.can_donate and each.proven), None)
+        """The step whose state a trusted worker of this machine could donate."""
+        return next((each.step for each in self.all if each.can_donate and each.trusted), None)
 
     def slots_of(self, worker: Worker) -> Spans:
         """The worker's slots. With `balance`, this includes the unclaimed rest of its share."""
@@ -50,7 +51,7 @@ class LocalWorkers:
     def arrange(self, view: View, ranks: range, *, continuous: bool) -> None:
         """Gives each rank a process that has the view's first state, or can be admitted with it.
 
-        `continuous` means that this machine was in the view before, so its state can be trusted.
+        `continuous` means that this machine was in the view before, so its state is the job's.
         """
         self._world_size = view.world_size
         self.rewind &= view.source is StateSource.LIVE
@@ -59,7 +60,7 @@ class LocalWorkers:
             self.all = [self._spawn(local_rank, rank) for local_rank, rank in enumerate(ranks)]
             self._started, self.dealer = True, Dealer(len(ranks))
             return
-        trusted = continuous and view.source is not StateSource.FRESH
+        keeps = continuous and view.source is not StateSource.FRESH
         for local_rank, rank in enumerate(ranks):
             worker = self.all[local_rank]
             if worker.step is None:
@@ -68,10 +69,12 @@ class LocalWorkers:
             else:
                 # A worker that has finished runs the rest of the program under its old rank.
                 usable = worker.rank == rank if worker.finished else not worker.exited
-                fits = trusted and worker.step == view.start and usable
+                fits = keeps and worker.step == view.start and usable
             worker.take_rank(rank)
             if not fits:
                 self.replace(worker)
+            elif worker.step is not None and view.source is not StateSource.LIVE:
+                worker.weigh(Evidence.RESUMED)
         self.cut_short.clear()
 
     def dismiss(self) -> None:

@@ -15,6 +15,7 @@ from samestep.core.reduce.arithmetic import checksum
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.tree import cut
 from samestep.protocol.halt import MustHalt
+from samestep.protocol.leader.proofs import Evidence
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.worker import Worker
 from samestep.protocol.ports import MemberPort
@@ -178,7 +179,7 @@ class StateTransfer:
             self._admit(workers[0], None)
         holders = [worker for worker in workers if worker.can_donate and worker.step == self._step]
         if holders:
-            holders = [worker for worker in holders if worker.proven] or holders
+            holders = [worker for worker in holders if worker.trusted] or holders
             donor = next((worker for worker in holders if worker.blocked), holders[-1])
             donor.set_donating(True)
             self._port.workers.send(donor.local_rank, Donate(self._step))
@@ -212,6 +213,7 @@ class StateTransfer:
             )
 
     def _admit(self, worker: Worker, state: Bytes | None) -> None:
-        worker.admit(self._step)
+        copied = self._view.source is StateSource.LIVE and self._step > 0
+        worker.admit(self._step, Evidence.COPIED if copied else Evidence.RESUMED)
         order = Admit(self._step, worker.rank, self._view.world_size)
         self._port.workers.send(worker.local_rank, order, state)

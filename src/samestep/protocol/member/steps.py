@@ -40,10 +40,9 @@ class Steps:
         """Tells the workers that the current step is committed, and moves to the next one."""
         context, local_workers = self._context, self._context.local_workers
         done = [worker for worker in local_workers.all if worker.run and worker.run.done]
-        resumed = context.view is None or context.view.source is not StateSource.LIVE
         for worker in done:
             attempt.deliver(worker)
-            worker.commit(context.step, resumed=resumed)
+            worker.commit(context.step)
         self._earlier = {}
         # Ending the attempt first frees the workers' buffers, which the next message gives back.
         self._begin_step(context.step + 1)

@@ -11,13 +11,12 @@ can exit in any phase. It then keeps that phase, because the leader needs to kno
 from enum import Enum, auto
 
 from samestep.core.entries import Start
-from samestep.core.messages.agents import Action
+from samestep.core.messages.agents import Action, Trust
 from samestep.core.messages.evaluation import Ask
 from samestep.core.messages.meeting import Meet
 from samestep.core.messages.workers import Crashing
+from samestep.protocol.leader.proofs import TRUST, Evidence
 from samestep.protocol.member.worker_run import WorkerRun
-
-PROVING_STEPS = 2  # The first step proves a restored worker's compute, and the second its update.
 
 
 class Phase(Enum):
@@ -88,7 +87,7 @@ class Worker:
         self.donating = False  # Whether it has been asked for its state and has yet to send it.
         self.ask: Ask | None = None  # Set while it takes part in an evaluation.
         self.last_words: Crashing | None = None
-        self._proofs_due = PROVING_STEPS
+        self.trust = Trust.NO_STATE
         self._keeps_state = True
         self._unhurried = False
 
@@ -98,20 +97,18 @@ class Worker:
         self._move(Event.JOINED)
         self.start = start
 
-    def admit(self, step: int) -> None:
+    def admit(self, step: int, evidence: Evidence) -> None:
         self._move(Event.ADMITTED)
         self.step = step
-        if not step:  # It has missed no step, so it has nothing to prove.
-            self._proofs_due = 0
+        self.weigh(evidence)
 
-    def commit(self, step: int, *, resumed: bool) -> None:
-        """Moves on from `step`. `resumed` means that the view did not begin with a live state."""
+    def commit(self, step: int) -> None:
+        """Moves on from `step`."""
         assert self.run is not None
         ran = self.run.assignment.action is Action.RUN
         self._move(Event.STEP_COMMITTED if ran else Event.STEP_SKIPPED)
-        # After a resume, the ranks that had slots have shown for all that the restore is sound.
-        if ran and self._proofs_due and (resumed or not self.needs_witness or self.run.computes):
-            self._proofs_due -= 1
+        if ran:
+            self.weigh(Evidence.MATCHED if self.run.computes else Evidence.IDLED)
         self.step, self.run = step + 1, None
 
     def end_pass(self) -> None:
@@ -128,6 +125,12 @@ class Worker:
 
     def exit(self) -> None:
         self.exited = True
+        if not self.finished:
+            self.trust = Trust.NO_STATE
+
+    def weigh(self, evidence: Evidence) -> None:
+        if not self.exited:
+            self.trust = TRUST[self.trust].get(evidence, self.trust)
 
     def _move(self, event: Event) -> None:
         phase = TRANSITIONS[self.phase].get(event)
@@ -189,14 +192,14 @@ class Worker:
         return self.step is not None and self._keeps_state and not self.finished and not self.exited
 
     @property
-    def proven(self) -> bool:
+    def trusted(self) -> bool:
         """Whether its state is known to be the job's, so that others may be compared with it."""
-        return self.step is not None and not self._proofs_due and not self.exited
+        return self.trust is Trust.TRUSTED
 
     @property
-    def needs_witness(self) -> bool:
-        """Whether it has yet to show that it computes the same bits as a proven worker."""
-        return self._proofs_due == PROVING_STEPS
+    def untested(self) -> bool:
+        """Whether it has yet to show that it computes the same bits as a trusted worker."""
+        return self.trust <= Trust.COMPUTE_UNTESTED and not self.exited
 
     @property
     def unhurried(self) -> bool:
