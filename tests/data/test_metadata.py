@@ -3,6 +3,8 @@
 import json
 import random
 import shutil
+from datetime import UTC, date, datetime
+from decimal import Decimal
 from pathlib import Path
 
 import pyarrow as pa
@@ -93,6 +95,25 @@ configs:
     assert numbers(include=["few/*"]) == [3]
 
 
+@pytest.mark.parametrize("card", ["README.md", ".huggingface.yaml"])
+@pytest.mark.parametrize("option", ["sample_by: paragraph", "columns: [n]", "encoding: latin-1"])
+def test_a_card_with_an_option_for_the_reader_is_refused(put, corpus, numbers, card, option):
+    write_rows(corpus, {"plain/0.parquet": [1], "odd/0.parquet": [2]})
+    text = f"""configs:
+- config_name: 1.0
+  data_dir: plain
+  default: true
+- config_name: odd
+  data_files: odd/*
+  {option}
+"""
+    put({card: f"---\n{text}---\n" if card == "README.md" else text})
+    with pytest.raises(DataError, match=f"odd/0.parquet with the option `{option.split(':')[0]}`"):
+        numbers(include=["odd/*"])
+    assert numbers(include=["plain/*"]) == [1]
+    assert numbers(corpus / "odd/0.parquet") == [2]
+
+
 def test_the_hubs_cache_gives_one_revision(put, corpus, indexed, numbers):
     for number, revision in enumerate(("1a", "2b")):
         write_rows(corpus, {f"blobs/{number}": [number]})
@@ -109,6 +130,50 @@ def test_a_delta_table_is_the_files_that_its_log_keeps(corpus, delta, numbers, g
         path.unlink()
     assert numbers() == numbers(include=["*.parquet"]) == [0, 1, 2, 4, 5]
     assert numbers(corpus / "kind=a%20b") == [0, 1, 2, 4, 5]
+
+
+def partitioned_table(corpus, kind, text):
+    write_rows(corpus, {"t/key=7/a.parquet": [1]})
+    fields = [{"name": "n", "type": "long"}, {"name": "key", "type": kind}]
+    (log := corpus / "t/_delta_log").mkdir()
+    schema = {"metaData": {"schemaString": json.dumps({"fields": fields})}}
+    commit(log, 0, schema, {"add": {"path": "key=7/a.parquet", "partitionValues": {"key": text}}})
+
+
+@pytest.mark.parametrize(
+    ("kind", "text", "value"),
+    [
+        ("string", "007", "007"),
+        ("string", "", None),
+        ("integer", None, None),
+        ("long", "1099511627776", 2**40),
+        ("boolean", "false", False),
+        ("float", "0.1", 0.10000000149011612),
+        ("double", "Infinity", float("inf")),
+        ("decimal(5,2)", "1.50", Decimal("1.50")),
+        ("date", "2024-01-02", date(2024, 1, 2)),
+        ("timestamp", "2024-01-02T03:04:05.000006Z", datetime(2024, 1, 2, 3, 4, 5, 6, UTC)),
+        ("timestamp", "2024-01-02 03:04:05", datetime(2024, 1, 2, 3, 4, 5, 0, UTC)),
+        ("timestamp_ntz", "2024-01-02 03:04:05.000000", datetime(2024, 1, 2, 3, 4, 5)),
+    ],
+)
+def test_delta_partitions_are_as_the_log_says(corpus, indexed, everything, kind, text, value):
+    partitioned_table(corpus, kind, text)
+    assert repr(everything(indexed())[0]["key"]) == repr(value)
+
+
+@pytest.mark.parametrize(
+    ("kind", "text", "cause"),
+    [
+        ("binary", "a", "partitions of type binary"),
+        ("boolean", "no", "does not fit"),
+        ("decimal(5,2)", "x", "does not fit"),
+    ],
+)
+def test_delta_partitions_that_cannot_be_read_are_refused(corpus, indexed, kind, text, cause):
+    partitioned_table(corpus, kind, text)
+    with pytest.raises(DataError, match=cause):
+        indexed()
 
 
 @pytest.mark.parametrize(

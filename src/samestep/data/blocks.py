@@ -18,7 +18,7 @@ from samestep.data import formats, table
 from samestep.data.formats.base import Unsound
 from samestep.data.formats.columnar import Columnar, Columns, Row
 from samestep.data.manifest import Files, holding, starts
-from samestep.data.partitions import Values
+from samestep.data.partitions import parsed
 
 FOOTERS, BOUNDS = 16, 8192
 """How many files' parsed footers are cached, and how many files' far smaller lists of blocks."""
@@ -29,7 +29,7 @@ SPARE_BYTES = 32 << 20
 @dataclass(slots=True)
 class _Kept:
     columns: Columns
-    partitions: Values
+    partitions: dict[str, Any]
     size: int
     unread: int
 
@@ -87,7 +87,7 @@ class BlockStore:
         block = self._decode(file, number)
         columns, decoded = self._columnar.columns(block), block.get_total_buffer_size()
         given = self._files.partitions[file] if self._files.partitions else {}
-        partitions = {name: given[name] for name in given if name not in block.column_names}
+        partitions = {name: parsed(given[name]) for name in given if name not in block.column_names}
         size = decoded + 1024 * len(columns)  # This allows for the Python objects around the data.
         self._kept[number] = _Kept(columns, partitions, size, block.num_rows)
         self._kept_bytes += size

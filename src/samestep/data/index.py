@@ -23,7 +23,6 @@ from samestep.data.discovery.selection import INDEX_SUFFIX
 from samestep.data.draft import Draft
 from samestep.data.formats.base import Format, NeedsCopy, Scan, Unsound
 from samestep.data.manifest import Files, Layout, Manifest, Source, StrPath, check_replaceable
-from samestep.data.partitions import partitions_of
 from samestep.data.survey import Input, may_crash, naming, survey_all
 from samestep.data.table import read_entries
 from samestep.system.atomic import replacing
@@ -92,7 +91,7 @@ def build(
         columns=chosen,
     )
     surveyor = _checked(asked, lanes)
-    if found.format in formats.COLUMNAR and (keys := partitions_of(found.root, found.paths)[0]):
+    if found.format in formats.COLUMNAR and (keys := found.partitions[0]):
         surveyor = formats.load(msgspec.structs.replace(asked, partitions=tuple(keys)))
     inputs = survey_all(found.paths, surveyor, jobs)
     scanner = surveyor.for_corpus(inputs)
@@ -102,7 +101,7 @@ def build(
         with closing(Draft(folder)) as draft:
             _announce_copies(inputs, folder, watcher)
             _scan_all(inputs, scanner, folder, draft, jobs, watcher)
-            manifest = Manifest([_source(target.stem, found.root, inputs, draft, lanes)])
+            manifest = Manifest([_source(target.stem, found, inputs, draft, lanes)])
             manifest.save(target)
             _tidy(folder, manifest)
     except OSError as error:
@@ -205,11 +204,11 @@ def _copied(path: str, copy: Path, format: Format) -> str:
 
 
 def _source(
-    name: str, root: str, inputs: Sequence[Input], draft: Draft, lanes: int | None
+    name: str, found: Found, inputs: Sequence[Input], draft: Draft, lanes: int | None
 ) -> Source:
     pieces = iter(draft.pieces)
     entries = [sum(next(pieces).entries for _ in range(file.survey.pieces)) for file in inputs]
-    layout = inputs[0].survey.layout
+    root, layout = found.root, inputs[0].survey.layout
     if not any(entries):
         why = (
             f"it has fewer than {layout.window:,} tokens"
@@ -220,7 +219,7 @@ def _source(
     table, digest = draft.finish()
     folder = Path(table).parent
     copies = {n: Path(c) for n, f in enumerate(inputs) if os.path.exists(c := f.copy_in(folder))}
-    partitions = partitions_of(root, [file.path for file in inputs]) if layout.partitions else []
+    partitions = found.partitions if layout.partitions else []
     files = Files(
         root=root,
         table=table,

@@ -22,6 +22,7 @@ from numpy.typing import NDArray
 from samestep.core.errors import DataError, UsageError
 from samestep.core.order.shuffle import Blocks, Ids
 from samestep.core.order.steps import whole_number
+from samestep.data.partitions import Values
 from samestep.data.retry import ReadFailed, retrying
 from samestep.system.atomic import replacing
 
@@ -67,7 +68,7 @@ class Files(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     copies: dict[int, str] = {}
     headers: list[Count] = []
     """The bytes before each file's tokens. Empty unless records run on from file to file."""
-    partitions: list[dict[str, int | str | None]] = []
+    partitions: list[Values] = []
     """For each file, the values of the layout's partition columns. Empty if there are none."""
     record_bytes: Count | None = None
     """The size of all records together, as decoded. A manifest of version 1 does not say."""

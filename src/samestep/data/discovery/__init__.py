@@ -14,6 +14,7 @@ from samestep.core.errors import DataError, UsageError
 from samestep.data.discovery import endings, json_shapes, metadata, repeats, splits
 from samestep.data.discovery.selection import Selection, in_order
 from samestep.data.manifest import StrPath
+from samestep.data.partitions import Values, partitions_of
 
 
 @dataclass(frozen=True)
@@ -23,6 +24,8 @@ class Found:
     paths: list[str]
     left_out: dict[str, str]
     """Each file that is not data, with a reason that follows the words "left out"."""
+    partitions: list[Values]
+    """For each file, the columns that its folders add if it is a table."""
 
 
 def discover(
@@ -49,7 +52,9 @@ def discover(
     repeats.check(selection)
     if format == "jsonl":
         json_shapes.check(selection, jobs)
-    return Found(selection.root, format, files, left_out)
+    logged = {path: values for each, _ in described for path, values in each.partitions.items()}
+    partitions = partitions_of(selection.root, files, logged)
+    return Found(selection.root, format, files, left_out, partitions)
 
 
 def _no_data(selection: Selection, left_out: dict[str, str]) -> UsageError:

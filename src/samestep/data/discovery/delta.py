@@ -15,6 +15,7 @@ import msgspec
 from samestep.data import formats, pool
 from samestep.data.discovery.description import Description, damaged, unsupported
 from samestep.data.manifest import Layout
+from samestep.data.partitions import PARSERS, Typed, Values, parsed
 
 # Deletion vectors and column mapping may be switched on but unused, so their use is checked.
 KNOWN_FEATURES = {"deletionVectors", "columnMapping", "timestampNtz", "vacuumProtocolCheck"}
@@ -29,8 +30,18 @@ class _File(msgspec.Struct, rename="camel"):
     deletion_vector: dict[str, Any] | None = None
 
 
-class _Settings(msgspec.Struct):
+class _Settings(msgspec.Struct, rename="camel"):
     configuration: Map | None = None
+    schema_string: str = ""
+
+
+class _Field(msgspec.Struct):
+    name: str
+    type: str | dict[str, Any]
+
+
+class _Schema(msgspec.Struct):
+    fields: list[_Field]
 
 
 class _Protocol(msgspec.Struct, rename="camel"):
@@ -58,7 +69,26 @@ def table(log: Path) -> Description | None:
             settings, protocol = action.meta_data or settings, action.protocol or protocol
     if feature := next(_unread_features(live, settings, protocol), None):
         raise unsupported(folder, f"a Delta table with {feature}")
-    return Description(log, {"data": {str(folder / path) for path in live}})
+    try:
+        fields = msgspec.json.decode(settings.schema_string, type=_Schema).fields
+        types = {field.name: str(field.type).partition("(")[0] for field in fields}
+        files = {
+            str(folder / path): _partitions(file, types, folder) for path, file in live.items()
+        }
+    except (msgspec.DecodeError, ValueError, LookupError, ArithmeticError) as error:
+        raise damaged(log, f"its schema does not fit its partitions: {error}") from None
+    return Description(log, {"data": set(files)}, partitions=files)
+
+
+def _partitions(file: _File, types: dict[str, str], folder: Path) -> Values:
+    values: Values = {}
+    for name, text in dict(file.partition_values or {}).items():
+        if types[name] not in PARSERS:
+            raise unsupported(folder, f"a Delta table with partitions of type {types[name]}")
+        stored = Typed(types[name], text) if text else None  # An empty text is null, in any type.
+        value = parsed(stored)
+        values[name] = value if type(value) in (int, str) else stored
+    return values
 
 
 def _unread_features(

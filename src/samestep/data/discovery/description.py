@@ -1,12 +1,13 @@
 """What a reader of a folder's metadata returns, and what such readers share."""
 
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 from typing import Any
 
 from samestep.core.errors import DataError
+from samestep.data.partitions import Values
 
 MAX_METADATA_BYTES = 256 << 20
 
@@ -20,6 +21,10 @@ class Description:
     parts_are: str = "splits"
     binding: bool = True
     """Whether the library itself wrote the list, so that no other file there is data."""
+    partitions: dict[str, Values] = field(default_factory=dict)
+    """By file, the columns that the metadata adds to its rows."""
+    options: dict[str, str] = field(default_factory=dict)
+    """By file, an option with which the library reads it, and which samestep does not follow."""
 
     @cached_property
     def files(self) -> set[str]:

@@ -8,6 +8,7 @@ import glob
 import os
 import re
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -21,18 +22,22 @@ class _DataFile(msgspec.Struct):
 
 
 class _Split(msgspec.Struct):
-    split: str
+    split: str | int
     path: str | list[str]
 
 
 class _Config(msgspec.Struct):
-    config_name: str | int = "default"
+    config_name: Any = "default"
     data_dir: str | None = None
     data_files: str | list[str | _Split] | dict[str, str | list[str]] | None = None
 
 
+# Any other key of a configuration goes to the library's reader, and may change the records.
+_FOLLOWED = {*_Config.__struct_fields__, "default", "description", "version"}
+
+
 class _Card(msgspec.Struct):
-    configs: list[_Config | str] = []  # Old cards list only names.
+    configs: list[dict[str, Any] | str] = []  # Old cards list only names.
 
 
 def saved_dataset(source: Path) -> Description | None:
@@ -81,23 +86,31 @@ def snapshots(source: Path) -> Description | None:
 
 
 def card(source: Path) -> Description | None:
-    """A dataset's README may begin with the files of each configuration and split."""
-    front = FRONT_MATTER.match(source.read_bytes()) if source.is_file() else None
-    if not front or not re.search(rb"^configs:", front[1], re.MULTILINE):
+    """The files of each configuration and split, from a YAML file or the start of a README."""
+    text = source.read_bytes() if source.is_file() else b""
+    if source.suffix == ".md":
+        text = front[1] if (front := FRONT_MATTER.match(text)) else b""
+    if not re.search(rb"^[\"']?configs\b", text, re.MULTILINE):
         return None
     try:
-        configs = msgspec.yaml.decode(front[1], type=_Card).configs
+        configs = msgspec.yaml.decode(text, type=_Card).configs
     except msgspec.ValidationError:
         return None
     except msgspec.DecodeError as error:
         raise damaged(source, error) from None
     parts: dict[str, set[str]] = {}
-    for config in configs:
-        if isinstance(config, _Config):
-            for split, pattern in _patterns(config):
-                files = _matching(source.parent / (config.data_dir or ""), pattern)
-                parts.setdefault(f"{config.config_name}, {split}", set()).update(files)
-    return Description(source, parts, "configurations or splits", binding=False)
+    options: dict[str, str] = {}
+    for given in (each for each in configs if isinstance(each, dict)):
+        try:
+            config = msgspec.convert(given, _Config)
+        except msgspec.ValidationError as error:
+            raise damaged(source, error) from None
+        for split, pattern in _patterns(config):
+            files = _matching(source.parent / (config.data_dir or ""), pattern)
+            parts.setdefault(f"{config.config_name}, {split}", set()).update(files)
+            if option := min(given.keys() - _FOLLOWED, default=None):
+                options |= dict.fromkeys(files, option)
+    return Description(source, parts, "configurations or splits", binding=False, options=options)
 
 
 def _patterns(config: _Config) -> list[tuple[str, str]]:
@@ -109,7 +122,7 @@ def _patterns(config: _Config) -> list[tuple[str, str]]:
         items = [given] if isinstance(given, str) else given
         splits = [_Split("train", item) if isinstance(item, str) else item for item in items]
     return [
-        (split.split, path)
+        (str(split.split), path)
         for split in splits
         for path in ([split.path] if isinstance(split.path, str) else split.path)
     ]

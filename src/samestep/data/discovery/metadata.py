@@ -20,6 +20,7 @@ READERS = {
     "state.json": huggingface.saved_dataset,
     "dataset_info.json": huggingface.prepared_dataset,
     "snapshots": huggingface.snapshots,
+    ".huggingface.yaml": huggingface.card,
     "README.md": huggingface.card,
 }
 """The reader of each name of metadata. The first reader that recognises a folder decides."""
@@ -56,6 +57,7 @@ def follow(selection: Selection) -> Described:
 def choose_part(described: Described, selection: Selection) -> None:
     """Asks the user to choose if one choice of files spans several parts, such as two splits.
 
+    It also refuses a file that its library reads with an option of its own.
     Call this once only data files remain. `selection.py` says what a choice is.
     """
     for description, files in described:
@@ -66,6 +68,12 @@ def choose_part(described: Described, selection: Selection) -> None:
             if description.files & choice not in parts.values():
                 present = {name: part for name, part in parts.items() if part}
                 selection.ask_to_choose(f"several {description.parts_are}", present)
+        if path := min(description.options.keys() & selection.listed, default=None):
+            raise DataError(
+                f"{description.source} says to read {selection.relative(path)} with the option "
+                f"`{description.options[path]}`, which samestep does not follow. Export the "
+                "records with `datasets`, or name the files to read them as they are"
+            )
 
 
 def _leave_out_unlisted(description: Description, files: set[str], selection: Selection) -> None:

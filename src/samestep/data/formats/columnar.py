@@ -19,7 +19,6 @@ from samestep.data.formats import block_copy, values
 from samestep.data.formats.arrays import row_bytes
 from samestep.data.formats.base import Format, NeedsCopy, Scan, Survey, Unsound
 from samestep.data.formats.block_file import BlockFile
-from samestep.data.partitions import Values
 from samestep.data.table import ENTRY, MAX_RECORD_BYTES
 
 REVISION = 2
@@ -34,7 +33,7 @@ MEASURED_ROWS = 1 << 16
 """The most rows whose sizes are worked out at once."""
 
 Columns = Sequence[tuple[str, pa.ChunkedArray, values.Converter]]
-Row = tuple[Columns, Values, int]
+Row = tuple[Columns, dict[str, Any], int]
 """A block's columns, the values that its file's folders add, and an index into the columns."""
 
 
