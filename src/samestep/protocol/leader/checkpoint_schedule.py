@@ -5,6 +5,7 @@ that state. The state of step 0 is rank 0's by definition, so its checkpoint nee
 """
 
 from bisect import bisect_right
+from collections import Counter
 from collections.abc import Mapping
 
 from samestep.core.entries import Checkpoint, Commit, Entry, Policy, StateCheck, View
@@ -103,7 +104,7 @@ class CheckpointSchedule:
         writers = checkpoint_writers(view)
         reports = [heartbeats[each.id].saved for each in writers if each.id in heartbeats]
         answers = [r for r in reports if r and (r.view, r.step) == (view.number, self.step)]
-        digests = {answer.digest for answer in answers if not answer.error}
+        digests = Counter(answer.digest for answer in answers if not answer.error)
         if len(answers) < len(writers):
             if not digests:
                 return None
@@ -113,12 +114,6 @@ class CheckpointSchedule:
                 # the job.
                 return None
         step, self.step = self.step, None
-        if len(digests) > 1:
-            raise MustHalt(
-                Exit.NOT_REPRODUCIBLE,
-                f"step {step}: the ranks that saved a checkpoint had different states. If only "
-                "some ranks call eval(), call train() in the same pass of the loop",
-            )
         if not digests and self.essential:
             raise MustHalt(
                 Exit.FAILED,
@@ -129,7 +124,10 @@ class CheckpointSchedule:
             return None
         old = self._history.checkpoints.get(step) or Checkpoint(step, 0, date)
         names, lasting = self._names or old.names, self._lasting or old.lasting
-        return Checkpoint(step, digests.pop(), date, self._state or old.state, names, lasting)
+        # The votes have shown that the states are equal. Their files can still differ in what only
+        # some ranks do without effect, such as keeping a reference to an array. Any of them serves.
+        digest = digests.most_common(1)[0][0]
+        return Checkpoint(step, digest, date, self._state or old.state, names, lasting)
 
 
 def kept_steps(history: History, policy: Policy) -> set[int]:
