@@ -1,5 +1,7 @@
 """Where the elements of arrays lie in memory."""
 
+from bisect import bisect_right
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -34,6 +36,15 @@ def overlapping(arrays: dict[Any, NDArray[Any]]) -> list[list[Any]]:
         groups[-1].append(index)
         end = max(end, high)
     return [[keys[index] for index in sorted(group)] for group in groups]
+
+
+def in_read_only_memory(arrays: dict[str, NDArray[Any]]) -> list[str]:
+    """The arrays that the kernel would not let us write to. A tensor has no flag that says so."""
+    maps = Path("/proc/self/maps").read_bytes().splitlines() if arrays else []
+    spans = [line.split()[0].split(b"-") for line in maps if line.split()[1].startswith(b"r-")]
+    starts = {name: array.ctypes.data for name, array in arrays.items() if array.size}
+    ends = [int(end, 16) for span in spans for end in span]  # In rising order.
+    return [name for name, start in starts.items() if bisect_right(ends, start) % 2]
 
 
 def is_dense(array: NDArray[Any]) -> bool:

@@ -22,8 +22,15 @@ from numpy.lib.array_utils import byte_bounds
 from numpy.typing import NDArray
 
 from samestep.core.errors import UsageError
-from samestep.state.addresses import MemoryPlace, is_dense, order_of, overlapping, place_of
-from samestep.state.bulk import copy_all
+from samestep.state.addresses import (
+    MemoryPlace,
+    in_read_only_memory,
+    is_dense,
+    order_of,
+    overlapping,
+    place_of,
+)
+from samestep.state.bulk import copy_changed
 from samestep.state.digest import array_digest
 from samestep.state.tensors import as_array, empty_tensor, imported_torch, is_tensor, memory_at
 from samestep.state.tree import array_of
@@ -166,8 +173,14 @@ class Aliasing:
             for name, old in current.items()
             if name in saved and not left.get(name) and _alike(old, saved[name])
         }
+        for name in in_read_only_memory({name: free[name] for name in free if name in tensors}):
+            if not same_bits(free[name], saved[name]):
+                raise UsageError(
+                    f"state {name!r} lies in read-only memory, and differs from the saved one; "
+                    "give every machine and every restart the same file"
+                )
         for name in views.keys() & free.keys():
-            _copy(free[name], saved[name])
+            copy_changed([(free[name], saved[name])])
         bases = {base for kind, base, *_ in views.values() if kind == "array"}
         groups = {name: group[0] for group in overlapping(current) for name in group}
         orders = self._orders | record.get("orders", {})
@@ -197,10 +210,10 @@ class Aliasing:
             else:
                 targets[name] = _empty(saved[name], orders.get(name), name in tensors)
             if name in shared:
-                _copy(targets[name], saved[name])
-            elif targets[name].flags.writeable:
+                copy_changed([(targets[name], saved[name])])
+            else:
                 later.append((targets[name], saved[name]))
-        copy_all(later)
+        copy_changed(later)
         blocks = {base: _flat(targets[base]) for base in bases}
         for name, (kind, base, offset, strides) in views.items():
             like = MemoryPlace(0, saved[name].shape, tuple(strides), saved[name].dtype)
@@ -209,7 +222,7 @@ class Aliasing:
             view = self._homes[base].view(offset, like) if kind == "home" else None
             if view is None:
                 view = np.ndarray(like.shape, like.dtype, blocks[base], offset, like.strides)
-            _copy(view, saved[name])
+            copy_changed([(view, saved[name])])
             targets[name] = view
         return targets
 
@@ -267,12 +280,6 @@ def _alike(left: NDArray[Any], right: NDArray[Any]) -> bool:
 
 def same_bits(left: NDArray[Any], right: NDArray[Any]) -> bool:
     return array_digest(left) == array_digest(right)
-
-
-def _copy(target: NDArray[Any], source: NDArray[Any]) -> None:
-    # A read-only target is constant, or a view of an array that gets filled.
-    if target.flags.writeable:
-        np.copyto(target, source)
 
 
 def _flat(dense: NDArray[Any]) -> NDArray[np.uint8]:

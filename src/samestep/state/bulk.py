@@ -20,6 +20,7 @@ Piece = TypeVar("Piece")
 
 _PIECE_BYTES = 8 << 20  # A smaller piece would not repay the start of a thread.
 _MAX_THREADS = 4
+_PROBE = 64  # Elements. Most arrays that differ at all differ in their first few.
 
 
 def copy_all(pairs: Sequence[tuple[Array, Array]]) -> None:
@@ -31,6 +32,22 @@ def copy_all(pairs: Sequence[tuple[Array, Array]]) -> None:
         else:
             pieces.append((target, source))
     _share(lambda pair: _copy(*pair), pieces, sum(target.nbytes for target, _ in pairs))
+
+
+def copy_changed(pairs: Sequence[tuple[Array, Array]]) -> None:
+    """Like `copy_all`, but never writes to a target that is read-only or already has those bits.
+
+    A frozen weight may lie in a mapped file. Writing to it would crash the worker, change the file,
+    or give each worker a copy of its own.
+    """
+    changed: list[tuple[Array, Array]] = []
+    alike: list[tuple[Array, Array]] = []
+    for target, source in pairs:
+        if target.flags.writeable:
+            begins_alike = target.flat[:_PROBE].tobytes() == source.flat[:_PROBE].tobytes()
+            (alike if begins_alike else changed).append((target, source))
+    scans = (scan_all([pair[side] for pair in alike]) for side in (0, 1))
+    copy_all(changed + [pair for pair, a, b in zip(alike, *scans, strict=True) if a != b])
 
 
 def scan_all(arrays: Sequence[Array]) -> list[tuple[int, bool]]:

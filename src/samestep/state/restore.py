@@ -3,12 +3,12 @@
 from contextlib import suppress
 from typing import Any
 
-import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.errors import UsageError
 from samestep.state.addresses import MemoryPlace, place_of
 from samestep.state.aliasing import Arrays
+from samestep.state.bulk import copy_changed
 from samestep.state.contents import array_holders
 from samestep.state.tensors import (
     imported_torch,
@@ -112,11 +112,10 @@ class Restorer(Builder):
                     if names:
                         name = next((x for x in names if x.endswith(f".{key}")), names[0])
                         self._rebind(holder, key, name)
-        for name, target in self._targets.items() if wrong else ():
+        if wrong:
             # Copy the values again. A `load_state_dict` may have written through two arrays that
             # shared memory then, but should not.
-            if target.flags.writeable:
-                np.copyto(target, saved[name])
+            copy_changed([(target, saved[name]) for name, target in self._targets.items()])
 
     def _rebind(self, holder: Any, key: Any, name: str) -> None:
         old = holder[key]

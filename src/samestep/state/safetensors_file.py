@@ -17,6 +17,11 @@ from samestep.core.errors import DataError, UsageError
 DTYPE_NAMES: dict[np.dtype[Any], str] = {
     np.dtype(np.bool_): "BOOL",
     np.dtype(ml_dtypes.bfloat16): "BF16",
+    np.dtype(ml_dtypes.float8_e4m3fn): "F8_E4M3",
+    np.dtype(ml_dtypes.float8_e4m3fnuz): "F8_E4M3FNUZ",
+    np.dtype(ml_dtypes.float8_e5m2): "F8_E5M2",
+    np.dtype(ml_dtypes.float8_e5m2fnuz): "F8_E5M2FNUZ",
+    np.dtype(ml_dtypes.float8_e8m0fnu): "F8_E8M0",
     np.dtype(np.complex64): "C64",
     **{np.dtype(f"u{size}"): f"U{8 * size}" for size in (1, 2, 4, 8)},
     **{np.dtype(f"i{size}"): f"I{8 * size}" for size in (1, 2, 4, 8)},

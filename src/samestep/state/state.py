@@ -26,7 +26,7 @@ from samestep.state.restore import Restorer
 from samestep.state.tensors import is_module, is_optimizer
 from samestep.state.torch import modules
 from samestep.state.torch.modes import Modes
-from samestep.state.torch.optimizers import lay_out_like_parameters, optimizer_kept
+from samestep.state.torch.optimizers import Lookups, lay_out_like_parameters, optimizer_kept
 from samestep.state.torch.structure import Structure
 from samestep.state.tree import Builder, Flattener, Node, array_of, child_name, is_array, items_of
 
@@ -44,13 +44,14 @@ class State:
                 'write state={"model": model, "optimizer": optimizer}, for example'
             )
         self.values = {} if user_state is None else user_state
+        found = list(parts(self.values))
+        self._lookups = Lookups(found)
         flat = self._flatten()[1]  # Refuses at once what could not be saved later.
         # Training may add keys and grow arrays, so a snapshot's contents cannot show whether it
         # came from another program. How the state began can, so every snapshot carries that.
         self._declared = _outline(self.values, "")
         flat.arrays.clear()  # `Aliasing` counts the references to each array.
         self._memory = Aliasing(flat.sources)
-        found = list(parts(self.values))
         self._layout, self._modes = Structure(found, flat.code), Modes(found)
         self._guard: Guard | None = None
         self._check_at = 0.0
@@ -69,6 +70,7 @@ class State:
         """Call after each pass of the loop, before any snapshot of the step that follows."""
         self._memory.end_pass()
         self._modes.note()
+        self._lookups.settle()
         self._is_checked = False
         if time.monotonic() >= self._check_at:
             self.check()
@@ -125,7 +127,9 @@ class State:
         homes = self._memory.live_homes()  # This keeps them from being freed meanwhile.
         self._load(tree, arrays, record)
         del homes
-        self._modes.follow(list(parts(self.values)))
+        found = list(parts(self.values))
+        self._modes.follow(found)
+        self._lookups.restored(found)
         self._modes.restore(record.get("modes", {}), rebuilt="layout" in record)
         our_tree, flat = self._flatten()
         keys = zip(self.values, our_tree[1], tree[1], strict=True)

@@ -8,13 +8,14 @@ from functools import cache
 from types import SimpleNamespace
 from typing import Any
 
-import ml_dtypes
 import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.errors import UsageError
+from samestep.state.safetensors_file import DTYPE_NAMES
 
-_BFLOAT16 = np.dtype(ml_dtypes.bfloat16)
+# bfloat16 and the 8-bit floats. NumPy has them from ml_dtypes, and torch does not convert them.
+_ADDED_DTYPES = {x.name: x for x in DTYPE_NAMES if x.type.__module__ == "ml_dtypes"}
 ALIGNMENT = 64  # As in torch's own tensors. Alignment can change a BLAS kernel's bits.
 _MIN_POOLED_BYTES = 1 << 20
 
@@ -81,7 +82,7 @@ def as_array(value: Any) -> NDArray[Any]:
             array = np.asarray(value)
         except (ValueError, TypeError, RuntimeError) as error:
             raise UsageError(f"this {type(value).__name__} is not one array: {error}") from error
-    if array.dtype.kind not in "biufc" and array.dtype != _BFLOAT16:
+    if array.dtype.kind not in "biufc" and array.dtype not in DTYPE_NAMES:
         raise UsageError(
             "expected an array, a tensor or a number of at most 64 bits, "
             f"but got a {type(value).__name__} whose dtype is {array.dtype}"
@@ -110,8 +111,9 @@ def memory_at(address: int, nbytes: int, owner: object) -> NDArray[np.uint8]:
 def tensor_view(array: NDArray[Any]) -> Any:
     """A tensor on the memory of a writable array, which it keeps alive."""
     torch = imported_torch()
-    if array.dtype == _BFLOAT16:
-        return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
+    if array.dtype.isbuiltin == 2:  # One of the added dtypes.
+        bits = torch.from_numpy(array.view(f"i{array.itemsize}"))
+        return bits.view(getattr(torch, array.dtype.name))
     return torch.from_numpy(array)
 
 
@@ -136,12 +138,11 @@ def empty_tensor(shape: tuple[int, ...], dtype: np.dtype[Any]) -> Any:
         return torch.empty(shape, dtype=getattr(torch, dtype.name), device="cpu")
     block = _take_block(nbytes + ALIGNMENT)
     # The tensor's storage is the only holder of this array, and outlives every view of it.
-    array = np.ndarray(
-        shape, np.int16 if dtype == _BFLOAT16 else dtype, block, -block.ctypes.data % ALIGNMENT
-    )
+    bits = f"i{dtype.itemsize}" if dtype.isbuiltin == 2 else dtype
+    array = np.ndarray(shape, bits, block, -block.ctypes.data % ALIGNMENT)
     weakref.finalize(array, _idle_blocks.append, block)
     tensor = tensor_view(array)
-    return tensor.view(imported_torch().bfloat16) if dtype == _BFLOAT16 else tensor
+    return tensor if bits is dtype else tensor.view(getattr(imported_torch(), dtype.name))
 
 
 def forget_idle_blocks() -> None:
@@ -160,6 +161,11 @@ def _take_block(nbytes: int) -> NDArray[np.uint8]:
 
 def _tensor_as_array(tensor: Any) -> NDArray[Any]:
     torch = imported_torch()
+    if isinstance(tensor, torch.nn.parameter.UninitializedTensorMixin):
+        raise UsageError(
+            "this tensor belongs to a lazy layer, and is still uninitialized; "
+            "run the model once on a sample batch before join"
+        )
     if not tensor.is_cpu:
         raise UsageError(f"this tensor is on {tensor.device}, and samestep works in CPU memory")
     if tensor.layout is not torch.strided:
@@ -184,6 +190,6 @@ def _tensor_as_array(tensor: Any) -> NDArray[Any]:
 @cache
 def _numpy_dtype(dtype: Any) -> Any:
     torch = imported_torch()
-    if dtype is torch.bfloat16:
-        return _BFLOAT16
+    if (name := str(dtype).removeprefix("torch.")) in _ADDED_DTYPES:
+        return _ADDED_DTYPES[name]
     return torch.empty(0, dtype=dtype, device="cpu").numpy().dtype

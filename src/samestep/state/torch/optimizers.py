@@ -1,10 +1,63 @@
-"""Loads a torch optimizer so that whatever refers to its groups and its state stays valid."""
+"""Saves and loads a torch optimizer so that neither reading it nor referring to it does harm."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
+from weakref import WeakKeyDictionary
 
-from samestep.state.tensors import imported_torch, is_sparse, is_tensor
+from samestep.state.contents import Content
+from samestep.state.tensors import imported_torch, is_optimizer, is_sparse, is_tensor, parameters_of
+
+
+class Lookups:
+    """Keeps look-ups in `optimizer.state` out of what is saved and compared.
+
+    That is a `defaultdict`. A rank that only reads the entry of a parameter that has had no
+    gradient yet leaves an empty entry, and later has its entries in another order than the others.
+    """
+
+    def __init__(self, parts: list[Content]) -> None:
+        self._parts = [part for part in parts if is_optimizer(part.get())]
+        self._keeps_empty = False
+        # By optimizer, the ids of the keys whose entries have their final place.
+        self._placed: WeakKeyDictionary[Any, set[int]] = WeakKeyDictionary()
+        self._hooks: list[Any] = []
+        self.settle()
+
+    def restored(self, parts: list[Content]) -> None:
+        self._parts = [part for part in parts if is_optimizer(part.get())]
+        for optimizer in (part.get() for part in self._parts):
+            self._placed_in(optimizer).update(map(id, optimizer.state))
+            # Only earlier releases saved empty entries, and their ledgers' digests include them.
+            self._keeps_empty |= len(_filled(optimizer.state)) < len(optimizer.state)
+        for hook in self._hooks if self._keeps_empty else ():
+            hook.remove()
+
+    def settle(self) -> None:
+        """Puts the entries that were filled since the last call in the order of the parameters."""
+        for optimizer in filter(is_optimizer, (part.get() for part in self._parts)):
+            state, placed = optimizer.state, self._placed_in(optimizer)
+            if len(placed) != len(state):
+                order = [id(key) for key in _filled(state) if is_tensor(key)]
+                fresh = set(order) - placed
+                new = [each for each in parameters_of(optimizer) if id(each) in fresh]
+                placed |= fresh
+                if order[len(order) - len(new) :] != list(map(id, new)):
+                    for parameter in new:
+                        state[parameter] = state.pop(parameter)
+
+    def _placed_in(self, optimizer: Any) -> set[int]:
+        if optimizer not in self._placed and not self._keeps_empty:
+            self._hooks.append(optimizer.register_state_dict_post_hook(_leave_out_empty_entries))
+        return self._placed.setdefault(optimizer, set())
+
+
+def _leave_out_empty_entries(_optimizer: Any, saved: dict[str, Any]) -> None:
+    saved["state"] = _filled(saved["state"])
+
+
+def _filled(state: dict[Any, Any]) -> dict[Any, Any]:
+    return {key: entry for key, entry in state.items() if not isinstance(entry, dict) or entry}
 
 
 @contextmanager
