@@ -12,6 +12,7 @@ LAYERS = {
     "core": 0,
     "protocol": 1,
     "system": 2,
+    "device": 2,
     "data": 3,
     "state": 3,
     "transport": 3,

@@ -47,6 +47,11 @@ class Channel:
             self._inbox += self._parser.feed(data)
         return self._inbox.popleft()[0]
 
+    @property
+    def has_message(self) -> bool:
+        """Whether a message has begun to arrive."""
+        return bool(self._inbox or self._poll.poll(0))
+
     def _read(self) -> bytes:
         give_up = time.monotonic() + self.spin_s
         while self.spin_s and not self._poll.poll(0) and self._courtesy.may_poll(give_up):

@@ -7,6 +7,7 @@ from contextlib import ExitStack, contextmanager
 import numpy as np
 import xxhash
 
+from samestep.device import cuda
 from samestep.state.tensors import imported_torch
 
 
@@ -20,7 +21,7 @@ def loop_seed(seed: int, step: int) -> int:
 
 
 def seed_generators(value: int) -> None:
-    """Seed Python's, NumPy's and, if the program has imported it, torch's global generator."""
+    """Seed Python's, NumPy's and, if the program has imported it, torch's global generators."""
     # All three are Mersenne Twisters. Each is seeded from different bits of the value, or they
     # would draw the same numbers.
     random.seed(value)
@@ -28,6 +29,7 @@ def seed_generators(value: int) -> None:
     if (torch := imported_torch()) is not None:
         # torch.manual_seed also visits every kind of accelerator, at 100 times the cost.
         torch.default_generator.manual_seed(value)
+        cuda.seed(value)
 
 
 @contextmanager
@@ -38,6 +40,8 @@ def generators_kept() -> Iterator[None]:
         stack.callback(np.random.set_state, np.random.get_state())
         if (torch := imported_torch()) is not None:
             stack.callback(torch.set_rng_state, torch.get_rng_state())
+        for generator in cuda.generators():
+            stack.callback(generator.set_state, generator.get_state())
         yield
 
 

@@ -112,6 +112,10 @@ class Session:
             raise Abandoned
         return message, data
 
+    @property
+    def has_message(self) -> bool:
+        return self._channel.has_message
+
     def receive_reply(self, key: int) -> Grant | Answer:
         """The next task or the answer of an evaluation.
 

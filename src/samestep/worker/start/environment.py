@@ -1,4 +1,4 @@
-"""The code, libraries and CPU that a program runs with. The ledger keeps them to explain drift."""
+"""The code, libraries and hardware of a program. The ledger keeps them to explain drift."""
 
 import os
 import platform
@@ -6,6 +6,7 @@ import sys
 
 import numpy as np
 
+from samestep.device import cuda
 from samestep.state.tensors import imported_torch
 from samestep.worker.start.program import Program
 
@@ -37,4 +38,4 @@ def describe() -> dict[str, str]:
         facts["torch"] = str(torch.__version__)
         facts["torch threads"] = str(torch.get_num_threads())
         facts["torch cpu"] = torch.backends.cpu.get_cpu_capability()
-    return facts
+    return facts | cuda.describe()
