@@ -2,23 +2,28 @@
 
 import asyncio
 import random
+import socket
+from contextlib import suppress
 from itertools import count
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from samestep.agent import compressor, data_path
-from samestep.core.entries import Machine, StateSource, View
+from samestep.agent import _data_path, compressor, data_path
+from samestep.core.entries import Machine, StateSource, View, digest_of
 from samestep.core.messages.peers import Greeting
 from samestep.core.reduce import arithmetic, schedule
 from samestep.core.reduce.spec import Spec
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.plans import Plans
+from samestep.transport import frames
 from samestep.transport.memory import region_of
 from samestep.transport.tcp import Endpoint
 
 SECRET = b"secret"
 MACHINES = 6
+EARLY_BYTES = 2 << 20
 
 
 class Agent:
@@ -92,6 +97,7 @@ class Job:
 def shared_job():
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(data_path, "_ADDERS", 2)
+        patch.setattr(data_path, "_EARLY_BYTES", EARLY_BYTES)
         loop = asyncio.new_event_loop()
         job = Job(loop)
         yield job
@@ -212,7 +218,7 @@ def through_relay(job, limit, meddle):
     return relay
 
 
-def test_memory_that_a_cancelled_chunk_is_still_filling_goes_to_nobody_else(job):
+def test_a_peer_that_pauses_in_mid_chunk_neither_pins_nor_spoils_the_ended_attempts_memory(job):
     resume = asyncio.Event()
 
     async def hold(data):
@@ -225,13 +231,21 @@ def test_memory_that_a_cancelled_chunk_is_still_filling_goes_to_nobody_else(job)
     region, size, path = region_of(job.running[1].result), 512 << 10, job.agents[1].path
     job.cancel()
     path.move_to(job.view.number, 1)
-    others = [path.allocate(size) for _ in range(8)]
-    assert region not in map(region_of, others)
+    taken = []
+
+    def takes_it_back():
+        while path._pool.has(size):
+            taken.append(path.allocate(size))
+        return region in map(region_of, taken)
+
+    job.until(takes_it_back)
+    for memory in taken:
+        memory[:] = 7
     resume.set()
-    job.until(lambda: path._pool.has(size))
-    assert region_of(path.allocate(size)) is region
-    assert 1 not in job.results
     relay.end(job)
+    job.loop.run_until_complete(asyncio.sleep(0.2))  # The thread reads the second half.
+    assert all((memory == 7).all() for memory in taken)
+    assert 1 not in job.results
 
 
 @pytest.mark.parametrize("limit", [100 << 10, 400 << 10])
@@ -258,6 +272,94 @@ def test_no_chunk_goes_to_a_peer_with_another_secret(job):
         job.until(lambda: job.agents[0].troubles)
         job.loop.remove_reader(server.fileno())
     assert not heard
+
+
+class RawPeer:
+    """Writes chunks by hand, on a connection that has passed the handshake."""
+
+    def __init__(self, job, agent):
+        self._job, (self.socket, theirs) = job, socket.socketpair()
+        thread = agent.path.stripes._deal(0, 1, incoming=True)
+        _data_path.add_receiver(agent.path._engine, thread, theirs.detach())
+        self.socket.setblocking(False)
+
+    def frame(self, spec, payload, *, index=0, sender=0, is_result=False, size=None):
+        size = len(payload) if size is None else size
+        names = self._job.view.number, 0, digest_of(spec), index, sender, is_result
+        header = np.array([*names, 0, size, size, arithmetic.checksum(payload)], np.uint64)
+        return header.tobytes() + np.uint64(arithmetic.checksum(header)).tobytes() + payload
+
+    def is_dropped(self):
+        try:
+            return not self.socket.recv(1)
+        except OSError as error:
+            return isinstance(error, ConnectionResetError)
+
+
+@pytest.mark.parametrize("early", [False, True])
+@pytest.mark.parametrize(
+    "wrong",
+    [{"is_result": True}, {"is_result": False}, {"index": 10**9}, {"sender": 2**63}],
+    ids=str,
+)
+def test_a_chunk_that_fits_no_route_is_reported_and_harms_nobody(job, wrong, early):
+    """The last machine contributes nothing and owns no slice, so it has no connection out."""
+    leaves, agent = [np.ones(16 << 10, np.float32)], job.agents[MACHINES - 1]
+    job.enter(MACHINES, MACHINES)
+    specs = (replace(spec_of("broadcast", leaves), key=str(key)) for key in count())
+    plans = Plans(MachineLayout(job.view, MACHINES - 1, MACHINES))
+    spec = next(each for each in specs if not any(r.children for r in plans.plan(each).routes))
+    peer = RawPeer(job, agent)
+    with peer.socket:
+        if not early:
+            running = job.start(MACHINES - 1, spec, leaves)
+            job.until(lambda: running.result is not None)
+        peer.socket.sendall(peer.frame(spec, bytes(64), **wrong))
+        if early:
+            job.until(agent.path.has_moved)
+            job.start(MACHINES - 1, spec, leaves)
+        job.until(lambda: agent.troubles and (early or peer.is_dropped()))
+    assert agent.troubles == ["damaged"]
+
+
+def test_a_header_that_asks_for_more_than_a_chunk_can_be_costs_the_connection(job):
+    job.enter(2, 2)
+    peer, spec = RawPeer(job, job.agents[0]), spec_of("sum", [np.ones(1, np.float32)])
+    with peer.socket:
+        peer.socket.sendall(peer.frame(spec, b"", size=frames.MAX_BYTES + 1))
+        job.until(lambda: peer.is_dropped() and job.agents[0].troubles == ["damaged"])
+
+
+def test_early_chunks_beyond_the_room_stay_in_their_socket_until_their_attempt_ends(job):
+    job.enter(2, 2)
+    peer, spec = RawPeer(job, job.agents[0]), spec_of("sum", [np.ones(1, np.float32)])
+    rest = memoryview(peer.frame(spec, bytes(1 << 18)) * (3 * EARLY_BYTES >> 18))
+    whole = len(rest)
+
+    def sent():
+        nonlocal rest
+        with suppress(BlockingIOError):
+            rest = rest[peer.socket.send(rest) :]
+        return whole - len(rest)
+
+    with peer.socket:
+        job.until(lambda: sent() > EARLY_BYTES - (1 << 18))
+        for _ in range(100):
+            job.loop.run_until_complete(asyncio.sleep(0.001))
+            assert sent() < EARLY_BYTES + (1 << 20)
+        job.enter(2, 2)
+        job.until(lambda: sent() == whole)
+
+
+def test_a_machine_that_lags_by_more_than_its_room_still_gets_the_sum(job):
+    leaves = [np.full(2 * EARLY_BYTES, leaf + 1, np.float32) for leaf in range(2)]
+    job.enter(2, 2)
+    job.agents[1].path.has_moved()
+    job.start(0, spec_of("sum", leaves), leaves)
+    job.until(job.agents[1].path.has_moved)
+    job.loop.run_until_complete(asyncio.sleep(0.2))  # The room fills up.
+    job.start(1, spec_of("sum", leaves), leaves)
+    check(job, 2, expected("sum", leaves))
 
 
 def gradient(*, autocast=False):

@@ -1,8 +1,8 @@
 /* The life of a chunk: it is computed once its inputs are there, and then sent on.
  *
- * This only follows a plan's tables. protocol/reduction.py follows the same plan in Python, for
- * small reductions. A parcel, a queued chunk and a thread at work each count as one of the task's
- * users, so a cancelled task's memory is given back only when nothing can touch it any more.
+ * This only follows a plan's tables. protocol/member/reduction.py follows the same plan in Python,
+ * for small reductions. A parcel, a queued chunk and a thread at work each count as one of the
+ * task's users, so a cancelled task's memory is given back only when nothing can touch it any more.
  */
 
 static const char *payload_from(const struct buffer *received, int64_t place) {
@@ -110,13 +110,12 @@ static bool fits(const struct task *task, const struct header *header) {
     return false;
 }
 
-/* Takes a payload that has been checked. Returns its chunk, if `complete` should be called. */
-static struct chunk *take(struct engine *engine, struct task *task, struct buffer *buffer) {
-    if (!fits(task, &buffer->header)) {
-        tell(engine, (struct news){.kind = DAMAGED, .first = task->view, .second = task->step});
-        free(buffer);
-        return NULL;
-    }
+static void report_damage(struct engine *engine, const struct header *header) {
+    tell(engine, (struct news){.kind = DAMAGED, .first = header->view, .second = header->step});
+}
+
+/* Takes a sound payload that fits. Returns its chunk, if `complete` should be called. */
+static struct chunk *take(struct task *task, struct buffer *buffer) {
     struct chunk *chunk = &task->chunks[buffer->header.index];
     buffer->next = chunk->received;
     chunk->received = buffer;
@@ -135,6 +134,11 @@ static struct task *task_for(const struct engine *engine, const struct header *h
 
 static bool is_old(const struct engine *engine, const struct header *header) {
     return header->view < engine->view || (header->view == engine->view && header->step < engine->step);
+}
+
+/* The bytes that an early chunk takes. */
+static size_t room_for(const struct header *header) {
+    return sizeof(struct buffer) + header->size;
 }
 
 /* ---- The caller is one of the task's users, and does not hold the lock. ---- */

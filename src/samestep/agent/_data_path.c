@@ -33,14 +33,17 @@ static int as_address(PyObject *array, void *address) {
 
 static PyObject *py_new_engine(PyObject *module, PyObject *args) {
     int bell, threads;
+    Py_ssize_t room;
     PyObject *compressor;
-    if (!PyArg_ParseTuple(args, "iiO", &bell, &threads, &compressor)) return NULL;
+    if (!PyArg_ParseTuple(args, "iinO", &bell, &threads, &room, &compressor)) return NULL;
     struct engine *engine = must(calloc(1, sizeof *engine));
     pthread_mutex_init(&engine->lock, NULL);
     pthread_cond_init(&engine->queued, NULL);
     engine->bell = bell;
     engine->compressor = Py_NewRef(compressor);
-    for (int i = 0; i < threads && i < MAX_THREADS; i++) {
+    engine->room = room;
+    engine->thread_count = threads < MAX_THREADS ? threads : MAX_THREADS;
+    for (int i = 0; i < engine->thread_count; i++) {
         struct thread *thread = &engine->threads[i];
         struct epoll_event alarm = {EPOLLIN | EPOLLET};
         thread->engine = engine;
@@ -112,11 +115,13 @@ static PyObject *py_add_receiver(PyObject *module, PyObject *args) {
     int index, socket;
     if (!PyArg_ParseTuple(args, "O&ii", as_engine, &engine, &index, &socket)) return NULL;
     struct receiver *receiver = must(calloc(1, sizeof *receiver));
-    *receiver = (struct receiver){.incoming = true, .socket = socket};
-    struct epoll_event event = {EPOLLIN, {.ptr = receiver}};
-    if (!epoll_ctl(engine->threads[index].poll, EPOLL_CTL_ADD, socket, &event)) Py_RETURN_NONE;
-    free(receiver);
-    return PyErr_SetFromErrno(PyExc_OSError);
+    struct thread *thread = &engine->threads[index];
+    LOCK(engine);
+    *receiver = (struct receiver){true, thread->receivers, socket, .reading = UNWATCHED};
+    thread->receivers = receiver;
+    UNLOCK(engine);
+    alert(thread);
+    Py_RETURN_NONE;
 }
 
 /* ---- Reductions ---- */
@@ -157,9 +162,16 @@ static size_t begin_task(struct engine *engine, struct task *task) {
             continue;
         }
         *at = buffer->next;
-        struct chunk *chunk = take(engine, task, buffer);
-        if (chunk) queue(engine, chunk), queued++;
+        engine->room += room_for(&buffer->header);
+        if (fits(task, &buffer->header)) {
+            struct chunk *chunk = take(task, buffer);
+            if (chunk) queue(engine, chunk), queued++;
+        } else {
+            report_damage(engine, &buffer->header);
+            free(buffer);
+        }
     }
+    give_room(engine, 0); /* A chunk of this task needs none. */
     return queued;
 }
 
@@ -205,6 +217,7 @@ static PyObject *py_cancel(PyObject *module, PyObject *args) {
     if (task) {
         *at = task->next;
         task->cancelled = true;
+        if (task->users > 1) alert_receivers(engine); /* Its peer may have paused in mid-chunk. */
         release(engine, task);
     }
     UNLOCK(engine);
@@ -219,9 +232,15 @@ static PyObject *py_move_to(PyObject *module, PyObject *args) {
     engine->view = view;
     engine->step = step;
     for (struct buffer **at = &engine->early, *buffer; (buffer = *at);) {
-        if (is_old(engine, &buffer->header)) *at = buffer->next, free(buffer);
-        else at = &buffer->next;
+        if (!is_old(engine, &buffer->header)) {
+            at = &buffer->next;
+            continue;
+        }
+        *at = buffer->next;
+        engine->room += room_for(&buffer->header);
+        free(buffer);
     }
+    give_room(engine, 0); /* A chunk that has become old needs none. */
     UNLOCK(engine);
     Py_RETURN_NONE;
 }

@@ -7,8 +7,11 @@ from samestep.agent.compressor import ChunkCompressor
 Engine = NewType("Engine", object)
 Sender = NewType("Sender", object)
 
-def new_engine(bell: int, threads: int, compressor: ChunkCompressor, /) -> Engine:
-    """`bell` is an eventfd, which is readable while there is `news`. No thread is started."""
+def new_engine(bell: int, threads: int, room: int, compressor: ChunkCompressor, /) -> Engine:
+    """`bell` is an eventfd, which is readable while there is `news`. No thread is started.
+
+    Chunks that come before their reduction may take `room` bytes. The rest wait in their sockets.
+    """
 
 def serve(engine: Engine, thread: int = ..., /) -> NoReturn:
     """Gives the calling thread for good: to that thread's sockets, or else to sums alone."""
@@ -54,4 +57,4 @@ def news(engine: Engine, /) -> list[tuple[int, Any, int, int]]:
     """What has happened: its kind, a reduction's owner or None, and two numbers."""
 
 def counters(engine: Engine, /) -> tuple[int, int, float]:
-    """Chunks computed or received, bytes sent, and the seconds during which a socket was full."""
+    """Sums and reads done, bytes sent, and the seconds during which a socket was full."""

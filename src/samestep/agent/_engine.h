@@ -64,7 +64,8 @@ struct task {
     uint64_t view, step, key, me, checksum;
     int64_t op, partial, result_type, divisor, stripes;
     size_t unfinished, users, chunk_count;
-    bool cancelled, compresses;
+    atomic_bool cancelled;
+    bool compresses;
     const struct fold_row *folds;
     const struct input_row *inputs;
     const int64_t *children;
@@ -87,6 +88,7 @@ struct thread {
     int poll, alarm;
     atomic_bool alerted;
     struct sender *_Atomic senders;
+    struct receiver *_Atomic receivers;
 };
 
 /* The sending end of a connection. It takes parcels before it has a socket. */
@@ -122,6 +124,8 @@ struct engine {
     uint64_t view, step; /* Chunks of older attempts are dropped. */
     struct task *tasks;
     struct buffer *early; /* Chunks of reductions that have not been started here. */
+    size_t room;          /* The bytes that those may yet take. */
+    bool crowded;         /* Whether a receiver waits for room. */
     struct chunk *ready, *last_ready;
     struct news *news, *last_news;
     int bell;
@@ -129,12 +133,20 @@ struct engine {
     atomic_ulong moves, sent_bytes;
     int blocked_senders;
     double blocked_since, blocked_s;
+    int thread_count;
     struct thread threads[MAX_THREADS];
 };
 
 #define LOCK(engine) pthread_mutex_lock(&(engine)->lock)
 #define UNLOCK(engine) pthread_mutex_unlock(&(engine)->lock)
 #define APPEND(first, last, item) ((first) ? ((last)->next = (item)) : ((first) = (item)), (last) = (item))
+#define UNLINK(first, item)                                               \
+    do {                                                                          \
+        __typeof__(item) before = (first);                                        \
+        while (before != (item) && before->next != (item)) before = before->next; \
+        if (before == (item)) (first) = (item)->next;                             \
+        else before->next = (item)->next;                                         \
+    } while (0)
 
 /* A thread has nobody to report to, and an agent that ends is replaced like any other. */
 static void *must(void *memory) {
@@ -169,7 +181,12 @@ static void alert(struct thread *thread) {
     if (!atomic_exchange(&thread->alerted, true)) eventfd_write(thread->alarm, 1);
 }
 
-/* The caller of these two holds the lock. */
+static void alert_receivers(struct engine *engine) {
+    for (int i = 0; i < engine->thread_count; i++)
+        if (engine->threads[i].receivers) alert(&engine->threads[i]);
+}
+
+/* The caller of these three holds the lock. */
 static void tell(struct engine *engine, struct news news) {
     struct news *copy = must(malloc(sizeof news));
     *copy = news;
@@ -179,6 +196,12 @@ static void tell(struct engine *engine, struct news news) {
 
 static void release(struct engine *engine, struct task *task) {
     if (!--task->users) tell(engine, (struct news){.kind = RELEASED, .task = task});
+}
+
+static void give_room(struct engine *engine, size_t bytes) {
+    engine->room += bytes;
+    if (engine->crowded) alert_receivers(engine);
+    engine->crowded = false;
 }
 
 /* ---- Compression is done in Python, since it is used only where the link is far slower. ---- */

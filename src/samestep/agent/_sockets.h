@@ -4,17 +4,30 @@
  * A socket gets one chunk's work at a turn, so that none of a thread's sockets holds up the others.
  */
 
-enum { MAX_PAYLOAD = 1 << 30 };
+/* A payload's size is checked against its route. One that comes before its reduction has no route
+ * yet, and may be as large as any frame. */
+enum { MAX_EARLY_PAYLOAD = 64 << 20 };
+
+/* What a receiver does with the next bytes. */
+enum reading {
+    UNWATCHED, /* Its thread has yet to see it. */
+    HEADER,
+    NOTHING, /* It has an early chunk's header, and waits for room or for the reduction. */
+    PAYLOAD,
+    SKIPPED, /* A payload of an attempt that has ended. */
+};
 
 struct receiver {
     bool incoming; /* True. */
+    struct receiver *next;
     int socket;
+    enum reading reading;
     struct header header, next_header;
     size_t header_bytes, payload_bytes; /* How much has come of `next_header`, and of the payload. */
-    bool in_payload;
-    struct chunk *chunk;   /* Set if the payload goes straight into this chunk's result. */
-    struct buffer *buffer; /* Otherwise it goes here. */
+    struct chunk *chunk;       /* Set if the payload goes straight into this chunk's result. */
+    struct buffer *buffer;     /* Otherwise it goes here. */
     struct buffer *compressed; /* A compressed payload goes here first. */
+    size_t room;               /* What it has taken of the room for early chunks. */
 };
 
 static uint64_t guard_of(const struct header *header) {
@@ -161,123 +174,183 @@ static char *destination(const struct receiver *receiver) {
     return chunk ? chunk->task->result + chunk->route->offset : receiver->buffer->data;
 }
 
+/* Decides where the payload of `header` goes. Returns false if it cannot be a chunk. */
 static bool begin_payload(struct engine *engine, struct receiver *receiver) {
-    struct header *header = &receiver->header;
-    *header = receiver->next_header;
-    if (header->guard != guard_of(header) || header->size > MAX_PAYLOAD ||
-        header->wire_size > header->size)
-        return false;
+    const struct header *header = &receiver->header;
+    if (header->guard != guard_of(header) || header->wire_size > header->size) return false;
     LOCK(engine);
-    struct task *task = header->is_result ? task_for(engine, header) : NULL;
-    if (task && fits(task, header)) {
+    struct task *task = task_for(engine, header);
+    bool old = !task && is_old(engine, header);
+    bool possible = task ? fits(task, header) : old || header->size <= MAX_EARLY_PAYLOAD;
+    receiver->reading = PAYLOAD;
+    if (old) {
+        receiver->reading = SKIPPED;
+    } else if (!possible) {
+        report_damage(engine, header);
+    } else if (task && header->is_result) {
         receiver->chunk = &task->chunks[header->index];
         receiver->chunk->placed = true;
         task->users++;
+    } else if (!task && room_for(header) <= engine->room) {
+        engine->room -= receiver->room = room_for(header);
+    } else if (!task) {
+        receiver->reading = NOTHING;
+        engine->crowded = true;
     }
     UNLOCK(engine);
-    if (!receiver->chunk) receiver->buffer = new_buffer(header->size);
-    if (header->wire_size < header->size) receiver->compressed = new_buffer(header->wire_size);
-    receiver->in_payload = true;
-    receiver->header_bytes = receiver->payload_bytes = 0;
-    return true;
+    if (possible && receiver->reading == PAYLOAD) {
+        if (!receiver->chunk) receiver->buffer = new_buffer(header->size);
+        if (header->wire_size < header->size) receiver->compressed = new_buffer(header->wire_size);
+    }
+    return possible;
 }
 
 static void drop_payload(struct engine *engine, struct receiver *receiver) {
-    if (receiver->chunk) {
+    if (receiver->chunk || receiver->room) {
         LOCK(engine);
-        release(engine, receiver->chunk->task);
+        if (receiver->chunk) release(engine, receiver->chunk->task);
+        give_room(engine, receiver->room);
         UNLOCK(engine);
     }
     free(receiver->buffer);
     free(receiver->compressed);
     receiver->chunk = NULL;
     receiver->buffer = receiver->compressed = NULL;
-    receiver->in_payload = false;
+    receiver->room = 0;
 }
 
-/* Hands a payload to its reduction, or keeps it until that begins. */
-static void deliver(struct engine *engine, struct buffer *buffer) {
+/* Hands a payload to its reduction, or keeps it until that begins. Returns false for a misfit. */
+static bool deliver(struct engine *engine, struct receiver *receiver) {
+    const struct header *header = &receiver->header;
     struct chunk *chunk = NULL;
+    receiver->buffer->header = *header;
     LOCK(engine);
-    struct task *task = task_for(engine, &buffer->header);
-    if (task) {
-        uint64_t index = buffer->header.index;
-        if ((chunk = take(engine, task, buffer))) task->users++;
-        else if (index < task->chunk_count && task->chunks[index].claimed &&
-                 task->chunks[index].route->parent != NOBODY)
-            alert_sender(&task->chunks[index], task->chunks[index].route->parent);
-    } else if (is_old(engine, &buffer->header)) {
-        free(buffer);
-    } else {
-        buffer->next = engine->early;
-        engine->early = buffer;
+    struct task *task = task_for(engine, header);
+    bool misfit = task && !fits(task, header);
+    if (misfit) {
+        report_damage(engine, header);
+    } else if (task) {
+        struct chunk *taker = &task->chunks[header->index];
+        if ((chunk = take(task, receiver->buffer))) task->users++;
+        else if (taker->claimed && taker->route->has_leaves) alert_sender(taker, taker->route->parent);
+        receiver->buffer = NULL;
+    } else if (receiver->room && !is_old(engine, header)) { /* Or its reduction has ended. */
+        receiver->buffer->next = engine->early;
+        engine->early = receiver->buffer;
+        receiver->buffer = NULL;
+        receiver->room = 0;
     }
     UNLOCK(engine);
     if (chunk) complete(engine, chunk);
+    return !misfit;
 }
 
-static void end_payload(struct engine *engine, struct receiver *receiver) {
+/* Returns false if the payload was no chunk of its reduction. */
+static bool end_payload(struct engine *engine, struct receiver *receiver) {
     const struct header *header = &receiver->header;
-    char *data = destination(receiver);
-    if (receiver->compressed)
-        expand(engine, receiver->compressed->data, header->wire_size, data, header->size);
-    engine->moves++;
-    if (level.checksum(data, header->size, header->offset) != header->checksum) {
-        LOCK(engine);
-        tell(engine, (struct news){.kind = DAMAGED, .first = header->view, .second = header->step});
-        UNLOCK(engine);
-    } else if (receiver->chunk) {
-        finish(engine, receiver->chunk, header->checksum);
-        receiver->chunk = NULL;
-    } else {
-        receiver->buffer->header = *header;
-        deliver(engine, receiver->buffer);
-        receiver->buffer = NULL;
+    bool fitted = true;
+    if (receiver->reading == PAYLOAD) {
+        char *data = destination(receiver);
+        if (receiver->compressed)
+            expand(engine, receiver->compressed->data, header->wire_size, data, header->size);
+        if (level.checksum(data, header->size, header->offset) != header->checksum) {
+            LOCK(engine);
+            report_damage(engine, header);
+            UNLOCK(engine);
+        } else if (receiver->chunk) {
+            finish(engine, receiver->chunk, header->checksum);
+            receiver->chunk = NULL;
+        } else {
+            fitted = deliver(engine, receiver);
+        }
     }
     drop_payload(engine, receiver);
+    receiver->reading = HEADER;
+    return fitted;
+}
+
+/* Where the rest of the payload goes. A skipped one goes to `bin`, a part at a time. */
+static struct iovec rest_of_payload(const struct receiver *receiver, char *bin, size_t bin_size) {
+    size_t left = receiver->header.wire_size - receiver->payload_bytes;
+    if (receiver->reading == HEADER) return (struct iovec){};
+    if (receiver->reading == SKIPPED) return (struct iovec){bin, left < bin_size ? left : bin_size};
+    char *start = receiver->compressed ? receiver->compressed->data : destination(receiver);
+    return (struct iovec){start + receiver->payload_bytes, left};
 }
 
 /* Reads up to the end of one payload, and the next header with it. Returns false at the end. */
 static bool read_some(struct engine *engine, struct receiver *receiver) {
-    for (;;) {
-        struct iovec parts[2] = {{}, {(char *)&receiver->next_header + receiver->header_bytes,
-                                      sizeof(struct header) - receiver->header_bytes}};
-        bool in_payload = receiver->in_payload;
-        if (in_payload) {
-            char *start = receiver->compressed ? receiver->compressed->data : destination(receiver);
-            parts[0].iov_base = start + receiver->payload_bytes;
-            parts[0].iov_len = receiver->header.wire_size - receiver->payload_bytes;
+    char bin[16 << 10];
+    for (bool ended_one = false;;) {
+        bool in_payload = receiver->reading != HEADER;
+        size_t left = in_payload ? receiver->header.wire_size - receiver->payload_bytes : 0;
+        if (in_payload && !left) {
+            if (!end_payload(engine, receiver)) return false;
+            ended_one = true;
+        } else if (!in_payload && receiver->header_bytes == sizeof(struct header)) {
+            receiver->header = receiver->next_header;
+            receiver->header_bytes = receiver->payload_bytes = 0;
+            if (!begin_payload(engine, receiver)) return false;
+            if (receiver->reading == NOTHING) return true;
+        } else if (ended_one) {
+            return true;
+        } else {
+            struct iovec parts[] = {rest_of_payload(receiver, bin, sizeof bin),
+                                    {(char *)&receiver->next_header + receiver->header_bytes,
+                                     sizeof(struct header) - receiver->header_bytes}};
+            struct msghdr message = {.msg_iov = parts, .msg_iovlen = parts[0].iov_len < left ? 1 : 2};
+            ssize_t count = recvmsg(receiver->socket, &message, MSG_DONTWAIT);
+            if (count <= 0) return count && (errno == EAGAIN || errno == EINTR);
+            size_t of_payload = (size_t)count < left ? (size_t)count : left;
+            receiver->payload_bytes += of_payload;
+            receiver->header_bytes += count - of_payload;
+            if (receiver->reading == PAYLOAD) engine->moves++;
+            if (of_payload < left) return true;
         }
-        struct msghdr message = {.msg_iov = parts, .msg_iovlen = 2};
-        ssize_t count = recvmsg(receiver->socket, &message, MSG_DONTWAIT);
-        if (count <= 0) return count && (errno == EAGAIN || errno == EINTR);
-        size_t of_payload = (size_t)count < parts[0].iov_len ? (size_t)count : parts[0].iov_len;
-        receiver->payload_bytes += of_payload;
-        receiver->header_bytes += count - of_payload;
-        if (in_payload && of_payload == parts[0].iov_len) end_payload(engine, receiver);
-        if (receiver->header_bytes < sizeof(struct header)) return true;
-        if (!begin_payload(engine, receiver)) return false;
-        if (!receiver->header.wire_size) end_payload(engine, receiver);
-        if (in_payload) return true;
     }
 }
 
+static bool watch(struct thread *thread, struct receiver *receiver, int change) {
+    struct epoll_event event = {EPOLLIN, {.ptr = receiver}};
+    return !epoll_ctl(thread->poll, change, receiver->socket, &event);
+}
+
 /* If the connection fails, it is the sender that reports it. */
-static void wake_receiver(struct thread *thread, struct receiver *receiver) {
-    if (read_some(thread->engine, receiver)) return;
+static void end_receiver(struct thread *thread, struct receiver *receiver) {
     drop_payload(thread->engine, receiver);
     close_socket(thread, receiver->socket);
+    LOCK(thread->engine);
+    UNLINK(thread->receivers, receiver);
+    UNLOCK(thread->engine);
     free(receiver);
+}
+
+static void wake_receiver(struct thread *thread, struct receiver *receiver) {
+    if (!read_some(thread->engine, receiver)) end_receiver(thread, receiver);
+    else if (receiver->reading == NOTHING) watch(thread, receiver, EPOLL_CTL_DEL);
+}
+
+/* Acts on what has changed in the engine, since no byte may come to wake the receiver. */
+static void tend_receiver(struct thread *thread, struct receiver *receiver) {
+    if (receiver->reading == UNWATCHED) {
+        receiver->reading = HEADER;
+        if (!watch(thread, receiver, EPOLL_CTL_ADD)) end_receiver(thread, receiver);
+    } else if (receiver->chunk && receiver->chunk->task->cancelled) {
+        drop_payload(thread->engine, receiver);
+        receiver->reading = SKIPPED;
+    } else if (receiver->reading == NOTHING) {
+        if (!begin_payload(thread->engine, receiver)) end_receiver(thread, receiver);
+        else if (receiver->reading == NOTHING) return;
+        else if (watch(thread, receiver, EPOLL_CTL_ADD)) wake_receiver(thread, receiver);
+        else end_receiver(thread, receiver);
+    }
 }
 
 /* ---- The loop ---- */
 
 static void forget_sender(struct thread *thread, struct sender *sender) {
     LOCK(thread->engine);
-    struct sender *before = thread->senders;
-    while (before != sender && before->next != sender) before = before->next;
-    if (before == sender) thread->senders = sender->next;
-    else before->next = sender->next;
+    UNLINK(thread->senders, sender);
     UNLOCK(thread->engine);
     free(sender);
 }
@@ -286,13 +359,17 @@ static void serve_for_ever(struct thread *thread) {
     struct epoll_event events[64];
     for (bool busy = true;;) {
         int count = epoll_wait(thread->poll, events, 64, busy ? 0 : -1);
-        thread->alerted = true; /* It is about to look at its senders anyway. */
+        thread->alerted = true; /* It is about to look at its sockets anyway. */
         for (int i = 0; i < count; i++) {
             bool *incoming = events[i].data.ptr; /* This is NULL for the alarm. */
             if (incoming && *incoming) wake_receiver(thread, events[i].data.ptr);
             else if (incoming) wake_sender(thread->engine, events[i].data.ptr, events[i].events);
         }
         thread->alerted = busy = false;
+        for (struct receiver *receiver = thread->receivers, *next; receiver; receiver = next) {
+            next = receiver->next;
+            tend_receiver(thread, receiver);
+        }
         for (struct sender *sender = thread->senders, *next; sender; sender = next) {
             bool abandoned = sender->abandoned;
             next = sender->next;

@@ -29,6 +29,9 @@ from samestep.transport.memory import Bytes, Pool
 # How many threads add chunks. Sixteen are enough to use up the memory's bandwidth. On a large
 # machine, each is confined to cores of its own.
 _ADDERS = min(len(CORES), max(len(CORES) // 2, 8), 16)
+# The room for chunks that come before their reduction has begun here. They add up to about one
+# worker's contributions, so a job that fits in memory does not fill it.
+_EARLY_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 4
 _SAMPLE_BYTES = 4 << 20  # A smaller sample fits in buffers, and so hides a link's speed.
 
 
@@ -70,7 +73,7 @@ class ThreadedDataPath:
         self.now = time.monotonic
         self._loop, self._pool, self._compressor = loop, Pool(), ChunkCompressor()
         bell = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
-        self._engine = _data_path.new_engine(bell, THREADS, self._compressor)
+        self._engine = _data_path.new_engine(bell, THREADS, _EARLY_BYTES, self._compressor)
         self.stripes = Stripes(loop, self._engine, secret, timeout_s, self._unreachable)
         self._tables: WeakKeyDictionary[Plan, tuple[Spans, Tables]] = WeakKeyDictionary()
         self._adders = self._moves = self._sent_bytes = 0
