@@ -192,6 +192,11 @@ class Manifest:
         ]
         return xxhash.xxh3_128_hexdigest(msgspec.json.encode(facts))
 
+    @property
+    def weights(self) -> Mapping[int, Mapping[int, float]]:
+        """By the first step of each phase, the weights of its sources, by their numbers."""
+        return {0: {number: source.weight for number, source in enumerate(self.sources)}}
+
     @cached_property
     def first_ids(self) -> Ids:
         """The id of each source's first record."""

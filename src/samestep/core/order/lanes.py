@@ -29,14 +29,16 @@ class Lanes:
         """The places at these rising columns of each step of `run`, one row a step."""
         lane = cut_holding(run.size, self._lanes, columns)
         edges = np.arange(lane[0], lane[-1] + 2)
-        starts = cut_starts(self._sizes, self._lanes, edges)
-        done = np.clip(run.step - self._firsts, 0, self._steps)
-        cursors = (self._steps * starts[:, :-1] + done * np.diff(starts)).sum(axis=0)
+        _, cursors = self._progress(run.step, edges)
         now = cut_starts(run.size, self._lanes, edges)
         lane -= lane[0]
         first = cursors[lane] + columns - now[lane]
         places: Ids = first + np.arange(run.steps)[:, None] * np.diff(now)[lane]
         return places
+
+    def taken_before(self, step: int) -> tuple[Ids, Ids]:
+        """For each lane, where its stretch starts, and how far the steps before `step` have got."""
+        return self._progress(step, np.arange(self._lanes + 1))
 
     def find(self, place: int) -> tuple[int, int]:
         """The step and column that take this place."""
@@ -48,6 +50,12 @@ class Lanes:
                 return run.step + place // len(columns), columns[place % len(columns)]
             place -= run.steps * len(columns)
         raise ValueError("the place is past the end of the epoch")
+
+    def _progress(self, step: int, edges: Ids) -> tuple[Ids, Ids]:
+        columns = cut_starts(self._sizes, self._lanes, edges)
+        done = np.clip(step - self._firsts, 0, self._steps)
+        starts = (self._steps * columns[:, :-1]).sum(axis=0)
+        return starts, starts + (done * np.diff(columns)).sum(axis=0)
 
     def _start(self, lane: int) -> int:
         return sum(run.steps * cut(run.size, self._lanes, lane).start for run in self._runs)

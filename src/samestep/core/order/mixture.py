@@ -35,25 +35,30 @@ class Interleave:
                 yield low, indices, places
             elif len(places):
                 middle, share, total = self._halves(low, high)
-                periods, rest = np.divmod(places, total)
-                earlier, carry = np.divmod(rest * share, total)
-                earlier += periods * share
+                earlier, carry = _share_of(places, share, total)
                 first = carry + share >= total
                 todo.append((low, middle, indices[first], earlier[first]))
                 todo.append((middle, high, indices[~first], (places - earlier)[~first]))
 
-    def draws_before(self, source: int, place: int) -> int:
-        """How many of the places before `place` belong to `source`."""
+    def draws_before(self, source: int, places: Ids) -> Ids:
+        """How many of the places before each of `places` belong to `source`."""
         low, high = 0, len(self._weights)
         while high - low > 1:
             middle, share, total = self._halves(low, high)
-            earlier = place * share // total
+            earlier, _ = _share_of(places, share, total)
             if source < middle:
-                high, place = middle, earlier
+                high, places = middle, earlier
             else:
-                low, place = middle, place - earlier
-        return place
+                low, places = middle, places - earlier
+        return places
 
     def _halves(self, low: int, high: int) -> tuple[int, int, int]:
         middle = (low + high) // 2
         return middle, sum(self._weights[low:middle]), sum(self._weights[low:high])
+
+
+def _share_of(places: Ids, share: int, total: int) -> tuple[Ids, Ids]:
+    """`divmod(places * share, total)`, with no product that needs more than 64 bits."""
+    periods, rest = np.divmod(places, total)
+    whole, carry = np.divmod(rest * share, total)
+    return whole + periods * share, carry

@@ -76,11 +76,11 @@ class BlockShuffle:
 
     def record_at(self, places: Ids, passes: Ids) -> Ids:
         line = self._move_blocks(self._shuffle_windows(places, passes, False), passes, False)
-        return _translate(line, self._piece_places, self._piece_ids)
+        return translate(line, self._piece_places, self._piece_ids)
 
     def place_of(self, records: Ids, passes: Ids) -> Ids:
         by_id = np.argsort(self._piece_ids)
-        line = _translate(records, self._piece_ids[by_id], self._piece_places[by_id])
+        line = translate(records, self._piece_ids[by_id], self._piece_places[by_id])
         return self._shuffle_windows(self._move_blocks(line, passes, True), passes, True)
 
     def _shuffle_windows(self, places: Ids, passes: Ids, inverse: bool) -> Ids:
@@ -103,6 +103,7 @@ class BlockShuffle:
         return moved
 
 
-def _translate(values: Ids, old_starts: Ids, new_starts: Ids) -> Ids:
+def translate(values: Ids, old_starts: Ids, new_starts: Ids) -> Ids:
+    """Moves each value along with the run that holds it. `old_starts` must rise."""
     piece = np.searchsorted(old_starts, values, side="right") - 1
     return values - old_starts[piece] + new_starts[piece]

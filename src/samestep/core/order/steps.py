@@ -1,7 +1,7 @@
 """Which places of which epoch each step covers, for a batch that may change with the step.
 
 A step never crosses the end of an epoch, so an epoch's last step may be short. All answers are
-closed forms over the batch's phases: none walks through steps or epochs.
+closed forms over the batch's stages: none walks through steps or epochs.
 """
 
 from bisect import bisect_right
@@ -30,7 +30,7 @@ def normalise(global_batch: GlobalBatch) -> tuple[tuple[int, int], ...]:
     """The one spelling of a batch, so that equal batches compare equal on a resume."""
     if not isinstance(global_batch, list | tuple):
         return ((0, whole_number("global_batch", global_batch, 1)),)
-    phases: list[tuple[int, int]] = []
+    stages: list[tuple[int, int]] = []
     previous = -1
     for pair in global_batch:
         if not isinstance(pair, list | tuple) or len(pair) != 2:
@@ -40,11 +40,19 @@ def normalise(global_batch: GlobalBatch) -> tuple[tuple[int, int], ...]:
         if first <= previous:
             raise UsageError(f"global_batch's first steps must rise: {first} follows {previous}")
         previous = first
-        if not phases or phases[-1][1] != size:
-            phases.append((first, size))
-    if not phases or phases[0][0] != 0:
+        if not stages or stages[-1][1] != size:
+            stages.append((first, size))
+    if not stages or stages[0][0] != 0:
         raise UsageError("global_batch must begin at step 0, as in [(0, 256), (1000, 512)]")
-    return tuple(phases)
+    return tuple(stages)
+
+
+def batches_within(
+    batches: Sequence[tuple[int, int]], first: int, stop: float
+) -> tuple[tuple[int, int], ...]:
+    """The batch of the steps from `first` up to `stop`, with those steps counted from 0."""
+    size = [size for step, size in batches if step <= first][-1]
+    return (0, size), *((step - first, size) for step, size in batches if first < step < stop)
 
 
 class BatchRun(NamedTuple):
@@ -63,25 +71,25 @@ class BatchSchedule:
         self._records = records
         self._firsts = [first for first, _ in batches]
         self._sizes = [size for _, size in batches]
-        self._cursors = [(0, 0)]  # (epoch, place) at each phase's first step
-        for phase, first in enumerate(self._firsts[1:]):
-            self._cursors.append(self._cursor(phase, first))
+        self._cursors = [(0, 0)]  # (epoch, place) at each stage's first step
+        for stage, first in enumerate(self._firsts[1:]):
+            self._cursors.append(self._cursor(stage, first))
 
     def run_from(self, step: int) -> BatchRun:
         """The longest run that starts at `step`."""
-        phase = bisect_right(self._firsts, step) - 1
-        epoch, place = self._cursor(phase, step)
-        size = min(self._sizes[phase], self._records - place)
+        stage = bisect_right(self._firsts, step) - 1
+        epoch, place = self._cursor(stage, step)
+        size = min(self._sizes[stage], self._records - place)
         steps = (self._records - place) // size
-        if phase + 1 < len(self._firsts):
-            steps = min(steps, self._firsts[phase + 1] - step)
+        if stage + 1 < len(self._firsts):
+            steps = min(steps, self._firsts[stage + 1] - step)
         return BatchRun(step, steps, size, epoch, place)
 
     def first_of(self, epoch: int) -> int:
-        phase = bisect_right(self._cursors, (epoch, 0)) - 1
-        (start, place), size = self._cursors[phase], self._sizes[phase]
+        stage = bisect_right(self._cursors, (epoch, 0)) - 1
+        (start, place), size = self._cursors[stage], self._sizes[stage]
         left, each = -((place - self._records) // size), -(-self._records // size)
-        return self._firsts[phase] + left + (epoch - start - 1) * each
+        return self._firsts[stage] + left + (epoch - start - 1) * each
 
     def runs_of(self, epoch: int) -> list[BatchRun]:
         runs, step = [], self.first_of(epoch)
@@ -90,9 +98,9 @@ class BatchSchedule:
             step += run.steps
         return runs
 
-    def _cursor(self, phase: int, step: int) -> tuple[int, int]:
-        (epoch, place), size = self._cursors[phase], self._sizes[phase]
-        step -= self._firsts[phase]
+    def _cursor(self, stage: int, step: int) -> tuple[int, int]:
+        (epoch, place), size = self._cursors[stage], self._sizes[stage]
+        step -= self._firsts[stage]
         left = -((place - self._records) // size)
         if step < left:
             return epoch, place + step * size
