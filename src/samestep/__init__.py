@@ -10,6 +10,7 @@ if TYPE_CHECKING:
     from samestep.core.errors import DataError, JobFailed, SamestepError, UsageError
     from samestep.core.order.order import Order
     from samestep.data.manifest import Manifest
+    from samestep.data.phases import Phases
     from samestep.postmortem.load import load_state
     from samestep.worker.group import Group
     from samestep.worker.job import Job, join
@@ -23,6 +24,7 @@ __all__ = [
     "Manifest",
     "Order",
     "Part",
+    "Phases",
     "SamestepError",
     "Step",
     "UsageError",
@@ -33,6 +35,7 @@ _MODULES = (
     "core.errors",
     "core.order.order",
     "data.manifest",
+    "data.phases",
     "worker.group",
     "worker.step",
     "worker.job",

@@ -22,7 +22,8 @@ CheckpointDir = Annotated[
     Path | None, Option(help="A folder that every machine shares, in place of their own disks.")
 ]
 ManifestFile = Annotated[
-    Path | None, Option("--manifest", help="The job's manifest, if it has moved or had no file.")
+    list[Path] | None,
+    Option("--manifest", help="A manifest of the job's that has moved or had no file. Repeatable."),
 ]
 Json = Annotated[bool, Option("--json", help="Print one line of JSON.")]
 Verbose = Annotated[bool, Option("--verbose", help="Log each decision, not only problems.")]

@@ -25,7 +25,7 @@ def show(
     if (step is None) == (record is None) or (slot if step is None else epoch) is not None:
         raise UsageError("give either --step N [--slot K] or --record ID [--epoch E]")
     ledger = LedgerReader.read(folder)
-    corpus = ledger.manifest(manifest)
+    corpus = ledger.manifest(manifest or [])
     if step is not None:
         facts = step_facts(ledger, corpus, step, slot)
     else:

@@ -29,7 +29,7 @@ def verify(
 ) -> None:
     """Check the ledger's copies and chain, the checkpoints, and each epoch's coverage."""
     target = Target.of_options(folder, coordinators, secret_file)
-    findings = verify_job(target, checkpoint_dir, manifest, timeout)
+    findings = verify_job(target, checkpoint_dir, manifest or [], timeout)
     print(msgspec.json.encode(findings).decode() if json else _text(findings))
     raise typer.Exit(Exit.FINISHED if findings.ok else Exit.FAILED)
 

@@ -20,7 +20,7 @@ class Record(msgspec.Struct, array_like=True, frozen=True):
 
 
 class Settings(Record, frozen=True):
-    """What decides the job's result, besides its program. It cannot change on resume."""
+    """What decides the job's result, besides its program. No resume changes it for past steps."""
 
     manifest: str  # The manifest's fingerprint.
     seed: int
@@ -28,6 +28,16 @@ class Settings(Record, frozen=True):
     slots: int | None
     order_version: int
     stateless: bool
+
+
+class DataPhase(Record, frozen=True):
+    """A manifest that the job reads from `step` on. The fields are as in `Settings` and `Start`."""
+
+    step: int
+    manifest: str
+    manifest_path: str
+    sources: tuple[tuple[int, float, bool], ...]
+    numbers: tuple[int, ...]  # Each source's number among those of all phases.
 
 
 class Start(Record, frozen=True, tag=1):
@@ -45,6 +55,13 @@ class Start(Record, frozen=True, tag=1):
     code: dict[str, int] = {}  # A digest of each of the program's own files, by its name.
     values: dict[str, str] = {}  # The first plain values of the state, before any restore.
     balance: bool = False  # Whether slots may move from slow ranks to faster ones.
+    later_phases: tuple[DataPhase, ...] = ()
+
+    @property
+    def phases(self) -> tuple[DataPhase, ...]:
+        numbers = tuple(range(len(self.sources)))
+        first = DataPhase(0, self.settings.manifest, self.manifest_path, self.sources, numbers)
+        return first, *self.later_phases
 
 
 class Recover(StrEnum):

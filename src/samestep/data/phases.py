@@ -4,6 +4,7 @@ Sources are numbered in the order in which they first appear. So adding a later 
 earlier record's id, and no earlier source's shuffle.
 """
 
+import os
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 
@@ -45,8 +46,16 @@ def as_manifest(given: Manifest | StrPath) -> Manifest:
     return given if isinstance(given, Manifest) else Manifest.load(given)
 
 
+def as_phases(given: Manifest | StrPath | PhaseList) -> Phases:
+    if isinstance(given, Phases):
+        return given
+    return Phases([(0, given)] if isinstance(given, Manifest | str | os.PathLike) else given)
+
+
 def _checked(phases: PhaseList) -> Iterator[tuple[int, Manifest | StrPath]]:
     example = 'as in [(0, "mix.json"), (120_000, "anneal.json")]'
+    if not isinstance(phases, list | tuple):
+        raise UsageError(f"the data must be a manifest, its path or phases, not {phases!r}")
     if not 0 < len(phases) <= MAX_PHASES:
         raise UsageError(f"a job has 1 to {MAX_PHASES} phases, not {len(phases)}")
     previous = -1
@@ -56,6 +65,8 @@ def _checked(phases: PhaseList) -> Iterator[tuple[int, Manifest | StrPath]]:
         step = whole_number("the first step of a phase", pair[0], 0)
         if step <= previous or (previous < 0 < step):
             raise UsageError(f"the phases' first steps must begin at 0 and rise, {example}")
+        if not isinstance(pair[1], Manifest | str | os.PathLike):
+            raise UsageError(f"a phase needs a manifest or its path, not {pair[1]!r}")
         yield (previous := step), pair[1]
 
 

@@ -57,7 +57,7 @@ def _flaw(history: History, entry: object) -> str:
             return "a result has no key"
         case View() if not entry.world_size:
             return f"view {entry.number} has no workers"
-        case Start() if not history.may_become(entry):
+        case Start() if history.objection(entry):
             return "the job's settings change"
         case View() if history.view and entry.number != history.view.number + 1:
             return f"view {entry.number} follows view {history.view.number}"
@@ -114,21 +114,25 @@ def check_coverage(ledger: LedgerReader, order: Order) -> str:
     The ledger stores no record ids. A step's ids follow from its number, so they are worked out
     again here.
     """
-    cursor, records = ledger.history.cursor, order.records
+    cursor, records = ledger.history.cursor, order.epoch_records(0)
+    may_end_early = {cursor, *(phase.step for phase in ledger.start.phases)}
     epochs: list[range] = []
     taken = 0
     for epoch, group in groupby(range(cursor), order.epoch):
         steps = list(group)
         epochs.append(range(steps[0], steps[-1] + 1))
-        taken = sum(map(order.size, steps))
-        if taken > records or (taken < records and cursor != epochs[-1].stop):
+        taken, records = sum(map(order.size, steps)), order.epoch_records(epoch)
+        if taken > records or (taken < records and epochs[-1].stop not in may_end_early):
             raise DataError(f"the steps of epoch {epoch} take {taken:,} of {records:,} records")
     whole = len(epochs) - (0 < taken < records)
     told = f"an epoch has {records:,} records; whole epochs: {whole:,}"
+    if ledger.start.later_phases:
+        told = f"the latest phase's epoch has {records:,} records; epochs that ended: {whole:,}"
     told += f"; records of the next: {taken:,}" if whole < len(epochs) else ""
-    # A mixture draws a record as often as the weights say, so repeats are no fault there. It gets
-    # only the check further down, that a record's id leads back to its step.
-    fit = 0 if len(ledger.start.sources) > 1 else ENUMERATED_RECORDS // records
+    # A mixture draws a record as often as the weights say, and a later phase may begin in the
+    # middle of a pass, so repeats are no fault there. They get only the check further down.
+    plain = len(ledger.start.sources) <= 1 and not ledger.start.later_phases
+    fit = ENUMERATED_RECORDS // records if plain else 0
     listed = epochs[::-1][: min(fit, _ENUMERATED_EPOCHS)]
     for steps_of_epoch in listed:
         _check_distinct(order, steps_of_epoch)

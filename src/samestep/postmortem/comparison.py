@@ -44,6 +44,7 @@ def _facts(ledger: LedgerReader, step: int) -> dict[str, str]:
     start = ledger.in_force(Start, step)
     facts = {f"result {key}": value for key, value in ledger.scalars(step).items()} | {
         **{name: getattr(start.settings, name) for name in Settings.__struct_fields__},
+        "manifest": [phase for phase in start.phases if phase.step <= step][-1].manifest,
         "slots": ledger.slots(step),
         "skipped": ledger.history.skips(step),
         "command": " ".join(start.command),

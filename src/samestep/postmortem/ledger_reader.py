@@ -1,15 +1,16 @@
 """A job's ledger in memory, and the questions that the post-mortem commands ask of it."""
 
 import logging
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import TypeVar
 
 from samestep.core import entries
-from samestep.core.entries import Commit, Entry, Start, View
+from samestep.core.entries import Commit, DataPhase, Entry, Start, View
 from samestep.core.errors import DataError, UsageError
 from samestep.core.order.order import ORDER_VERSION, Order
 from samestep.data.manifest import Manifest, Source
+from samestep.data.phases import Phases
 from samestep.protocol.history import History
 from samestep.storage.run_files import RunFiles
 
@@ -66,31 +67,35 @@ class LedgerReader:
         keys = self.keys(step)
         return {keys[place]: value for place, value in self.commit(step).scalars.items()}
 
-    def manifest(self, given: Path | None) -> Manifest:
-        """The job's manifest, from `given` or from the path in the ledger.
+    def manifest(self, given: Sequence[Path]) -> Manifest:
+        """The job's manifests, from among `given` or else from the paths in the ledger.
 
-        If it cannot be loaded, a manifest without files stands in for it where that gives the same
+        If one cannot be loaded, manifests without files stand in for them where that gives the same
         order of record ids.
         """
-        start, problem = self.start, "the program built its manifest in memory"
-        if path := given or start.manifest_path:
-            try:
-                manifest = Manifest.load(path)
-                if manifest.fingerprint != start.settings.manifest:
-                    raise DataError(f"{path} does not describe the data that this job read")
-                return manifest
-            except DataError as error:
-                if given:
-                    raise
-                problem = str(error)
-        if not start.sources or any(in_blocks for _, _, in_blocks in start.sources):
-            raise UsageError(f"this needs the job's manifest, so give --manifest: {problem}")
-        if path:
-            log.warning("going on with record ids alone; --manifest adds their files: %s", problem)
-        return Manifest(
-            Source(name=str(number), counts=[records], weight=weight)
-            for number, (records, weight, _) in enumerate(start.sources)
-        )
+        phases, found = self.start.phases, {}
+        for path in given:
+            manifest = _load(path, [phase.manifest for phase in phases])
+            found[manifest.fingerprint] = manifest
+        try:
+            return Phases(
+                [
+                    (
+                        each.step,
+                        found.get(each.manifest) or _load(each.manifest_path, [each.manifest]),
+                    )
+                    for each in phases
+                ]
+            )
+        except DataError as problem:
+            if not all(each.sources and not any(s[2] for s in each.sources) for each in phases):
+                message = f"this needs the job's manifest, so give --manifest: {problem}"
+                raise UsageError(message) from None
+            if any(each.manifest_path for each in phases):
+                log.warning(
+                    "going on with record ids alone; --manifest adds their files: %s", problem
+                )
+            return Phases([(each.step, _without_files(each)) for each in phases])
 
     def order(self, manifest: Manifest) -> Order:
         settings = self.start.settings
@@ -102,6 +107,22 @@ class LedgerReader:
         return Order(
             manifest, seed=settings.seed, global_batch=settings.global_batch, slots=settings.slots
         )
+
+
+def _load(path: Path | str, fingerprints: list[str]) -> Manifest:
+    if not path:
+        raise DataError("the program built its manifest in memory")
+    manifest = Manifest.load(path)
+    if manifest.fingerprint not in fingerprints:
+        raise DataError(f"{path} does not describe the data that this job read")
+    return manifest
+
+
+def _without_files(phase: DataPhase) -> Manifest:
+    return Manifest(
+        Source(name=str(number), counts=[records], weight=weight)
+        for number, (records, weight, _) in zip(phase.numbers, phase.sources, strict=True)
+    )
 
 
 def spell_runs(runs: Iterable[tuple[int, int]]) -> str:

@@ -41,7 +41,7 @@ class Verification(msgspec.Struct):
 
 
 def verify_job(
-    target: Target, checkpoint_dir: Path | None, manifest: Path | None, timeout_s: float
+    target: Target, checkpoint_dir: Path | None, manifests: list[Path], timeout_s: float
 ) -> Verification:
     """A check that fails, or that cannot be made, is part of the result and raises nothing."""
     home, copies = target.folder, Copies()
@@ -75,7 +75,7 @@ def verify_job(
         "checkpoints": _outcome(checkpoints),
     }
     checks["coverage"] = (
-        _outcome(lambda: check_coverage(ledger, ledger.order(ledger.manifest(manifest))))
+        _outcome(lambda: check_coverage(ledger, ledger.order(ledger.manifest(manifests))))
         if checks["chain"].result == "ok"
         else Check("unchecked", "it rests on the chain")
     )

@@ -10,6 +10,7 @@ from collections.abc import Collection, Iterator
 
 from samestep.core.entries import Machine, Settings, Start, StateSource
 from samestep.core.errors import Exit
+from samestep.protocol.data_plan import plan_of
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History, edited_files
 
@@ -35,14 +36,8 @@ class Agreement:
             return
         first, elsewhere = self._first = self._first or (start, machine)
         require_same(first, f"the machine at {elsewhere.home}", start, f"the one at {machine.home}")
-        recorded = self._history.start
-        if recorded and not self._history.may_become(start):
-            name, was, now = next(_differences(recorded, start))
-            raise MustHalt(
-                Exit.USAGE,
-                f"{name} was {was!r} when this job last ran, and is now {now!r}. Change it back, "
-                "or start a new job in another folder.",
-            )
+        if objection := self._history.objection(start):
+            raise MustHalt(Exit.USAGE, objection)
         self._unheard.remove(machine.id)
         self._starts[machine.id] = start
 
@@ -81,6 +76,8 @@ def changes(history: History) -> list[str]:
             f"the arguments were `{shlex.join(was.command)}`, "
             f"and are now `{shlex.join(now.command)}`"
         )
+    if plan_of(was) != plan_of(now):
+        found.append("the phases or the batch sizes of the steps to come have changed")
     overridden = [
         f"the state's {name!r} began as {value} and is now given as {now.values[name]}, "
         "which the restored state overrides"
@@ -96,5 +93,7 @@ def _differences(first: Start, second: Start) -> Iterator[tuple[str, object, obj
         ours, theirs = getattr(first.settings, name), getattr(second.settings, name)
         if ours != theirs:
             yield name, ours, theirs
+    if (phases := plan_of(first)[0]) != (others := plan_of(second)[0]):
+        yield "the phases", phases, others
     if first.limit != second.limit:
         yield "the limit in steps", first.limit, second.limit

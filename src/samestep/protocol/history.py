@@ -20,6 +20,7 @@ from samestep.core.entries import (
     Halt,
     Machine,
     Resize,
+    Settings,
     Start,
     StateCheck,
     StateSource,
@@ -29,6 +30,7 @@ from samestep.core.entries import (
 )
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder
+from samestep.protocol.data_plan import PLAN_SETTINGS, moves_the_past, plan_of, refusal
 
 _LOOK_BACK = 1024  # Steps. No more commits than this are read to find one step's keys.
 
@@ -117,16 +119,23 @@ class History:
             return self.broke_at
         return self.start.limit if self.start else None
 
-    def may_become(self, start: Start) -> bool:
-        """Whether the job may go on with these arguments of `join`.
+    def objection(self, start: Start) -> str:
+        """Why the job may not go on with these arguments of `join`. Empty if it may.
 
-        Only the limit may change. It may only rise, unless the run has just been forked.
+        The data plan may change after the cursor. The limit may rise, and it may fall as far as the
+        cursor if the plan changes or the run has just been forked.
         """
-        if self.start is None:
-            return True
+        if (was := self.start) is None:
+            return ""
         forked = bool(self.forks) and self.forks[-1].step == self.cursor
-        lowest = self.cursor if forked else self.start.limit
-        return start.settings == self.start.settings and start.limit >= lowest
+        lowest = self.cursor if forked or plan_of(was) != plan_of(start) else was.limit
+        changed = [
+            (name, getattr(was.settings, name), getattr(start.settings, name))
+            for name in Settings.__struct_fields__
+            if name not in PLAN_SETTINGS
+        ] + [("the limit in steps", was.limit, start.limit)] * (start.limit < lowest)
+        refusals = (refusal(name, old, new) for name, old, new in changed if old != new)
+        return moves_the_past(was, start, self.cursor) or next(refusals, "")
 
     def skips(self, step: int) -> bool:
         return any(start <= step < stop for fork in self.forks for start, stop in fork.skips)

@@ -6,13 +6,14 @@ from contextlib import contextmanager
 from functools import partial
 from typing import Any, Self, TypeVar
 
-from samestep.core.entries import Settings, Start, digest_of
+from samestep.core.entries import DataPhase, Settings, Start, digest_of
 from samestep.core.errors import UsageError
 from samestep.core.messages.workers import Admit, Joined, Unhurried
 from samestep.core.order.order import ORDER_VERSION, Order
 from samestep.core.order.steps import GlobalBatch, whole_number
 from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
+from samestep.data.phases import PhaseList, Phases, as_manifest, as_phases
 from samestep.state.digest import plain_values
 from samestep.state.state import State
 from samestep.transport.memory import check_mappings
@@ -30,7 +31,7 @@ MAX_SLOTS = 1 << 20
 
 
 def join(
-    manifest: Manifest | str | os.PathLike[str],
+    manifest: Manifest | str | os.PathLike[str] | PhaseList,
     *,
     seed: int,
     global_batch: GlobalBatch,
@@ -42,38 +43,49 @@ def join(
 ) -> "Job":
     """Joins the job, and returns once `state` has been restored, in place, to the current step's.
 
+    `manifest` may be a list of `(first_step, manifest)`, to change the data as training goes on.
     The job ends after `epochs` or `steps`, whichever comes first, or after one epoch. With `slots`
     fixed, the result is the same at every world size, and with `balance` workers that are free
     also stand in for those that are slow.
     """
     if balance and slots is None:
         raise UsageError("balance needs slots: a few for each worker, so that some can move")
-    corpus = manifest if isinstance(manifest, Manifest) else Manifest.load(manifest)
+    corpus = as_phases(manifest)
+    first, *later = _described(corpus)
+    if later and epochs is not None:
+        raise UsageError("each phase begins an epoch, so end a job with phases by `steps`")
     order = Order(corpus, seed=seed, global_batch=global_batch, slots=slots)
     if (order.slots or 0) > MAX_SLOTS or not -(2**63) <= order.seed < 2**64:
         raise UsageError(f"slots must be at most {MAX_SLOTS}, and seed must fit in 64 bits")
     limits = [] if steps is None else [whole_number("steps", steps, 0)]
     if epochs is not None or steps is None:
-        limits.append(order.steps_in(1 if epochs is None else whole_number("epochs", epochs, 0)))
+        one_epoch = order.epoch(max(corpus.manifests)) + 1  # Of the last phase.
+        limits.append(order.steps_in(one_epoch if epochs is None else epochs))
     settings = Settings(
-        corpus.fingerprint, order.seed, order.batches, order.slots, ORDER_VERSION, state is None
+        first.manifest, order.seed, order.batches, order.slots, ORDER_VERSION, state is None
     )
-    sources = tuple((sum(each.counts), each.weight, bool(each.blocks)) for each in corpus.sources)
     limit = min(*limits, 2**63)
     check_mappings()
     link, kept = session(), State(state)
     start = Start(
         settings,
         limit,
-        corpus.path,
+        first.manifest_path,
         *started_as(),
         describe(),
-        sources,
+        first.sources,
         own_code(),
         plain_values(kept.values),
         bool(balance),
+        later_phases=tuple(later),
     )
     return Job(link, start, order, Feed(corpus, order), kept)
+
+
+def _described(corpus: Phases) -> Iterator[DataPhase]:
+    for step, each in corpus.manifests.items():
+        sources = tuple((sum(s.counts), s.weight, bool(s.blocks)) for s in each.sources)
+        yield DataPhase(step, each.fingerprint, each.path, sources, tuple(corpus.weights[step]))
 
 
 class Job:
@@ -151,7 +163,7 @@ class Job:
         """
         if self._session.in_body:
             raise UsageError("evaluate belongs in the loop or after it, not in a body or function")
-        corpus = manifest if isinstance(manifest, Manifest) else Manifest.load(manifest)
+        corpus = as_manifest(manifest)
         self._session.in_body = True
         try:
             return self._evaluator.evaluate(
