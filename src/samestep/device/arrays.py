@@ -24,12 +24,7 @@ _BITS = {1: "uint8", 2: "int16", 4: "int32", 8: "int64", 16: "complex128"}
 class _Memory:
     def __init__(self, address: int, size: int, owner: object) -> None:
         self.owner, data = owner, (address, False)
-        self.__array_interface__ = {
-            "version": 3,
-            "data": data,
-            "shape": (nbytes,),
-            "typestr": "|u1",
-        }
+        self.__array_interface__ = {"version": 3, "data": data, "shape": (size,), "typestr": "|u1"}
 
 
 def memory_at(address: int, nbytes: int, owner: object) -> NDArray[np.uint8]:
