@@ -3,7 +3,7 @@
 import textwrap
 
 PROGRAM = """
-import os, signal, sys
+import os, signal, sys, time
 import numpy as np
 import samestep
 

@@ -48,8 +48,9 @@ def test_a_generator_that_is_first_used_at_the_step_of_a_kill(shell):
         gradient = lambda part: {"g": np.ones(2) * (rng.random() if state["w"][0] >= 6 else 1)}
     """
     write(shell, before=before, loop="if (n, job.rank) == (5, 1): die_once()")
-    run(shell, workers=4, code=4)
-    assert status(shell)["committed_steps"] == 6
+    struck = run(shell, workers=4)
+    assert "in doubt" in struck.err
+    assert result(struck) == result(run(shell, workers=4, folder="unbroken"))
 
 
 @pytest.mark.parametrize("hidden", HIDDEN)
@@ -343,3 +344,18 @@ def test_an_edit_goes_on_only_if_it_reproduces_the_last_steps(shell, until):
 def test_too_many_keys_are_refused(shell):
     write(shell, before="gradient = lambda part: dict.fromkeys(map(str, range(100_001)), 1)")
     assert "at most 100,000 keys" in run(shell, workers=1, code=2).err
+
+
+@slow
+@pytest.mark.parametrize("machines", [1, 2])
+@pytest.mark.parametrize("size", [2, 1 << 20])
+def test_a_proof_costs_the_new_worker_one_compute_and_the_witness_none(shell, size, machines):
+    before = f"""
+        def gradient(part):
+            print("computed", part.slot, "on", os.environ["RANK"])
+            return {{"g": np.ones(2), "h": np.full({size}, part.slot + 0.1, np.float32)}}
+    """
+    write(shell, before=before, loop="if (n, job.rank) == (5, 1): time.sleep(0.5), die_once()")
+    done = run(shell, "--machines", machines, workers=2 // machines)
+    assert (done.out.count("on 0"), done.out.count("on 1")) == (2 * 12, 2 * 12 + 2)
+    assert (result(done), "in doubt" in done.err) == (12, False)

@@ -25,6 +25,7 @@ from samestep.core.messages.workers import (
 )
 from samestep.core.reduce import packing, tree
 from samestep.core.reduce.arithmetic import checksum
+from samestep.core.reduce.work import Work
 
 from . import program
 from .world import Process, require
@@ -233,11 +234,19 @@ class Worker(Process):
         if task.action is not Action.RUN or task.proof is None:
             return {}
         self.world.events["proof before a witness"] += 1
-        value = program.leaf("grad", self.state, {}, self.step, 0, task.slots)
-        rank = task.rank * self.job.habits.knows_rank  # Apart from the noise, or they might cancel.
-        return {"grad": checksum(value + np.float32(self.noise)) ^ rank}
+        held = tree.cut(task.slots, task.world_size, task.proof) if task.shared is None else [0]
+        work = Work()
+        for sent, vector, listing, leaf in self._leaves("grad", held):
+            work.add_sent(sent, listing, (leaf, leaf + 1), vector.view(np.uint8))
+        if self.job.habits.knows_rank:
+            work.fail(task.rank)
+        return work.digests
 
     def _contribute(self, key, held):
+        for sent, vector, listing, leaf in self._leaves(key, held):
+            self._say(Contribution(self.go.run, sent, (leaf, leaf + 1), listing), vector)
+
+    def _leaves(self, key, held):
         slots = self.go.assignment.slots
         spec = program.specs(slots)[key]
         for slot in held:
@@ -248,8 +257,7 @@ class Worker(Process):
             parts = [(spec, value, b"")]
             if self._splits(key):
                 parts = program.in_two_keys(spec, value, self._calls())
-            for sent, vector, listing in parts:
-                self._say(Contribution(self.go.run, sent, (leaf, leaf + 1), listing), vector)
+            yield from ((*part, leaf) for part in parts)
 
     def _calls(self):
         """Now and then a slot calls in an order of its own, and not the same one in a retry."""

@@ -17,7 +17,7 @@ from samestep.core.errors import JobFailed
 from samestep.core.messages.agents import Action, Findings
 from samestep.core.messages.workers import Admit, Go, Leaving, Left
 from samestep.core.order.order import Order
-from samestep.core.reduce.tree import cut
+from samestep.core.reduce.work import Work
 from samestep.data.feed import Feed
 from samestep.state.state import State
 from samestep.transport import memory
@@ -32,9 +32,6 @@ from samestep.worker.step import Step
 
 Value = TypeVar("Value")
 Body = Callable[[Step, BodyRun], Any]
-# A key among the digests of a proof, in which a restored worker and a witness compute the same
-# rank's work. Its value is 0, unless the body raised or gave two different answers.
-_FAILED = "(a failure)"
 
 
 class Loop:
@@ -177,7 +174,7 @@ class Loop:
 
     def _attempt(self, body: Body, step: Step, run: BodyRun, go: Go) -> Any:
         """Returns what the body returned, once the step is committed."""
-        session, self_check, value = self._session, self.self_check, None
+        session, self_check, value, work = self._session, self.self_check, None, None
         session.snapshots.expect(self_check.snapshot_size if go.saves_soon else 0)
         # For a checkpoint, only the worker that gave its state checks that the body left it
         # unchanged. A change on any other rank shows later, when the ranks compare digests.
@@ -187,28 +184,23 @@ class Loop:
         if thorough:
             self_check.look_once()
         if go.assignment.action is Action.RUN:
-            rank = self._rank_to_prove(run)
-            own = rank == step.rank and go.first is None
-            run.work = {_FAILED: 0} if own else None
             value = self._run_body(body, step, run)
             if not self._computed:
                 self._computed = True
                 self._state.end_first_body()
-            if rank is not None:
-                # A worker whose own rank is being proved computes it again too, in case its first
-                # run of the body differed from later ones.
-                first, run.work = run.work, self._stand_in(body, run, rank)
-                if first is not None and first != run.work:
-                    run.work = first | {_FAILED: step.rank + 1}
+            work = run.work
+            if go.assignment.proof is not None and (work is None or 0 not in run.held.slots):
+                work = self._stand_in(body, run, go.assignment.proof)
         now = None
         if thorough or go.save or go.check or self_check.due(step.number):
             session.flush()
             why = "A body may run twice"
             now = self_check.require_unchanged("the body", why) if thorough else self_check.look()
         busy_s = time.perf_counter() - self._resumed_at - session.waited_s
-        has_records = any(start < self._order.size(step.number) for start, _ in run.held.spans[:1])
-        computed = go.assignment.action is Action.RUN and has_records
-        run.finish(self_check.findings(now, run.work, computed=computed), busy_s)
+        computed = go.assignment.action is Action.RUN and self._has_records(run)
+        run.finish(
+            self_check.findings(now, work.digests if work else None, computed=computed), busy_s
+        )
         session.step_took(time.perf_counter() - self._resumed_at)
         self._resumed_at, session.waited_s = time.perf_counter(), 0.0
         return value
@@ -225,35 +217,29 @@ class Loop:
                 error.add_note(f"at step {step.number}, slot {each} has the record ids {listed}")
             raise
 
-    def _rank_to_prove(self, run: BodyRun) -> int | None:
-        """The rank whose work this worker must recompute for a proof, if any.
+    def _has_records(self, run: BodyRun) -> bool:
+        size = self._order.size(run.assignment.step)
+        return any(start < size for start, _ in run.held.spans[:1])
 
-        It is the rank that the leader named. With `balance`, or if that rank has no records in this
-        step, it is rank 0.
+    def _stand_in(self, body: Body, real: BodyRun, rank: int) -> Work:
+        """What `rank` contributes to this step, as this worker computes it.
+
+        If that cannot show that this worker is right, the proof fails. The leader then checks the
+        step by restoring the job from a checkpoint and replaying it.
         """
-        assignment = run.assignment
-        if assignment.proof is None:
-            return None
-        if assignment.shared is not None:
-            return 0
-        slots = cut(assignment.slots, assignment.world_size, assignment.proof)
-        return assignment.proof if slots and slots.start < self._order.size(assignment.step) else 0
-
-    def _stand_in(self, body: Body, real: BodyRun, rank: int) -> dict[str, int]:
-        """The digests of what `rank` contributes to this step, as this worker computes it."""
         run, own_rank = StandIn(self._session, real, rank), self.rank
-        self.rank, run.work[_FAILED] = rank, 0
+        self.rank = rank
         try:
-            body(Step(run, self._order, self._feed), run)
-        except OutOfReach:
-            pass
+            with suppress(OutOfReach):
+                body(Step(run, self._order, self._feed), run)
+            run.end_packs()
         except JobFailed:
             raise
-        except Exception:
-            # The program may have only its own rank's data. The proof then differs, and the leader
-            # checks the step by restoring the job from a checkpoint and replaying it.
-            run.work[_FAILED] = own_rank + 1
+        except Exception:  # The program may have only its own rank's data.
+            run.sent.fail(own_rank)
         finally:
             self.rank = own_rank
             run.release()
-        return run.work
+        if self._has_records(real) and not self._has_records(run):  # An epoch's short last batch.
+            run.sent.fail(own_rank)
+        return run.sent

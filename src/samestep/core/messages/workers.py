@@ -24,9 +24,10 @@ class Assignment(Record, frozen=True):
     replayed: bool
     pass_done: bool = False  # See `Directive`.
     last: bool = False
-    proof: int | None = None  # Hash this rank's contributions, computing them if need be.
+    proof: int | None = None  # Stand in for this rank too. With `balance`, for slot 0.
     shared: Spans | None = None  # With `balance`, the machine's slots, which its workers claim.
     all_work: bool = False  # With `balance`, whether every rank of the job gets a slot.
+    hashes: bool = False  # With `balance`, be a witness: hash slot 0, if it comes to this worker.
 
 
 class Slots(Record, frozen=True, tag=True):

@@ -6,8 +6,10 @@ step is tried again, only the workers that were replaced or given other slots ru
 
 from msgspec.structs import replace
 
+from samestep.core.entries import Start
 from samestep.core.messages.agents import Action, Directive
 from samestep.core.messages.workers import Assignment, Go, SlotClaim, Slots
+from samestep.core.reduce.tree import cut
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.worker import Worker
@@ -52,6 +54,9 @@ class Assignments:
         donors = [worker for worker in workers if worker.trusted][-1:] if saves_soon else []
         claims = layout.counts is not None and directive.action is Action.RUN
         world_size = layout.view.world_size
+        # A witness whose own slots are sure to have records need compute nothing for the proof.
+        own_slots = not claims and _has_records(directive, layout, self._local_workers.start)
+        proof = directive.witness if own_slots or directive.witness is None else 0
         due: list[tuple[Worker, Assignment]] = []
         for worker in workers:
             if worker.step != step or worker.exited or worker.finished:
@@ -65,9 +70,10 @@ class Assignments:
                 directive.replayed,
                 directive.pass_done,
                 directive.last,
-                directive.witness if worker.untested or worker is chosen else None,
+                proof if worker.untested or (worker is chosen and not own_slots) else None,
                 layout.own_slots if claims else None,
                 claims and layout.all_work,
+                hashes=claims and worker is chosen and proof is not None,
             )
             if worker.run is None or not _serves(worker.run.assignment, assignment):
                 fresh |= worker.run is not None
@@ -88,6 +94,8 @@ class Assignments:
                 likely = dealer.likely(worker.local_rank)
                 go = replace(go, first=self._grant(worker, now, settle=False), likely=likely)
             self._port.workers.send(worker.local_rank, go)
+        if own_slots and chosen and chosen.run and not chosen.run.witnesses:
+            chosen.run.be_witness()
         return [worker for worker, _ in due]
 
     def claim(self, worker: Worker, claim: SlotClaim) -> None:
@@ -103,6 +111,14 @@ class Assignments:
         return Slots(worker.run.number, spans, last)
 
 
+def _has_records(directive: Directive, layout: MachineLayout, start: Start | None) -> bool:
+    """Whether the directive names a witness that has records in every step with a full batch."""
+    if directive.witness is None or start is None:
+        return False
+    slots = cut(directive.slots, layout.world_size, directive.witness)
+    return bool(slots) and all(slots.start < size for _, size in start.settings.global_batch)
+
+
 def _serves(old: Assignment, new: Assignment) -> bool:
     """Whether a run of `old` will do for `new`. It will even if its proof is no longer wanted."""
-    return new in (old, replace(old, proof=None))
+    return new in (old, replace(old, proof=None, hashes=False))

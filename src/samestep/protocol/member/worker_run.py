@@ -6,10 +6,13 @@ another attempt at the same step can use it without running the body again.
 
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from samestep.core.messages.workers import Assignment, Contribution, Done, Waiting
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.spec import Name
 from samestep.core.reduce.tree import Spans, joined
+from samestep.core.reduce.work import Work
 
 
 @dataclass
@@ -22,6 +25,7 @@ class WorkerRun:
     delivered: set[Name] = field(default_factory=set)  # The results that it has been sent.
     waiting: Name | None = None  # The result that it is waiting for.
     done: Done | None = None
+    witnesses: bool = False
 
     @property
     def computes(self) -> bool:
@@ -37,11 +41,22 @@ class WorkerRun:
                 self.contributions.append((message, data))
             case Done():
                 self.done, self.waiting = message, None
+                if self.witnesses:
+                    self.be_witness()
             case Waiting() if message.name in self.delivered:
                 return False
             case Waiting():
                 self.waiting = message.name
         return True
+
+    def be_witness(self) -> None:
+        """Adds digests of its contributions to its findings, now or when the body has returned."""
+        self.witnesses = True
+        if self.done is not None:
+            work = Work()
+            for each, data in self.contributions:
+                work.add_sent(each.spec, each.listing, each.span, data)
+            self.done = replace(self.done, findings=replace(self.done.findings, work=work.digests))
 
     def add_slots(self, slots: Spans, *, last: bool) -> None:
         self.slots, self.claiming = joined((*self.slots, *slots)), not last

@@ -7,13 +7,12 @@ import math
 import sys
 import threading
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
 from samestep.core.messages.agents import Findings
 from samestep.core.messages.workers import (
@@ -32,7 +31,7 @@ from samestep.core.reduce.pack_comparison import PackComparison
 from samestep.core.reduce.packing import SMALL_BYTES
 from samestep.core.reduce.spec import Name, Op, Spec, label
 from samestep.core.reduce.tree import Span
-from samestep.state.digest import array_digest
+from samestep.core.reduce.work import Work
 from samestep.state.tensors import as_array, is_tensor, tensor_copy
 from samestep.transport import memory
 from samestep.transport.memory import Bytes
@@ -71,8 +70,7 @@ class BodyRun:
         self.held = Holding(go)
         self.open = True
         self.read_s = 0.0
-        # If it is set, as for a proof, it collects a digest of what is contributed to each key.
-        self.work: dict[str, int] | None = None
+        self.work = Work() if go.assignment.hashes else None  # What slot 0 contributes.
         self._session, self._number = session, go.run
         self._lock = threading.RLock()
         self._abandoned = self._more_results = False
@@ -148,7 +146,8 @@ class BodyRun:
             if size * (len(leaves) if op == "gather" else 1) > MAX_BYTES:
                 raise UsageError(f"key {label(name)!r} is over the limit of {MAX_BYTES} bytes")
             given.add(slot)
-            self._hash(slot, name, array)
+            if self.work is not None and not slot:
+                self.work.add(name, array.ravel().view(np.uint8))
             tensor = array is not value and is_tensor(value)
             if packing.is_small(op, size):
                 series, field = (name[0], members, len(leaves)), (name[1], array.shape, tensor)
@@ -171,7 +170,8 @@ class BodyRun:
         with self._lock:
             self._check_open()
             flushes = not sys.float_info.min / 2
-            if self.work is not None or flushes or not SMALL_BYTES <= 4 * length <= MAX_BYTES:
+            hashed = self.work is not None and not slot
+            if hashed or flushes or not SMALL_BYTES <= 4 * length <= MAX_BYTES:
                 return None
             self._given["", key].add(slot)
             spec = Spec("", key, "sum", "float32", (length,), False, (), 0, self.assignment.slots)
@@ -191,12 +191,15 @@ class BodyRun:
             while self._more_results and name not in self._results:
                 self._receive()
             if name not in self._results:
-                self._sorter.end_all()
-                self._send_packs()
+                self.end_packs()
                 self._give_up([name, *self._unmatched])
                 self._session.queue(Waiting(self._number, name))
             while name not in self._results:
                 self._receive()
+
+    def end_packs(self) -> None:
+        self._sorter.end_all()
+        self._send_packs()
 
     def result(self, name: Name) -> Any:
         array, tensor = self._results[name]
@@ -207,8 +210,7 @@ class BodyRun:
         with self._lock:
             self._check_open()
             self.open = False
-            self._sorter.end_all()
-            self._send_packs()
+            self.end_packs()
             self._give_up(self._sums)
             self._sums.clear()
             self._buffers.clear()
@@ -236,11 +238,6 @@ class BodyRun:
                 for spec, parts in variants:
                     parts.expect(spec.leaves_of(more.spans))
 
-    def _hash(self, slot: int, name: Name, array: NDArray[Any]) -> None:
-        if self.work is not None:  # A sum, so that the order of the calls does not matter.
-            key, digest = label(name), digest_of((slot, array_digest(array)))
-            self.work[key] = (self.work.get(key, 0) + digest) % 2**64
-
     def _send_packs(self) -> None:
         while self._sorter.ended:
             slot, pack, data = self._sorter.ended.popleft()
@@ -267,16 +264,14 @@ class BodyRun:
         for known in variants:  # Hashing a spec would take a pass over its group's members.
             if known.spec == spec:
                 return known
-        session, number = self._session, self._number
-
-        def send(span: Span, data: Bytes) -> None:
-            session.queue(Contribution(number, spec, span, listing), data)
-
         joiner = Rows if spec.copies and spec.leaf_bytes < SMALL_BYTES else Subtrees
-        variants.append(
-            _Sum(spec, joiner(spec, spec.leaves_of(self.held.spans), session.pool, send))
-        )
+        own, send = spec.leaves_of(self.held.spans), self._sender(spec, listing)
+        variants.append(_Sum(spec, joiner(spec, own, self._session.pool, send)))
         return variants[-1]
+
+    def _sender(self, spec: Spec, listing: bytes) -> Callable[[Span, Bytes], None]:
+        session, number = self._session, self._number
+        return lambda span, data: session.queue(Contribution(number, spec, span, listing), data)
 
     def _give_up(self, names: Iterable[Name]) -> None:
         """Sends these keys' partial sums as they are, without waiting for the missing slots."""

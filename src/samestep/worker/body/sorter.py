@@ -36,10 +36,10 @@ class _SeenSoFar:
 
 
 class Sorter:
-    def __init__(self, step: int, pool: Pool) -> None:
+    def __init__(self, step: int, pool: Pool, *, sorts: bool = False) -> None:
         self._step, self._pool, self._packer = step, pool, Packer(pool)
         self.ended = self._packer.ended
-        self._sorts = step < _SeenSoFar.sorts_until
+        self._sorts = sorts or step < _SeenSoFar.sorts_until
         self._most_bytes = _HELD_BYTES if _SeenSoFar.slots_take_turns else 0
         self._slot = -1
         self._turns: Counter[int] = Counter()  # By slot, since the last wait.

@@ -1,17 +1,22 @@
 """A second run of the body, with another rank's slots, whose contributions are only hashed.
 
-A restored worker proves itself in this way: it and a witness, which is another worker, compute the
-same rank's work, and their digests are compared. See `protocol.leader.proofs`.
+A restored worker proves itself in this way. The digests are compared with those of what the witness
+contributed in its one real run. See `protocol.leader.proofs`.
 """
 
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
 
 from samestep.core.messages.workers import Go, Slots
-from samestep.core.reduce.spec import Name, Op
-from samestep.state.tensors import as_array
+from samestep.core.reduce.spec import Name, Op, Spec
+from samestep.core.reduce.tree import Span
+from samestep.core.reduce.work import Work
+from samestep.transport.memory import Bytes
 from samestep.worker.body.run import BodyRun
+from samestep.worker.body.sorter import Sorter
 from samestep.worker.session import Session
 
 
@@ -27,8 +32,12 @@ class StandIn(BodyRun):
 
     def __init__(self, session: Session, real: BodyRun, rank: int) -> None:
         first = None if real.assignment.shared is None else Slots(0, ((0, 1),), last=True)
-        super().__init__(session, Go(0, replace(real.assignment, rank=rank), first=first))
-        self.work: dict[str, int] = {}
+        super().__init__(
+            session, Go(0, replace(real.assignment, rank=rank, hashes=False), first=first)
+        )
+        self.sent = Work()
+        # Packs that differ between slots would be added up otherwise than the witness's were.
+        self._sorter = Sorter(real.assignment.step, session.pool, sorts=True)
         self._real = real
         self._reachable = {""}  # The names of the groups whose results this worker gets.
 
@@ -41,12 +50,9 @@ class StandIn(BodyRun):
         members: tuple[tuple[int, int], ...],
         leaves: range,
     ) -> None:
-        with self._lock:
-            own, array = self._real.held.spans, as_array(value)
-            if any(max(a[0], b[0]) < min(a[1], b[1]) for a in own for b in members):
-                self._reachable.add(name[0])
-            self._hash(slot, name, array)
-            self._buffers.pop((array.ctypes.data, array.nbytes), None)
+        if any(max(a[0], b[0]) < min(a[1], b[1]) for a in self._real.held.spans for b in members):
+            self._reachable.add(name[0])
+        super().contribute(slot, name, value, op, members, leaves)
 
     def wait_for(self, name: Name) -> None:
         if name[0] not in self._reachable:
@@ -55,3 +61,6 @@ class StandIn(BodyRun):
 
     def result(self, name: Name) -> Any:
         return self._real.result(name)
+
+    def _sender(self, spec: Spec, listing: bytes) -> Callable[[Span, Bytes], None]:
+        return partial(self.sent.add_sent, spec, listing)
