@@ -22,6 +22,9 @@ from numpy.lib.array_utils import byte_bounds
 from numpy.typing import NDArray
 
 from samestep.core.errors import UsageError
+from samestep.core.reduce.spec import TensorKind
+from samestep.device import arrays as device_arrays
+from samestep.device.arrays import memory_at, on_device
 from samestep.state.addresses import (
     MemoryPlace,
     in_read_only_memory,
@@ -32,10 +35,11 @@ from samestep.state.addresses import (
 )
 from samestep.state.bulk import copy_changed
 from samestep.state.digest import array_digest
-from samestep.state.tensors import as_array, empty_tensor, imported_torch, is_tensor, memory_at
+from samestep.state.tensors import empty_tensor, imported_torch, is_tensor, view_of
 from samestep.state.tree import array_of
 
 Arrays = dict[str, NDArray[Any]]
+Kinds = dict[str, TensorKind]
 Record = dict[str, dict[str, Any]]
 
 
@@ -95,7 +99,7 @@ class Aliasing:
         """Notes that a tensor with no alias has moved from `address`. Its home moves with it."""
         for name, home in self._homes.items():
             if home.place.address == address and name not in self._forgotten:
-                self._homes[name] = _Home(tensor, as_array(tensor))
+                self._homes[name] = _Home(tensor, view_of(tensor))
 
     def describe(self, arrays: Arrays) -> Record:
         """The record for a snapshot of `arrays`. The top of this file explains its keys."""
@@ -158,11 +162,11 @@ class Aliasing:
         whole.sort(key=lambda name: name not in self._orders)
         return ("array", whole[0], min(lows)) if whole else ("block", keys[0][1], min(lows))
 
-    def fill(self, record: Record, saved: Arrays, current: Arrays, tensors: set[str]) -> Arrays:
+    def fill(self, record: Record, saved: Arrays, current: Arrays, kinds: Kinds) -> Arrays:
         """Lays out memory as the record says, copies `saved` into it, and returns the arrays.
 
-        `current` has the state's arrays as they are now, which are reused where possible. `tensors`
-        names those that are to be tensors.
+        `current` has the state's arrays as they are now, which are reused where possible. `kinds`
+        says what each is to be. If it names no device, they stay wherever the program put them.
         """
         views, left = record.get("views", {}), record.get("left", {})
         self._forgotten = {name for name, is_live in left.items() if not is_live}
@@ -173,7 +177,10 @@ class Aliasing:
             for name, old in current.items()
             if name in saved and not left.get(name) and _alike(old, saved[name])
         }
-        for name in in_read_only_memory({name: free[name] for name in free if name in tensors}):
+        if "cuda" in kinds.values():
+            free = {name: x for name, x in free.items() if on_device(x) == (kinds[name] == "cuda")}
+        on_cpu = {name: x for name, x in free.items() if kinds[name] and not on_device(x)}
+        for name in in_read_only_memory(on_cpu):
             if not same_bits(free[name], saved[name]):
                 raise UsageError(
                     f"state {name!r} lies in read-only memory, and differs from the saved one; "
@@ -208,7 +215,7 @@ class Aliasing:
                 places.add(place_of(old))
                 targets[name] = old
             else:
-                targets[name] = _empty(saved[name], orders.get(name), name in tensors)
+                targets[name] = _empty(saved[name], orders.get(name), kinds[name])
             if name in shared:
                 copy_changed([(targets[name], saved[name])])
             else:
@@ -218,7 +225,7 @@ class Aliasing:
         for name, (kind, base, offset, strides) in views.items():
             like = MemoryPlace(0, saved[name].shape, tuple(strides), saved[name].dtype)
             if kind == "block" and base not in blocks:
-                blocks[base] = _block(base, views, saved, name in tensors)
+                blocks[base] = _block(base, views, saved, kinds[name])
             view = self._homes[base].view(offset, like) if kind == "home" else None
             if view is None:
                 view = np.ndarray(like.shape, like.dtype, blocks[base], offset, like.strides)
@@ -286,7 +293,9 @@ def _flat(dense: NDArray[Any]) -> NDArray[np.uint8]:
     return memory_at(dense.ctypes.data, dense.nbytes, dense)
 
 
-def _block(base: str, views: dict[str, Any], saved: Arrays, tensor: bool) -> NDArray[np.uint8]:
+def _block(
+    base: str, views: dict[str, Any], saved: Arrays, tensor: TensorKind
+) -> NDArray[np.uint8]:
     end = 0
     for name, (kind, other, offset, strides) in views.items():
         if (kind, other) == ("block", base):
@@ -296,9 +305,11 @@ def _block(base: str, views: dict[str, Any], saved: Arrays, tensor: bool) -> NDA
     return _empty(np.broadcast_to(np.uint8(0), end), None, tensor)
 
 
-def _empty(like: NDArray[Any], order: list[int] | None, tensor: bool) -> NDArray[Any]:
+def _empty(like: NDArray[Any], order: list[int] | None, tensor: TensorKind) -> NDArray[Any]:
     if order is not None:
         return _empty(like.transpose(order), None, tensor).transpose(np.argsort(order))
+    if tensor == "cuda":
+        return device_arrays.empty(like.shape, like.dtype)
     if tensor and imported_torch():
-        return as_array(empty_tensor(like.shape, like.dtype))
+        return view_of(empty_tensor(like.shape, like.dtype))
     return np.empty(like.shape, like.dtype)

@@ -8,12 +8,16 @@ import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import compress
 from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.reduce.arithmetic import copy, scan
+from samestep.device import arrays as device_arrays
+from samestep.device import scan as device_scan
+from samestep.device.arrays import on_device
 
 Array = NDArray[Any]
 Piece = TypeVar("Piece")
@@ -27,11 +31,13 @@ def copy_all(pairs: Sequence[tuple[Array, Array]]) -> None:
     """Copies each `(target, source)` pair, in any order. The two have one shape and dtype."""
     pieces: list[tuple[Array, Array]] = []
     for target, source in pairs:
-        if target.nbytes > _PIECE_BYTES and _are_contiguous(target, source):
+        if on_device(target) or on_device(source):
+            device_arrays.copy(target, source)
+        elif target.nbytes > _PIECE_BYTES and _are_contiguous(target, source):
             pieces += zip(_cut(target), _cut(source), strict=True)
         else:
             pieces.append((target, source))
-    _share(lambda pair: _copy(*pair), pieces, sum(target.nbytes for target, _ in pairs))
+    _share(lambda pair: _copy(*pair), pieces, sum(target.nbytes for target, _ in pieces))
 
 
 def copy_changed(pairs: Sequence[tuple[Array, Array]]) -> None:
@@ -43,7 +49,9 @@ def copy_changed(pairs: Sequence[tuple[Array, Array]]) -> None:
     changed: list[tuple[Array, Array]] = []
     alike: list[tuple[Array, Array]] = []
     for target, source in pairs:
-        if target.flags.writeable:
+        if on_device(target):
+            changed.append((target, source))
+        elif target.flags.writeable:
             begins_alike = target.flat[:_PROBE].tobytes() == source.flat[:_PROBE].tobytes()
             (alike if begins_alike else changed).append((target, source))
     scans = (scan_all([pair[side] for pair in alike]) for side in (0, 1))
@@ -52,6 +60,15 @@ def copy_changed(pairs: Sequence[tuple[Array, Array]]) -> None:
 
 def scan_all(arrays: Sequence[Array]) -> list[tuple[int, bool]]:
     """For each array, a digest of its elements in C order, and whether one of them is a NaN."""
+    places = list(map(on_device, arrays))
+    if not any(places):
+        return _scan_on_host(arrays)
+    device = iter(device_scan.scan_all(list(compress(arrays, places))))
+    host = iter(_scan_on_host([array for array in arrays if not on_device(array)]))
+    return [next(device if place else host) for place in places]
+
+
+def _scan_on_host(arrays: Sequence[Array]) -> list[tuple[int, bool]]:
     nbytes = sum(array.nbytes for array in arrays)
     if nbytes <= _PIECE_BYTES:
         return list(map(scan_one, arrays))
@@ -69,6 +86,7 @@ def scan_all(arrays: Sequence[Array]) -> list[tuple[int, bool]]:
 
 
 def scan_one(array: Array, offset: int = 0) -> tuple[int, bool]:
+    """Only for an array on the host."""
     return scan(array.ravel().view(np.uint8), array.dtype, offset)
 
 

@@ -16,6 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest as _digest
 
+from samestep.device.arrays import on_device
 from samestep.state.bulk import scan_all, scan_one
 from samestep.state.tree import Flattener, child_name, is_stateful
 
@@ -76,7 +77,7 @@ def changed_names(old: dict[str, int], new: dict[str, int]) -> list[str]:
 
 
 def array_digest(array: NDArray[Any]) -> int:
-    return scan_one(array)[0]
+    return scan_all([array])[0][0] if on_device(array) else scan_one(array)[0]
 
 
 def plain_values(values: dict[Any, Any]) -> dict[str, str]:

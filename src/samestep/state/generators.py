@@ -5,9 +5,11 @@ from typing import Any
 
 import numpy as np
 
+from samestep.device import cuda
 from samestep.state.tensors import imported_torch
 
 _BIT_GENERATORS = ("PCG64", "PCG64DXSM", "MT19937", "Philox", "SFC64")
+_TORCH_KINDS = {"cpu": "torch", "cuda": "cuda"}  # By the generator's type of device.
 
 
 def kind_of(value: Any) -> str | None:
@@ -19,7 +21,7 @@ def kind_of(value: Any) -> str | None:
         return "RandomState"
     if kind is random.Random:
         return "Random"
-    return "torch" if torch and kind is torch.Generator and value.device.type == "cpu" else None
+    return _TORCH_KINDS.get(value.device.type) if torch and kind is torch.Generator else None
 
 
 def get_state(generator: Any) -> Any:
@@ -28,7 +30,7 @@ def get_state(generator: Any) -> Any:
             return generator.getstate()
         case "RandomState":
             return generator.get_state(legacy=False)
-        case "torch":
+        case "torch" | "cuda":
             return generator.get_state().numpy()
     seeds = generator.bit_generator.seed_seq  # They decide which generators `spawn` makes.
     return generator.bit_generator.state, seeds and seeds.state
@@ -43,10 +45,10 @@ def with_state(kind: str, state: Any, current: Any) -> Any:
     elif kind == "RandomState":
         generator = generator or np.random.RandomState()
         generator.set_state(state)
-    elif kind == "torch":
-        if (torch := imported_torch()) is None:
+    elif kind in _TORCH_KINDS.values():
+        if (torch := imported_torch()) is None or (kind == "cuda" and not cuda.is_present()):
             return state
-        generator = generator or torch.Generator()
+        generator = generator or torch.Generator("cuda" if kind == "cuda" else "cpu")
         generator.set_state(torch.from_numpy(state))
     else:
         bits, seeds = state

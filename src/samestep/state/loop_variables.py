@@ -17,6 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.errors import UsageError
+from samestep.device.arrays import on_device
 from samestep.state import generators
 from samestep.state.digest import array_digest
 from samestep.state.loop_source import MISSING, LoopSource, Path
@@ -129,7 +130,8 @@ def _arrays(value: Any, depth: int = 3) -> Iterator[NDArray[Any]]:
         return
     if is_array(value):
         with suppress(UsageError):
-            yield array_of(value, "")
+            if not on_device(array := array_of(value, "")):
+                yield array
         return
     items: list[Any] = []
     value = value.state_dict() if is_module(value) else value

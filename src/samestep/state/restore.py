@@ -6,6 +6,7 @@ from typing import Any
 from numpy.typing import NDArray
 
 from samestep.core.errors import UsageError
+from samestep.device.arrays import on_device
 from samestep.state.addresses import MemoryPlace, place_of
 from samestep.state.aliasing import Arrays
 from samestep.state.bulk import copy_changed
@@ -92,7 +93,8 @@ class Restorer(Builder):
         """Puts the intended arrays where a `load_state_dict` has put copies or kept its own.
 
         That matters for the `wanted` names, and where the copy has another dtype: torch rounds an
-        optimizer's state to its parameter's dtype, float32 state of a bfloat16 model included.
+        optimizer's state to its parameter's dtype, float32 state of a bfloat16 model included. It
+        also matters for a layer that the program had moved to a device only after `join`.
         """
         wrong: dict[str, dict[MemoryPlace, list[str]]] = {}
         for name in loaded.owners.keys() & self._targets.keys():
@@ -100,7 +102,8 @@ class Restorer(Builder):
             if array_of(self._sources.get(name, target), name).dtype != target.dtype:
                 # The program has changed this dtype, which `State.restore` reports afterwards.
                 continue
-            matters = name in wanted or now.dtype != target.dtype
+            left_behind = on_device(target) and not on_device(now)
+            matters = name in wanted or now.dtype != target.dtype or left_behind
             if matters and now.size and place_of(now) != place_of(target):
                 by_place = wrong.setdefault(loaded.owners[name], {})
                 by_place.setdefault(place_of(now), []).append(name)

@@ -3,8 +3,9 @@
 After `restore(snapshot)`, the state gives that same snapshot again, byte for byte. If an
 object's `load_state_dict` breaks this, the restore fails rather than train on other values.
 
-A snapshot of version 1 holds values alone. One of version 2 also holds a record of modes, layouts
-and shared memory. A state that needs no such record is written as version 1.
+A snapshot of version 1 holds values alone. One of version 2 also holds a record of modes, layouts,
+shared memory and the tensors that lay on a device. A state that needs no such record is written
+as version 1.
 """
 
 import json
@@ -17,8 +18,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.errors import DataError, UsageError
+from samestep.device import cuda
+from samestep.device.arrays import on_device
 from samestep.state import safetensors_file
-from samestep.state.aliasing import Aliasing, Arrays, views_of
+from samestep.state.aliasing import Aliasing, Arrays, Kinds, views_of
 from samestep.state.bulk import copy_all, scan_all
 from samestep.state.contents import Content, parts
 from samestep.state.guard import Guard
@@ -96,11 +99,12 @@ class State:
     def snapshot(self, allocate: Callable[[int], NDArray[np.uint8]]) -> NDArray[np.uint8]:
         """Writes the state as a safetensors file, into the buffer from one call of `allocate`."""
         tree, flat = self._flatten()
-        record = {
+        record: Record = {
             "layout": self._checked_layout(flat),
             "modes": self._modes.changed,
             "memory": self._memory.describe(views_of(flat.sources)),
             "containers": _first_names(flat.containers),
+            "device": [name for name in flat.sources if on_device(flat.arrays[name])],
         }
         record = {key: value for key, value in record.items() if value}
         metadata = {
@@ -148,7 +152,10 @@ class State:
         optimizers = list(filter(is_optimizer, objects))
         memory, sources = record.get("memory", {}), self._flatten()[1].sources
         saved, tensors = Builder(arrays).arrays_in(tree)
-        targets = self._memory.fill(memory, saved, views_of(sources), tensors)
+        kinds: Kinds = {name: name in tensors for name in saved}
+        if cuda.is_present():  # Otherwise what lay on a device comes back on the CPU.
+            kinds |= dict.fromkeys(record.get("device", ()), "cuda")
+        targets = self._memory.fill(memory, saved, views_of(sources), kinds)
         restorer = Restorer(arrays, targets, sources, record.get("containers", {}))
         with ExitStack() as stack:
             for optimizer in optimizers:

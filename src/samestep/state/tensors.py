@@ -5,13 +5,15 @@ import sys
 import weakref
 from collections import deque
 from functools import cache
-from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.errors import UsageError
+from samestep.core.reduce.spec import TensorKind
+from samestep.device import arrays, cuda
+from samestep.device.arrays import memory_at as memory_at
 from samestep.state.safetensors_file import DTYPE_NAMES
 
 # bfloat16 and the 8-bit floats. NumPy has them from ml_dtypes, and torch does not convert them.
@@ -71,8 +73,21 @@ def is_torch_dtype(dtype: object) -> bool:
     return torch is not None and isinstance(dtype, torch.dtype)
 
 
+def tensor_kind(value: object) -> TensorKind:
+    return is_tensor(value) and ("cuda" if cuda.holds(value) else True)
+
+
 def as_array(value: Any) -> NDArray[Any]:
-    """View an array, a tensor or a number as an array, which may not be contiguous."""
+    """Like `view_of`, but NumPy can always read it: of a tensor on a device, it is a copy."""
+    array = view_of(value)
+    return arrays.copy_of(array, device=False) if arrays.on_device(array) else array
+
+
+def view_of(value: Any) -> NDArray[Any]:
+    """View an array, a tensor or a number as an array, which may not be contiguous.
+
+    It may lie on a device, so read it only as `samestep.device.arrays` says.
+    """
     if type(value) is np.ndarray:
         array = value
     elif is_tensor(value):
@@ -102,15 +117,11 @@ def as_dtype(dtype: Any) -> np.dtype[Any]:
     return found
 
 
-def memory_at(address: int, nbytes: int, owner: object) -> NDArray[np.uint8]:
-    """A view of memory that belongs to `owner`, which the view keeps alive."""
-    interface = {"version": 3, "data": (address, False), "shape": (nbytes,), "typestr": "|u1"}
-    return np.asarray(SimpleNamespace(__array_interface__=interface, owner=owner))
-
-
 def tensor_view(array: NDArray[Any]) -> Any:
     """A tensor on the memory of a writable array, which it keeps alive."""
     torch = imported_torch()
+    if arrays.on_device(array):
+        return arrays.as_tensor(array)
     if array.dtype.isbuiltin == 2:  # One of the added dtypes.
         bits = torch.from_numpy(array.view(f"i{array.itemsize}"))
         return bits.view(getattr(torch, array.dtype.name))
@@ -123,10 +134,12 @@ def empty_like(array: NDArray[Any]) -> Any:
     return tensor_view(array) if aligned else empty_tensor(array.shape, array.dtype)
 
 
-def tensor_copy(array: NDArray[Any]) -> Any:
-    """A private, writable tensor."""
+def tensor_copy(array: NDArray[Any], *, device: bool = False) -> Any:
+    """A private, writable tensor, on the CPU or on this worker's device."""
+    if device:
+        return arrays.as_tensor(arrays.copy_of(array, device=True))
     tensor = empty_tensor(array.shape, array.dtype)
-    np.copyto(_tensor_as_array(tensor), array)
+    arrays.copy(_tensor_as_array(tensor), array)
     return tensor
 
 
@@ -166,8 +179,8 @@ def _tensor_as_array(tensor: Any) -> NDArray[Any]:
             "this tensor belongs to a lazy layer, and is still uninitialized; "
             "run the model once on a sample batch before join"
         )
-    if not tensor.is_cpu:
-        raise UsageError(f"this tensor is on {tensor.device}, and samestep works in CPU memory")
+    if not (tensor.is_cpu or cuda.holds(tensor)):
+        raise UsageError(f"this tensor is on {tensor.device}, not in CUDA or CPU memory")
     if tensor.layout is not torch.strided:
         raise UsageError(f"this tensor is {tensor.layout}; call .to_dense() on it first")
     if tensor.is_conj() or tensor.is_neg():

@@ -16,14 +16,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.errors import UsageError
+from samestep.device.arrays import copy_of, on_device
 from samestep.state import generators, safetensors_file
 from samestep.state.tensors import (
-    as_array,
     imported_torch,
     is_module,
     is_sparse,
     is_tensor,
     tensor_copy,
+    view_of,
 )
 
 Node = Any
@@ -59,10 +60,10 @@ def items_of(container: Any) -> list[tuple[Any, Any]]:
 
 
 def array_of(value: Any, name: str) -> NDArray[Any]:
-    """View an array or a tensor of the state as an array."""
+    """View an array or a tensor of the state as an array, which may lie on a device."""
     if is_tensor(value):
         try:
-            return as_array(value)
+            return view_of(value)
         except UsageError as error:
             raise UsageError(f"state {name!r}: {error}") from error
     if value.dtype.kind in "OTV" and value.dtype not in safetensors_file.DTYPE_NAMES:
@@ -71,7 +72,9 @@ def array_of(value: Any, name: str) -> NDArray[Any]:
 
 
 def raw_bytes(array: NDArray[Any]) -> NDArray[np.uint8]:
-    return np.ascontiguousarray(array).reshape(-1).view(np.uint8)
+    if not array.flags.c_contiguous:
+        array = copy_of(array, device=on_device(array))
+    return array.reshape(-1).view(np.uint8)
 
 
 class Flattener:

@@ -16,6 +16,9 @@ from samestep.core.reduce.tree import Spans, joined
 Op = Literal["sum", "mean", "min", "max", "broadcast", "gather", "agree"]
 """`agree` is the library's own barrier, which makes all slots name one root for a broadcast."""
 
+TensorKind = bool | Literal["cuda"]
+"""False for an array, True for a tensor on the CPU, and otherwise a tensor's kind of device."""
+
 Name = tuple[str, str]
 """A group's name and a key. The group of all ranks has the empty name."""
 
@@ -100,6 +103,10 @@ def _result_dtype(name: str, op: Op) -> np.dtype[np.generic]:
 def label(name: Name) -> str:
     group, key = name
     return f"{group}/{key}" if group else key
+
+
+def describe_kind(tensor: TensorKind) -> str:
+    return "a CUDA tensor" if tensor == "cuda" else "a tensor" if tensor else "an array"
 
 
 def runs(numbers: Iterable[int]) -> Spans:
