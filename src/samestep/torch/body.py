@@ -13,6 +13,7 @@ import torch
 from torch import Tensor, nn
 
 from samestep.core.errors import UsageError
+from samestep.device import cuda
 from samestep.torch.buckets import Sender, plan_buckets
 from samestep.torch.buffers import Buffers, Values
 from samestep.torch.extras import SlotExtras, StepExtras, exchange_extras
@@ -106,7 +107,7 @@ class _Pass:
         else:
             new_buffers = buffers.copy()
         return PendingUpdate(
-            loss=torch.tensor(mean_loss, dtype=torch.float64),
+            loss=torch.tensor(mean_loss, dtype=torch.float64, device="cpu"),
             inventory=self._inventory,
             means=means,
             used=extras.used.union(compress(self._parameters, counts)),
@@ -119,18 +120,17 @@ class _Pass:
     def _run_slot(self, part: Part) -> None:
         """Runs one slot, and contributes all but its extras."""
         mean, weight = _weighted_loss(self._body.loss, part)
-        totals = np.array([weight, 0.0 if mean is None else weight * mean.item()])
+        loss = None if mean is None else cuda.read_later(mean.detach())
         vector = file = None
+        is_second_pass_due = False
         if part.slot == 0:
             values = self._buffers.copy()
             if self._buffers.fit_vector(values):
                 vector = self._buffers.to_vector(values)
             else:
                 vector, file = np.zeros(1, np.int64), self._buffers.to_file(values)
-                if self._initialized is None and self._buffers.were_initialized(values):
-                    totals[0] = np.nan  # No real weight is NaN, so this calls for a second pass.
-        # Sent first, so that early buckets can be divided while the last is being summed.
-        part.contribute(self._prefix + _TOTALS, totals)
+                is_first_pass = self._initialized is None
+                is_second_pass_due = is_first_pass and self._buffers.were_initialized(values)
         if self._buffers.has_vector:
             part.broadcast(self._prefix + _BUFFERS, vector, root=0)
 
@@ -138,6 +138,10 @@ class _Pass:
             self._body.unshared.find(mean, self._inventory.trainable)
         sender = Sender(part, self._buckets, weight)
         sender.run_backward(mean)
+        totals = np.array([weight, 0.0 if loss is None else weight * loss()])
+        if is_second_pass_due:
+            totals[0] = np.nan  # No real weight is NaN, so all ranks can tell.
+        part.contribute(self._prefix + _TOTALS, totals)
         extras = self._extras[part.slot] = SlotExtras.after_backward(self._inventory, sender, file)
         flags = np.array([each in sender.used for each in self._parameters] or [False], np.int64)
         flags[0] += _HAS_EXTRAS if extras else 0

@@ -13,24 +13,33 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from samestep.core.errors import UsageError
+from samestep.device import cuda
 from samestep.state.tensors import as_dtype, tensor_view
 from samestep.torch.inventory import Names
 from samestep.worker.body.subtrees import PartialSum
 from samestep.worker.step import Part
 
 _BUCKET_BYTES = 8 << 20
+# On a device a bucket has at least this much, since the device is waited for to send a small one.
+_DEVICE_BUCKET_BYTES = 16 << 20
 # A gradient times its slot's weight could overflow float16.
 _WIDER = {torch.float16: torch.float32, torch.complex32: torch.complex64}
 
 
 class Bucket:
-    """Parameters of one dtype whose gradients lie end to end in one vector of real numbers."""
+    """Parameters of one dtype and device, whose gradients lie end to end in one real vector."""
 
-    def __init__(self, key: str, dtype: torch.dtype) -> None:
+    def __init__(self, key: str, dtype: torch.dtype, device: torch.device | None) -> None:
         self.key = key
         self.dtype = dtype
+        self.device = device  # None for the CPU.
         self.size = 0
         self.offsets: dict[Tensor, int] = {}
+
+    def has_room_for(self, parameter: Tensor) -> bool:
+        if self.device:
+            return self.size * self.dtype.itemsize < _DEVICE_BUCKET_BYTES
+        return (self.size + parameter.numel()) * self.dtype.itemsize <= _BUCKET_BYTES
 
     def add(self, parameter: Tensor) -> None:
         self.offsets[parameter] = self.size
@@ -38,11 +47,13 @@ class Bucket:
 
     def new_draft(self, part: Part) -> PartialSum | None:
         """A sum that takes the bucket's gradients one by one, or None if they must go whole."""
-        is_float32 = self.dtype is torch.float32
-        return part.draft(self.key, self.size) if is_float32 else None
+        can_draft = self.dtype is torch.float32 and not self.device
+        return part.draft(self.key, self.size) if can_draft else None
 
-    def new_vector(self, part: Part) -> NDArray[Any]:
+    def new_vector(self, part: Part) -> NDArray[Any] | Tensor:
         length = self.size * (2 if self.dtype.is_complex else 1)
+        if self.device:
+            return torch.empty(length, dtype=self.dtype.to_real(), device=self.device)
         vector: NDArray[Any] = part.buffer(self.key, (length,), as_dtype(self.dtype.to_real()))
         return vector
 
@@ -66,12 +77,13 @@ def plan_buckets(parameters: Names, key_prefix: str) -> list[Bucket]:
     So a restarted rank makes the same buckets as the others.
     """
     buckets: list[Bucket] = []
-    filling: dict[torch.dtype, Bucket] = {}
+    filling: dict[tuple[torch.dtype, torch.device | None], Bucket] = {}
     for parameter, name in reversed(parameters.items()):  # Backward usually runs in this order.
         dtype = _WIDER.get(parameter.dtype, parameter.dtype)
-        bucket = filling.get(dtype)
-        if bucket is None or (bucket.size + parameter.numel()) * dtype.itemsize > _BUCKET_BYTES:
-            bucket = filling[dtype] = Bucket(key_prefix + name, dtype)
+        device = parameter.device if cuda.holds(parameter) else None
+        bucket = filling.get((dtype, device))
+        if bucket is None or not bucket.has_room_for(parameter):
+            bucket = filling[dtype, device] = Bucket(key_prefix + name, dtype, device)
             buckets.append(bucket)
         bucket.add(parameter)
     return buckets
@@ -86,7 +98,7 @@ class Sender:
         self._missing = {bucket: set(bucket.offsets) for bucket in buckets}
         # These are all made now. Making one between two layers' kernels is slower, since the CPU's
         # caches are cold then.
-        self._targets: dict[Bucket, PartialSum | NDArray[Any]] = {
+        self._targets: dict[Bucket, PartialSum | NDArray[Any] | Tensor] = {
             bucket: draft for bucket in buckets if (draft := bucket.new_draft(part))
         }
         self.used: set[Tensor] = set()
@@ -134,10 +146,12 @@ class Sender:
                 gradient = gradient.detach().to_dense().to(bucket.dtype)
         if isinstance(target, PartialSum):
             target.write(bucket.offsets[parameter], _elements(gradient, parameter), self.weight)
-        elif gradient is None:
-            bucket.view(tensor_view(target), parameter).zero_()
         else:
-            torch.mul(gradient, self.weight, out=bucket.view(tensor_view(target), parameter))
+            vector = target if isinstance(target, Tensor) else tensor_view(target)
+            if gradient is None:
+                bucket.view(vector, parameter).zero_()
+            else:
+                torch.mul(gradient, self.weight, out=bucket.view(vector, parameter))
         self._missing[bucket].remove(parameter)
         if not self._missing[bucket]:
             del self._targets[bucket]
@@ -153,6 +167,6 @@ def _elements(gradient: Tensor | None, parameter: Tensor) -> NDArray[np.float32]
         return np.zeros(parameter.numel(), np.float32)
     if gradient.is_contiguous() and parameter.is_contiguous() and not gradient.is_neg():
         return gradient.numpy().ravel()
-    vector = torch.empty(parameter.numel(), dtype=torch.float32)
+    vector = torch.empty(parameter.numel(), dtype=torch.float32, device="cpu")
     shaped_like(vector, parameter).copy_(gradient)
     return vector.numpy()

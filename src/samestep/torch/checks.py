@@ -7,11 +7,12 @@ from typing import Any
 import torch
 from torch import Tensor
 from torch.optim.optimizer import register_optimizer_step_pre_hook
-from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import UsageError
 from samestep.core.reduce.tree import cut
-from samestep.state.tensors import as_array, parameters_of
+from samestep.device import cuda
+from samestep.state.digest import array_digest
+from samestep.state.tensors import parameters_of, view_of
 from samestep.torch.inventory import Names
 from samestep.worker.step import Step
 
@@ -67,7 +68,7 @@ class LostGradientCheck:
 
 def _stamp(parameter: Tensor) -> tuple[int, int]:
     """A value that any update changes, even one through `.data` or with a learning rate of 0."""
-    return parameter._version, xxh3_64_intdigest(as_array(parameter).tobytes())
+    return parameter._version, array_digest(view_of(parameter))
 
 
 def _gradient(parameter: Tensor) -> Tensor:
@@ -97,7 +98,7 @@ class NanCheck:
         """
         step, trained = in_share_of, self._last_trained
         pieces = trained if step is None else _share(trained, step.rank, step.world_size)
-        if not any(map(_has_nan, pieces)):
+        if not _any_has_nan(list(pieces)):
             return None
         names = [name for each, name in trained.items() if _has_nan(each)]
         others = f" and {len(names) - 1} more" if len(names) > 1 else ""
@@ -121,6 +122,17 @@ def _share(parameters: Names, rank: int, world_size: int) -> Iterator[Tensor]:
         elif low < high:
             row = size // len(parameter)
             yield parameter.detach()[low // row : high // row]
+
+
+@torch.no_grad()
+def _any_has_nan(tensors: list[Tensor]) -> bool:
+    """A device is waited for only once. A sum of magnitudes is NaN only if an element is."""
+    on_device = [each for each in tensors if cuda.holds(each)]
+    if on_device:
+        norms = torch._foreach_norm(on_device, 1)
+        if torch.stack([each.to(cuda.PLACE) for each in norms]).isnan().any():
+            return True
+    return any(_has_nan(each) for each in tensors if not cuda.holds(each))
 
 
 def _has_nan(tensor: Tensor) -> bool:

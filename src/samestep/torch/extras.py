@@ -89,7 +89,7 @@ def exchange_extras(
         Sender(part, buckets, own.weight).send(own.gradients)
         # SparseAdam updates a row that was looked up even if its gradient is zero.
         for parameter, key in sparse.items():
-            mask = torch.zeros(parameter.shape[: kinds[parameter]], dtype=torch.bool)
+            mask = parameter.new_zeros(parameter.shape[: kinds[parameter]], dtype=torch.bool)
             if parameter in own.sparse_indices:
                 mask[tuple(own.sparse_indices[parameter])] = True
             part.contribute(key, mask, op="max")

@@ -34,13 +34,15 @@ class Means:
         try:
             for bucket in buckets:
                 total = step.result(bucket.key)
-                if not self._ahead:
+                if bucket.device:  # The sum is this rank's own copy.
+                    vector = total.to(bucket.device).div_(self._weight)
+                elif not self._ahead:
                     self._sums |= dict.fromkeys(bucket.offsets, (bucket, total))
                     continue
-                vector = empty_tensor(total.shape, total.dtype)
-                if total.nbytes < _THREADED_BYTES:
-                    self._divide(total, vector)
+                elif total.nbytes < _THREADED_BYTES:
+                    self._divide(total, vector := empty_tensor(total.shape, total.dtype))
                 else:
+                    vector = empty_tensor(total.shape, total.dtype)
                     self._copies.append(thread.submit(self._divide, total, vector))
                 self._gradients |= {each: bucket.view(vector, each) for each in bucket.offsets}
         finally:
@@ -66,7 +68,7 @@ class Means:
             copy.result()
         gradients = {}
         for each in parameters:
-            if self._ahead:
+            if each in self._gradients:
                 gradients[each] = self._gradients[each].to(each.dtype)
             else:
                 total = self._sum(each)

@@ -41,4 +41,4 @@ class PendingUpdate:
         # A GradScaler refuses to step until `scale` has been called once, and this rank may have
         # had no records to compute a loss on.
         for scaler in self.inventory.scalers:
-            scaler.scale(torch.zeros(()))
+            scaler.scale(torch.zeros((), device=next(iter(self.inventory.trainable)).device))
