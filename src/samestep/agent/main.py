@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import errno
 import logging
 import os
 import secrets
@@ -23,7 +24,9 @@ from samestep.core.messages.agents import ExitOrder, Heartbeat
 from samestep.protocol.member.member import Member
 from samestep.protocol.ports import Value
 from samestep.system.event_loop import SteadyClock, run
+from samestep.system.linux import too_many_files
 from samestep.system.lock import lock_folder
+from samestep.system.log_files import LogFiles
 from samestep.system.polling import BusyPoll
 from samestep.transport import memory
 from samestep.transport.memory import Bytes
@@ -37,6 +40,7 @@ def serve(
     coordinators: list[str],
     secret: bytes,
     folder: Path,
+    logs: LogFiles,
     workers: int,
     policy: Policy,
     command: list[str],
@@ -63,7 +67,7 @@ def serve(
             loop,
             data,
             TcpNetwork(loop, coordinators, secret, listen, policy, data.stripes),
-            WorkerProcesses(loop, command, count=workers, threads=threads),
+            WorkerProcesses(loop, command, count=workers, threads=threads, logs=logs),
             BackgroundDisk(loop, folder, checkpoint_dir),
         )
         address = agent.network.address
@@ -76,6 +80,11 @@ def serve(
     except MemoryError as error:
         log.error("too little memory: %s", error)
         return Exit.FAILED
+    except OSError as error:
+        if error.errno != errno.EMFILE:
+            raise
+        log.log(logging.INFO if quiet_end else logging.ERROR, "%s", too_many_files())
+        return Exit.NO_FILES
 
 
 class Agent:

@@ -11,41 +11,36 @@ import signal
 import socket
 import subprocess
 import sys
-import threading
 from asyncio import AbstractEventLoop
 from collections.abc import Callable
 from contextlib import suppress
 from importlib.resources import files
 
+from samestep.agent.output import Relay
 from samestep.storage import sources
 from samestep.system.linux import adopt_orphans, pidfd_open, tie_group
+from samestep.system.log_files import LogFiles
 
 _BOOT = str(files("samestep") / "worker" / "start" / "boot.py")
 _THREAD_VARIABLES = "OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS"
-_LONGEST_LINE = 1 << 16
 
 
 class Process:
     """A subclass starts the process with `_streams` as its standard streams, and closes them."""
 
-    def __init__(self, loop: AbstractEventLoop, kind: socket.SocketKind) -> None:
+    def __init__(self, loop: AbstractEventLoop, kind: socket.SocketKind, logs: LogFiles) -> None:
         self.pid = 0
         self.on_exit: Callable[[int], None] = lambda code: None
         self.label: Callable[[], str] = lambda: "template"
         self.exited = loop.create_future()
-        self._loop = loop
+        self._loop, self.logs = loop, logs
         self._input, theirs = socket.socketpair(type=kind)
         self._streams = [theirs.detach()]
         self.relays = []
         for target in 1, 2:
             source, sink = os.pipe()
             self._streams.append(sink)
-            self.relays.append(
-                threading.Thread(
-                    target=self._relay, args=(source, target), name="output", daemon=True
-                )
-            )
-            self.relays[-1].start()
+            self.relays.append(Relay(source, target, lambda: self.label(), logs))
 
     @property
     def done(self) -> bool:
@@ -64,8 +59,12 @@ class Process:
             os.killpg(self.pid, signal.SIGKILL)
 
     def _watch(self, pid: int) -> None:
-        self.pid, pidfd = pid, pidfd_open(pid)
-        tie = tie_group(pid)  # Its process group must end even if the agent is killed.
+        try:
+            self.pid, pidfd = pid, pidfd_open(pid)
+            tie = tie_group(pid)  # Its process group must end even if the agent is killed.
+        except OSError:
+            self.exited.set_result(-signal.SIGKILL)  # It dies with the agent, which this ends.
+            raise
 
         def reap() -> None:
             self._loop.remove_reader(pidfd)
@@ -84,21 +83,18 @@ class Process:
         self.exited.set_result(code)
         self.on_exit(code)
 
-    def _relay(self, source: int, target: int) -> None:
-        """Labels and copies lines. It has a thread, since writing blocks if nobody is reading."""
-        with open(source, "rb") as lines:
-            while line := lines.readline(_LONGEST_LINE):
-                labelled = b"[%s] %s\n" % (self.label().encode(), line.removesuffix(b"\n"))
-                with suppress(OSError):
-                    while labelled:
-                        labelled = labelled[os.write(target, labelled) :]
-
 
 class Template(Process):
     def __init__(
-        self, loop: AbstractEventLoop, command: list[str], *, threads: int, source_log: int
+        self,
+        loop: AbstractEventLoop,
+        command: list[str],
+        *,
+        threads: int,
+        source_log: int,
+        logs: LogFiles,
     ) -> None:
-        super().__init__(loop, socket.SOCK_SEQPACKET)
+        super().__init__(loop, socket.SOCK_SEQPACKET, logs)
         adopt_orphans()
         environment = {
             "PYTHONHASHSEED": "0",  # So that sets of strings have one order in every process.
@@ -148,7 +144,7 @@ class WorkerProcess(Process):
     """A worker. It waits until `begin` gives it a rank."""
 
     def __init__(self, loop: AbstractEventLoop, template: Template) -> None:
-        super().__init__(loop, socket.SOCK_STREAM)
+        super().__init__(loop, socket.SOCK_STREAM, template.logs)
         self.socket, theirs = socket.socketpair()
         self.template = template
         self._once_born: Callable[[], None] = lambda: None

@@ -12,13 +12,14 @@ from functools import partial
 from samestep.agent.process import Process, Template, WorkerProcess
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder
-from samestep.core.messages.workers import Crashing, FromWorker, ToWorker
+from samestep.core.messages.workers import Contribution, Crashing, FromWorker, ToWorker
 from samestep.protocol.member.member import NOTHING, Member
 from samestep.storage.sources import inherited_log
 from samestep.system.cores import confine
+from samestep.system.log_files import LogFiles
 from samestep.transport.array_lender import ArrayLender, Envelope
 from samestep.transport.link import Link
-from samestep.transport.memory import Bytes
+from samestep.transport.memory import Bytes, region_of
 
 log = logging.getLogger(__name__)
 _FRAME = re.compile(r'File ".*", line \d+')
@@ -39,10 +40,11 @@ class WorkerProcesses:
         *,
         count: int,
         threads: int,
+        logs: LogFiles,
     ) -> None:
         self._loop, self._count, self._threads = loop, count, threads
         self._new_template = partial(
-            Template, loop, command, threads=threads, source_log=inherited_log()
+            Template, loop, command, threads=threads, source_log=inherited_log(), logs=logs
         )
         self._template = self._new_template()
         self._children: list[Process] = [self._template]
@@ -141,6 +143,10 @@ class WorkerProcesses:
             self._log_crash(self._workers[local_rank].process.label(), words)
         if not self._closing:
             data = self._workers[local_rank].lender.unwrap(envelope, link.descriptors)
+            region = None if data is None else region_of(data)
+            if region and isinstance(envelope.message, Contribution):
+                # It goes to no other process, and there is one for each key of each worker.
+                region.close_file()
             self._member.from_worker(
                 local_rank, envelope.message, NOTHING if data is None else data
             )

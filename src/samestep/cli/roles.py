@@ -15,6 +15,7 @@ from samestep.cli.options import CheckpointDir, Coordinators, SecretFile, Verbos
 from samestep.core.errors import UsageError
 from samestep.launcher.logs import log_as
 from samestep.launcher.options import MAX_MACHINES, AgentOptions, check_coordinator_count
+from samestep.system.log_files import LogFiles
 from samestep.transport.access import SECRET_VARIABLE, read_secret, split_addresses
 from samestep.transport.tcp import split_address
 
@@ -67,6 +68,9 @@ def agent(
     ] = None,
     secret_file: SecretFile = None,
     host_number: Annotated[int, Option(min=0, hidden=True, help="Its index in --hosts.")] = 0,
+    logs: Annotated[
+        Path | None, Option(help="Where the workers' output is kept.", show_default="logs in --dir")
+    ] = None,
     quiet_end: Annotated[
         bool, Option("--quiet-end", hidden=True, help="The parent prints why the job ended.")
     ] = False,
@@ -77,13 +81,15 @@ def agent(
         split_address(listen)
     secret = read_secret(secret_file)
     os.environ.pop(SECRET_VARIABLE, None)  # Training code often logs its whole environment.
-    log_as(_name("agent", folder), verbose=options.verbose)
+    files = LogFiles((logs or folder / "logs").absolute())
+    log_as(_name("agent", folder), verbose=options.verbose, files=files)
     from samestep.agent.main import serve
 
     code = serve(
         coordinators=addresses,
         secret=secret,
         folder=folder.absolute(),
+        logs=files,
         workers=options.workers,
         policy=policy,
         command=options.command,

@@ -31,6 +31,7 @@ class Exit(IntEnum):
     NOT_REPRODUCIBLE = 4  # A retry or a replay gave other bits, or the states drifted apart.
     UNAVAILABLE = 69  # No leader answered the command line.
     BUG = 70  # samestep itself crashed.
+    NO_FILES = 71  # An agent ran out of descriptors. A launcher reports this as FAILED.
     STOPPED = 75  # Stopped on request, with a checkpoint. This is EX_TEMPFAIL: run it again.
     INTERRUPTED = 130
 

@@ -25,6 +25,7 @@ class Commands:
 
     def agent(self, number: int) -> list[str]:
         own = [f"--machines={self.machines}", *self._common(f"agent-{number}")]
+        own += [f"--logs={self.folder / 'logs'}"]
         own += [f"--listen={self.agent_listen}"] if self.agent_listen else []
         own += [f"--host-number={self.host_number}"] if self.host_number else []
         # The launcher on the first coordinator's machine prints why the job ended, so its agents

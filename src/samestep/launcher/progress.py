@@ -4,12 +4,13 @@ import asyncio
 import logging
 import math
 import os
+import re
 import sys
 import time
 from contextlib import suppress
 from datetime import timedelta
 
-from rich.console import Console
+from rich.console import Console, Group
 from rich.live import Live
 from rich.progress_bar import ProgressBar
 from rich.table import Table
@@ -18,6 +19,7 @@ from rich.text import Text
 from samestep.core.messages.status import Status
 
 _LINE_EVERY_S = 10.0
+_REDRAWN = re.compile(rb"(?m)^.*\r(?=[^\r\n])")  # The part of a line that a later part overwrites.
 
 
 def headline(status: Status) -> str:
@@ -59,8 +61,7 @@ class Progress:
     def wait(self, reason: str) -> None:
         if time.monotonic() >= self._due:
             self._due = time.monotonic() + _LINE_EVERY_S
-            with suppress(BrokenPipeError):
-                sys.stderr.write(f"samestep: {reason}\n")
+            sys.stderr.write(f"samestep: {reason}\n")
 
     def close(self) -> None:
         pass
@@ -70,13 +71,14 @@ class _Bar(Progress):
     """A live progress bar, for a terminal.
 
     Whatever the children would write to the terminal comes through one pipe instead, so that it can
-    be printed above the bar.
+    be printed above the bar. An unfinished line, such as the program's own bar, stays live too.
     """
 
     def __init__(self, console: Console) -> None:
         self._pipe, inlet = os.pipe()
         self.streams = inlet if sys.stdout.isatty() else None, inlet
         self._unfinished = b""
+        self._own: Table | Text = Text()
         self._live = Live(console=console, auto_refresh=False, transient=True)
         self._live.start()
         for handler in logging.getLogger().handlers:
@@ -89,10 +91,12 @@ class _Bar(Progress):
         row = Table.grid(padding=(0, 1))
         bar = ProgressBar(status.total_steps or 1, status.committed_steps, width=24)
         row.add_row(bar, Text(headline(status)))
-        self._live.update(row, refresh=True)
+        self._own = row
+        self._draw()
 
     def wait(self, reason: str) -> None:
-        self._live.update(Text(reason), refresh=True)
+        self._own = Text(reason)
+        self._draw()
 
     def close(self) -> None:
         asyncio.get_running_loop().remove_reader(self._pipe)
@@ -102,6 +106,11 @@ class _Bar(Progress):
     def _relay(self) -> None:
         with suppress(BlockingIOError):
             data = self._unfinished + os.read(self._pipe, 1 << 20)
-            lines, newline, self._unfinished = data.rpartition(b"\n")
+            lines, newline, self._unfinished = _REDRAWN.sub(b"", data).rpartition(b"\n")
+            self._draw()
             if newline:
                 self._live.console.out(lines.decode(errors="replace"), highlight=False)
+
+    def _draw(self) -> None:
+        theirs = Text.from_ansi(self._unfinished.decode(errors="replace").rstrip(), no_wrap=True)
+        self._live.update(Group(theirs, self._own) if theirs else self._own, refresh=True)

@@ -26,6 +26,7 @@ from samestep.launcher.commands import Commands
 from samestep.launcher.processes import Processes
 from samestep.launcher.progress import Progress
 from samestep.launcher.run_folder import RunFolder
+from samestep.system.linux import too_many_files
 from samestep.transport.access import read_secret
 
 log = logging.getLogger(__name__)
@@ -228,6 +229,8 @@ class Supervisor(ABC):
         how = f"exited with code {code}" if code >= 0 else f"died of signal {-code}"
         if code == Exit.USAGE and (service.role == "agent" or not self._saw_leader):
             self.finish(RunResult(Exit.USAGE, f"{service} cannot start, as it says above"))
+        elif code == Exit.NO_FILES:
+            self.finish(RunResult(Exit.FAILED, f"{service} has {too_many_files()}"))
         elif service.futile_starts >= (_MOST_CRASHES if service.crashes > 1 else _MOST_KILLS):
             self.finish(RunResult(Exit.FAILED, f"{service} keeps dying: it last {how}"))
         else:

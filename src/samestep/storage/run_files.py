@@ -4,6 +4,7 @@ run.json         how to reach the coordinators, and where the shared checkpoint 
 secret           the job's secret, if `samestep run` made the folder
 coordinator-N/   a ledger
 agent-N/         checkpoints
+logs/            what each rank and each agent has printed
 
 The folder may instead be a single coordinator's, or a shared checkpoint folder. A fork's folder is
 both a run's folder and its shared checkpoint folder.

@@ -4,8 +4,10 @@ A worker loads this before its program may set variables, so it imports only the
 """
 
 import ctypes
+import errno
 import fcntl
 import os
+import resource
 import signal
 
 _SET_PARENT_DEATH_SIGNAL = 1
@@ -53,7 +55,17 @@ def memfd_create(name: str) -> int:
     return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
 
 
+def too_many_files() -> str:
+    """What to tell the user about EMFILE, since samestep has raised the soft limit already."""
+    return (
+        f"too many open files: the hard limit is {resource.getrlimit(resource.RLIMIT_NOFILE)[1]:,} "
+        "(`ulimit -Hn`), and each worker, peer and large array takes a few. Raise the limit, or "
+        "contribute fewer and larger arrays"
+    )
+
+
 def _checked(result: int) -> int:
     if result < 0:
-        raise OSError(errno := ctypes.get_errno(), os.strerror(errno))
+        code = ctypes.get_errno()
+        raise OSError(code, too_many_files() if code == errno.EMFILE else os.strerror(code))
     return result

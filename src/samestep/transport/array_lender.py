@@ -4,6 +4,7 @@ The sender keeps a lent array alive, and so out of its pool, until the receiver 
 view of it. Each region's descriptor is sent once, and stays mapped until the sender frees it.
 """
 
+import errno
 import weakref
 from collections import deque
 from functools import partial
@@ -13,6 +14,7 @@ from typing import Generic, TypeVar
 import msgspec
 import numpy as np
 
+from samestep.system.linux import too_many_files
 from samestep.transport.memory import Bytes, Lease, Region, region_of
 
 Message = TypeVar("Message")
@@ -70,7 +72,7 @@ class ArrayLender:
         region = self._borrowed.get(region_id)
         if region is None:
             if not descriptors:
-                raise MemoryError("this process has too many open files to map shared memory")
+                raise OSError(errno.EMFILE, too_many_files())
             region = Region(descriptors.popleft(), private=self._private)
             self._borrowed[region_id] = region
         elif self._private:

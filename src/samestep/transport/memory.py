@@ -102,7 +102,8 @@ class Region:
         self.size = os.fstat(descriptor).st_size
         self._descriptor = descriptor
         self._writes = Writes()
-        weakref.finalize(self, os.close, descriptor).atexit = False
+        self._close = weakref.finalize(self, os.close, descriptor)
+        self._close.atexit = False
         self.addresses = _Addresses(self.size)
         self._map(self.addresses, mmap.MAP_PRIVATE if private else mmap.MAP_SHARED)
 
@@ -140,6 +141,11 @@ class Region:
 
     def fileno(self) -> int:
         return self._descriptor
+
+    def close_file(self) -> None:
+        """Frees the descriptor. The mapping stays, but cannot be sent, sealed or made afresh."""
+        self._close()
+        self._descriptor = -1
 
     def lend(self, size: int, lease: Lease | None = None, *, writable: bool = True) -> Bytes:
         """The first `size` bytes. The lease lasts as long as any view of them."""
