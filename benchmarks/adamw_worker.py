@@ -22,6 +22,8 @@ def parser() -> argparse.ArgumentParser:
     own = argparse.ArgumentParser(description=__doc__)
     own.add_argument("--times", required=True, help="rank 0 appends each step's number and time")
     own.add_argument("--steps", type=int, default=10**9, help="where samestep's job ends")
+    own.add_argument("--slots", type=int, help="for samestep")
+    own.add_argument("--balance", action="store_true", help="for samestep")
     return own
 
 
@@ -44,10 +46,11 @@ def ddp_steps(model: torch.nn.Module, loss: Loss) -> Iterator[int]:
 
 
 def samestep_steps(
-    model: torch.nn.Module, optimizer: torch.optim.Optimizer, loss: Loss, steps: int
+    model: torch.nn.Module, optimizer: torch.optim.Optimizer, loss: Loss, given: argparse.Namespace
 ) -> Iterator[int]:
     data, state = samestep.Manifest.from_counts([10**9]), {"model": model, "optimizer": optimizer}
-    with samestep.join(data, seed=7, global_batch=64, steps=steps, state=state) as job:
+    options = {"steps": given.steps, "slots": given.slots, "balance": given.balance}
+    with samestep.join(data, seed=7, global_batch=64, state=state, **options) as job:
         for step, _ in samestep.torch.backward(job, model, lambda part: loss(model)):
             yield step.number
 
@@ -57,7 +60,7 @@ def train(model: torch.nn.Module, loss: Loss, given: argparse.Namespace) -> None
     if "TORCHELASTIC_RUN_ID" in os.environ:
         steps = ddp_steps(model, loss)
     else:
-        steps = samestep_steps(model, optimizer, loss, given.steps)
+        steps = samestep_steps(model, optimizer, loss, given)
     for step in steps:
         if os.environ["RANK"] == "0":
             with open(given.times, "a") as file:
