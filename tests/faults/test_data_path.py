@@ -10,7 +10,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from samestep.agent import _data_path, compressor, data_path
+from samestep.agent import _data_path, compressor, data_path, stripes
+from samestep.agent.stripes import Sent
 from samestep.core.entries import Machine, StateSource, View, digest_of
 from samestep.core.messages.peers import Greeting
 from samestep.core.reduce import arithmetic, schedule
@@ -18,6 +19,7 @@ from samestep.core.reduce.spec import Spec
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.plans import Plans
 from samestep.transport import frames
+from samestep.transport.flow import Flow
 from samestep.transport.memory import region_of
 from samestep.transport.tcp import Endpoint
 
@@ -65,6 +67,7 @@ class Job:
             agent.troubles.clear()
             agent.path.stripes.reset(len(machines))
             agent.path.move_to(number, 0)
+        self.loop.run_until_complete(asyncio.sleep(0))  # The agents review their links.
 
     def start(self, place, spec, leaves):
         layout = MachineLayout(self.view, place, self.slots)
@@ -152,7 +155,8 @@ def test_every_machine_gets_the_bits_of_the_tree(job, monkeypatch, seed):
     job.enter(machines, slots)
     for place in choose.sample(range(machines), machines):
         path = job.agents[place].path
-        path._compressor.on, path.stripes._fast = choose.random() < 0.4, choose.random() < 0.5
+        path._compressor.peers = {peer for peer in range(MACHINES) if choose.random() < 0.4}
+        path.stripes._fast = choose.random() < 0.5
         job.start(place, spec_of(op, leaves, first), leaves)
         job.loop.run_until_complete(asyncio.sleep(choose.choice([0, 0.01])))
     check(job, machines, expected(op, leaves))
@@ -192,12 +196,13 @@ class Relay:
         await asyncio.gather(self._copy(reader, far_writer), self._copy(far_reader, writer))
 
     async def _copy(self, reader, writer):
-        while data := await reader.read(4096):
-            self._left -= len(data)
-            if self._left < 0 and not self.struck:
-                self.struck = True
-                data = await self._meddle(data)
-            writer.write(data)
+        with suppress(ConnectionError):
+            while data := await reader.read(4096):
+                self._left -= len(data)
+                if self._left < 0 and not self.struck:
+                    self.struck = True
+                    data = await self._meddle(data)
+                writer.write(data)
         writer.close()
 
     def end(self, job):
@@ -213,7 +218,8 @@ def through_relay(job, limit, meddle):
     leaves = [np.full(128 << 10, leaf + 1, np.float32) for leaf in range(2)]
     job.enter([job.agents[0].machine, relay.machine], 2)
     for place in range(2):
-        job.agents[place].path._compressor.on = job.agents[place].path.stripes._fast = False
+        job.agents[place].path._compressor.peers = set()
+        job.agents[place].path.stripes._fast = False
         job.start(place, spec_of("sum", leaves), leaves)
     return relay
 
@@ -272,6 +278,19 @@ def test_no_chunk_goes_to_a_peer_with_another_secret(job):
         job.until(lambda: job.agents[0].troubles)
         job.loop.remove_reader(server.fileno())
     assert not heard
+
+
+@pytest.mark.parametrize(("round_trip_s", "factor"), [(0.0001, 1), (0.002, 1), (0.03, 15)])
+def test_the_bytes_in_flight_follow_the_round_trip(job, monkeypatch, round_trip_s, factor):
+    limits, leaves = [], [np.ones(1 << 20, np.float32)] * 3
+    monkeypatch.setattr(stripes, "flow_of", lambda _: Flow(round_trip_s=round_trip_s))
+    monkeypatch.setattr(stripes, "limit_in_flight", lambda _, size: limits.append(size))
+    job.enter(3, 3)
+    for place in range(3):
+        job.start(place, spec_of("sum", leaves), leaves)
+    check(job, 3, expected("sum", leaves))
+    assert len(limits) >= 6
+    assert limits == pytest.approx([factor * (2 << 20)] * len(limits), rel=0.01)
 
 
 class RawPeer:
@@ -380,20 +399,40 @@ def test_compression_shrinks_gradients(autocast, most):
     assert len(compressor.compress(data)) < most * len(data)
 
 
-def test_compression_is_on_only_for_a_slow_link_and_data_that_shrinks(monkeypatch):
-    monkeypatch.setattr(compressor.time, "thread_time", lambda: 0.0)
-    deciding, slow, fast = compressor.ChunkCompressor(), 1 / 60e6, 1 / 500e6
+class Steps:
+    """Tells a compressor of one step after another, in which each peer is sent 8 MiB."""
 
-    def after(wire_s_a_byte, data=None):
-        if data is not None:
-            deciding.compress(data.data.cast("B"))
-        deciding.review(wire_s_a_byte)
-        return deciding.on
+    def __init__(self, monkeypatch):
+        monkeypatch.setattr(compressor.time, "thread_time", lambda: 0.0)
+        self._deciding, self._numbers = compressor.ChunkCompressor(), count(1)
 
-    assert not after(fast)
-    assert after(slow) and after(slow, gradient())
-    assert not after(fast, gradient())
-    assert after(slow)
-    assert not after(slow, np.random.default_rng(0).integers(256, size=1 << 18, dtype=np.uint8))
-    assert not after(slow)
-    assert any(after(slow) for _ in range(100))
+    def after(self, *wire_s, data=None):
+        """Returns the peers whose chunks are compressed in the next step."""
+        if self._deciding.peers:
+            self._deciding.compress((gradient() if data is None else data).data.cast("B"))
+        sent = {peer: Sent(8 << 20, seconds) for peer, seconds in enumerate(wire_s)}
+        self._deciding.review(sent, next(self._numbers))
+        return self._deciding.peers
+
+
+def test_compression_begins_after_two_slow_steps_and_only_on_the_slow_links(monkeypatch):
+    steps = Steps(monkeypatch)
+    assert not any(steps.after(0.01, 0.01, wire_s) for wire_s in (0.01, 0.5, 0.01, 0.5))
+    assert steps.after(0.01, 0.4, 0.5) == {1, 2}
+
+
+def test_many_links_that_are_fast_together_are_left_plain(monkeypatch):
+    steps = Steps(monkeypatch)
+    assert not any(steps.after(*[0.5] * 16) for _ in range(5))
+
+
+def test_links_that_look_fast_under_compression_are_judged_by_the_next_plain_step(monkeypatch):
+    steps = Steps(monkeypatch)
+    assert [steps.after(0.5) for _ in range(2)] == [set(), {0}]
+    assert [steps.after(0.01) for _ in range(3, 40)] == [{0}] * 29 + [set()] * 8
+
+
+def test_data_that_does_not_shrink_is_tried_again_only_now_and_then(monkeypatch):
+    steps, noise = Steps(monkeypatch), np.random.default_rng(0).bytes(1 << 18)
+    tries = [steps.after(0.5, data=np.frombuffer(noise, np.uint8)) for _ in range(100)]
+    assert sum(map(bool, tries)) == 4

@@ -1,11 +1,9 @@
 """A receiver that takes nothing in shows how much its sender lets loose."""
 
-import asyncio
 import socket
 from contextlib import suppress
 
-from samestep.transport.link import Link
-from samestep.transport.tcp import limit_in_flight
+from samestep.transport.flow import limit_in_flight
 
 
 def bytes_let_loose(limit):
@@ -14,19 +12,14 @@ def bytes_let_loose(limit):
         server.bind(("127.0.0.1", 0))
         server.listen()
         sender.connect(server.getsockname())
-
-        async def main():
-            link, sent = Link(asyncio.get_running_loop(), sender, str, print, print), 0
-            before = sender.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF)
-            limit_in_flight(link, limit)
-            changed = sender.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) != before
-            with suppress(BlockingIOError):
-                while True:
-                    sent += sender.send(bytes(4096))
-            link.close()
-            return sent, changed
-
-        return asyncio.run(main())
+        sender.setblocking(False)
+        sent, before = 0, sender.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF)
+        limit_in_flight(sender, limit)
+        changed = sender.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) != before
+        with suppress(BlockingIOError):
+            while True:
+                sent += sender.send(bytes(4096))
+        return sent, changed
 
 
 def test_a_limited_link_holds_back_what_its_peer_has_not_acknowledged():

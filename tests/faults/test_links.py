@@ -5,9 +5,12 @@ import select
 import socket
 import threading
 
+import pytest
+
 from samestep.transport.frames import encode
 from samestep.transport.link import Link
 from samestep.transport.tcp import Endpoint, RedialingLink
+from samestep.transport.watch import Watched
 
 
 def test_a_reset_behind_unread_frames_still_closes_the_link():
@@ -62,3 +65,18 @@ def test_a_peer_is_redialled_by_name_off_the_loop_and_found_when_it_appears(monk
     monkeypatch.setattr(socket, "gethostbyname", name_server)
     asyncio.run(main())
     assert threading.current_thread() not in askers[1:]
+
+
+@pytest.mark.parametrize(("way_is_open", "least_looks"), [(False, 20), (True, 60)])
+def test_a_stuck_connection_gets_more_time_only_while_new_ones_get_through(
+    way_is_open, least_looks
+):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        way = server.getsockname()
+        with socket.create_connection(way) as stuck, server.accept()[0]:
+            if not way_is_open:
+                server.close()
+            watched = Watched(stuck, print, way, awaits_answer=lambda: True)
+            looks = next(looks for looks in range(1, 1000) if watched.look())
+            watched.end_tests()
+    assert least_looks <= looks < least_looks + 20

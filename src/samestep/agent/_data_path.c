@@ -180,19 +180,17 @@ static PyObject *py_start(PyObject *module, PyObject *args) {
     struct task given = {.users = 1};
     const struct route *routes;
     PyObject *owner, *own, *senders;
-    int compresses;
-    if (!PyArg_ParseTuple(args, "O&O(KKKK)(LLLLL)(nO&O&O&O&)O!O&O&O!p", as_engine, &engine, &owner,
+    if (!PyArg_ParseTuple(args, "O&O(KKKK)(LLLLL)(nO&O&O&O&)O!O&O&O!O&", as_engine, &engine, &owner,
                           &given.view, &given.step, &given.key, &given.me,
                           &given.op, &given.partial, &given.result_type, &given.divisor, &given.stripes,
                           &given.chunk_count, as_address, &routes, as_address, &given.folds,
                           as_address, &given.inputs, as_address, &given.children,
                           &PyList_Type, &own, as_address, &given.result, as_address, &given.heard_at,
-                          &PyList_Type, &senders, &compresses))
+                          &PyList_Type, &senders, as_address, &given.compresses))
         return NULL;
     struct task *task = must(calloc(1, sizeof *task + given.chunk_count * sizeof(struct chunk)));
     *task = given;
     task->owner = Py_NewRef(owner);
-    task->compresses = compresses;
     task->unfinished = task->chunk_count;
     for (size_t i = 0; i < task->chunk_count; i++)
         task->chunks[i] = (struct chunk){task, &routes[i], .missing = routes[i].sources};
@@ -269,13 +267,10 @@ static PyObject *py_news(PyObject *module, PyObject *args) {
     return list;
 }
 
-static PyObject *py_counters(PyObject *module, PyObject *args) {
+static PyObject *py_moves(PyObject *module, PyObject *args) {
     struct engine *engine;
     if (!PyArg_ParseTuple(args, "O&", as_engine, &engine)) return NULL;
-    LOCK(engine);
-    double blocked_s = engine->blocked_s;
-    UNLOCK(engine);
-    return Py_BuildValue("kkd", engine->moves, engine->sent_bytes, blocked_s);
+    return PyLong_FromUnsignedLong(engine->moves);
 }
 
 static PyMethodDef functions[] = {
@@ -289,7 +284,7 @@ static PyMethodDef functions[] = {
     {"cancel", py_cancel, METH_VARARGS},
     {"move_to", py_move_to, METH_VARARGS},
     {"news", py_news, METH_VARARGS},
-    {"counters", py_counters, METH_VARARGS},
+    {"moves", py_moves, METH_VARARGS},
     {NULL},
 };
 

@@ -38,10 +38,12 @@ def start(
     result: NDArray[Any],
     heard_at: NDArray[Any],
     senders: list[Sender | None],
-    compresses: bool,
+    compresses: NDArray[Any],
     /,
 ) -> None:
     """Starts a reduction. `names` are its view, its step, its key and this machine's place.
+
+    `compresses` says for each place whether the chunks that go there are compressed.
 
     `owner` must refer to every other argument. The engine holds it until the reduction has been
     cancelled, no thread uses it any more, and `news` has been called.
@@ -56,5 +58,5 @@ def move_to(engine: Engine, view: int, step: int, /) -> None:
 def news(engine: Engine, /) -> list[tuple[int, Any, int, int]]:
     """What has happened: its kind, a reduction's owner or None, and two numbers."""
 
-def counters(engine: Engine, /) -> tuple[int, int, float]:
-    """Sums and reads done, bytes sent, and the seconds during which a socket was full."""
+def moves(engine: Engine, /) -> int:
+    """A count that rises whenever a chunk is computed, or some of its bytes are received."""

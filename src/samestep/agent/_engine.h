@@ -51,7 +51,7 @@ struct chunk {
     const struct route *route;
     struct chunk *next;      /* In the queue of the threads that only add. */
     struct buffer *received; /* The children's payloads, or a result that came early. */
-    struct buffer *compressed;   /* The result as it goes to every child. */
+    struct buffer *compressed;   /* The result as it goes to the children on slow links. */
     int64_t missing;
     uint64_t checksum;
     bool claimed, placed;
@@ -65,13 +65,13 @@ struct task {
     int64_t op, partial, result_type, divisor, stripes;
     size_t unfinished, users, chunk_count;
     atomic_bool cancelled;
-    bool compresses;
     const struct fold_row *folds;
     const struct input_row *inputs;
     const int64_t *children;
     char *result;
     const char **own;
     double *heard_at;
+    const bool *compresses;  /* By place: whether what goes there is compressed. */
     struct sender **senders; /* By place, then by stripe. */
     struct chunk chunks[];
 };
@@ -80,7 +80,7 @@ struct task {
 struct parcel {
     struct parcel *next;
     struct chunk *chunk;
-    bool is_result;
+    bool is_result, compresses;
 };
 
 struct thread {
@@ -130,9 +130,7 @@ struct engine {
     struct news *news, *last_news;
     int bell;
     PyObject *compressor;
-    atomic_ulong moves, sent_bytes;
-    int blocked_senders;
-    double blocked_since, blocked_s;
+    atomic_ulong moves;
     int thread_count;
     struct thread threads[MAX_THREADS];
 };

@@ -36,16 +36,6 @@ static uint64_t guard_of(const struct header *header) {
 
 /* ---- Sending ---- */
 
-/* Keeps count of the time during which some socket is full, since the wire sets the pace then. */
-static void set_blocked(struct engine *engine, struct sender *sender, bool blocked) {
-    if (sender->blocked == blocked) return;
-    sender->blocked = blocked;
-    LOCK(engine);
-    if (blocked && !engine->blocked_senders++) engine->blocked_since = now();
-    if (!blocked && !--engine->blocked_senders) engine->blocked_s += now() - engine->blocked_since;
-    UNLOCK(engine);
-}
-
 static void end_parcel(struct engine *engine, struct sender *sender) {
     LOCK(engine);
     release(engine, sender->current->chunk->task);
@@ -82,7 +72,7 @@ static void prepare(struct engine *engine, struct sender *sender) {
         header->size = chunk->route->size;
         header->checksum = chunk->checksum;
         sender->payload = task->result + header->offset;
-        compressed = chunk->compressed;
+        if (sender->current->compresses) compressed = chunk->compressed;
     } else {
         header->size = chunk->route->payload_size;
         if ((sender->payload = ready_made(chunk))) {
@@ -92,7 +82,8 @@ static void prepare(struct engine *engine, struct sender *sender) {
             header->checksum = compute(engine, chunk, sender->scratch->data);
             sender->payload = sender->scratch->data;
         }
-        if (task->compresses && (compressed = compress(engine, sender->payload, header->size))) {
+        if (sender->current->compresses) compressed = compress(engine, sender->payload, header->size);
+        if (compressed) {
             free(sender->scratch);
             sender->scratch = compressed;
         }
@@ -125,9 +116,9 @@ static void write_some(struct engine *engine, struct sender *sender) {
         if (errno != EINTR) lose(engine, sender, errno);
         return;
     }
-    if (count > 0) sender->sent += count, engine->sent_bytes += count;
+    if (count > 0) sender->sent += count;
     if (sender->sent == whole) end_parcel(engine, sender);
-    else set_blocked(engine, sender, true);
+    else sender->blocked = true;
 }
 
 static void close_socket(struct thread *thread, int socket) {
@@ -140,7 +131,6 @@ static bool tend(struct engine *engine, struct sender *sender) {
     if (sender->closing) {
         int socket = atomic_exchange(&sender->socket, -1);
         if (socket >= 0) close_socket(sender->thread, socket);
-        set_blocked(engine, sender, false);
         if (sender->current) end_parcel(engine, sender);
         return take_parcel(engine, sender);
     }
@@ -164,7 +154,7 @@ static void wake_sender(struct engine *engine, struct sender *sender, uint32_t e
     char byte; /* The other end never sends, so there is something to read only at the end. */
     if (events & (EPOLLIN | EPOLLERR | EPOLLHUP))
         lose(engine, sender, recv(sender->socket, &byte, 1, MSG_DONTWAIT) < 0 ? errno : 0);
-    set_blocked(engine, sender, false);
+    sender->blocked = false;
 }
 
 /* ---- Receiving ---- */

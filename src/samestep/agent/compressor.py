@@ -3,15 +3,18 @@
 The bytes of 32-bit words are sorted into four planes, and each plane is coded by Zstandard. In
 float32 gradients only the plane of exponents shrinks. If they were computed in bfloat16, the low
 planes are mostly zeros too. A chunk's checksum is that of its plain bytes, and is checked after
-decompression. Each machine decides for itself whether it compresses what it sends.
+decompression. Each machine decides for itself which peers get its chunks compressed.
 """
 
 import sys
 import threading
 import time
+from collections.abc import Mapping
 from contextlib import suppress
 
 import numpy as np
+
+from samestep.agent.stripes import Sent
 
 if sys.version_info >= (3, 14):
     from compression import zstd
@@ -21,7 +24,9 @@ else:
 _MOST_RATIO = 0.95
 _FASTEST_LINK = 150e6  # Bytes a second. On a faster link, compression is not worth its CPU time.
 _WIRE_OVER_CPU = 1.5  # One core must keep up with the link, and expanding takes time too.
-_RETRY_SAMPLES = 64
+_LEAST_WIRE_S = 0.02  # The kernel's clock is too coarse to time less.
+_FAR_SOONER = 8  # Links that share a wire differ in their times, but by less than this factor.
+_PLAIN_EVERY = 32  # Steps. All machines leave the same ones plain, since a step waits for them all.
 _GUESSED_CPU_S_A_BYTE = 2e-9
 _Option = zstd.CompressionParameter
 # Planes have few repeats. Hardly looking for them doubles the speed, and costs 2% of the size.
@@ -45,15 +50,20 @@ def expand(compressed: memoryview, out: memoryview) -> None:
 
 
 class ChunkCompressor:
-    """Compresses on the data threads, and learns from each step whether that pays."""
+    """Compresses on the data threads, and decides for which peers that pays.
+
+    Only a step that was sent plain shows how slow the links are. In any other they also wait for
+    the compressor, and so look fast.
+    """
 
     def __init__(self) -> None:
-        self.on = False
+        self.peers: set[int] = set()  # The agents whose chunks are compressed in this step.
+        self._slow: set[int] = set()  # Those that the last plain step showed to be slow.
+        self._chosen: set[int] = set()
+        self._shrinks = True
         self._cpu_s_a_byte = _GUESSED_CPU_S_A_BYTE
-        self._compressed: list[
-            tuple[int, int, float]
-        ] = []  # Bytes before and after, and CPU seconds.
-        self._pause = 0
+        # For each chunk: its bytes before and after, and the CPU's seconds.
+        self._compressed: list[tuple[int, int, float]] = []
         # One thread compresses at a time, or they would waste time competing for the GIL.
         self._turn = threading.Lock()
 
@@ -69,16 +79,24 @@ class ChunkCompressor:
         with self._turn, suppress(zstd.ZstdError, ValueError):  # The checksum will show damage.
             expand(compressed, out)
 
-    def review(self, wire_s_a_byte: float) -> None:
-        """Turns compression on or off, given the links' recent seconds for each byte sent."""
+    def review(self, sent: Mapping[int, Sent], step: int) -> None:
+        """Chooses `peers` for a step, given what went to each agent in the one before."""
         compressed, self._compressed = self._compressed, []
         before, after, cpu_s = map(sum, zip((0, 0, 0.0), *compressed, strict=True))
-        self._pause = max(self._pause - 1, 0)
         if before:
-            self._cpu_s_a_byte = cpu_s / before
-            if after > _MOST_RATIO * before:
-                self._pause = _RETRY_SAMPLES  # Try again later, when the data may have changed.
+            self._cpu_s_a_byte, self._shrinks = cpu_s / before, after <= _MOST_RATIO * before
         else:  # Let a high cost fade, or one busy spell would turn compression off for ever.
             self._cpu_s_a_byte += (_GUESSED_CPU_S_A_BYTE - self._cpu_s_a_byte) / 8
+            earlier, self._slow = self._slow, self._slow_peers(sent)
+            self._chosen = self._slow if earlier else set()  # One slow step may be chance.
+        plain = step % _PLAIN_EVERY == 0
+        self._shrinks |= plain  # The data may have changed.
+        self.peers = self._chosen if self._shrinks and not plain else set()
+
+    def _slow_peers(self, sent: Mapping[int, Sent]) -> set[int]:
+        """Those whose links were at work for longest, if together they were slow enough."""
+        wire_s = max((each.wire_s for each in sent.values()), default=0.0)
+        peers = {agent for agent, each in sent.items() if each.wire_s >= wire_s / _FAR_SOONER}
         worthwhile = max(1 / _FASTEST_LINK, _WIRE_OVER_CPU * self._cpu_s_a_byte)
-        self.on = not self._pause and wire_s_a_byte > worthwhile
+        size = sum(sent[agent].size for agent in peers)
+        return peers if wire_s > max(worthwhile * size, _LEAST_WIRE_S) else set()

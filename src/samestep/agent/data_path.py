@@ -32,7 +32,6 @@ _ADDERS = min(len(CORES), max(len(CORES) // 2, 8), 16)
 # The room for chunks that come before their reduction has begun here. They add up to about one
 # worker's contributions, so a job that fits in memory does not fill it.
 _EARLY_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 4
-_SAMPLE_BYTES = 4 << 20  # A smaller sample fits in buffers, and so hides a link's speed.
 
 
 class News(IntEnum):
@@ -76,8 +75,8 @@ class ThreadedDataPath:
         self._engine = _data_path.new_engine(bell, THREADS, _EARLY_BYTES, self._compressor)
         self.stripes = Stripes(loop, self._engine, secret, timeout_s, self._unreachable)
         self._tables: WeakKeyDictionary[Plan, tuple[Spans, Tables]] = WeakKeyDictionary()
-        self._adders = self._moves = self._sent_bytes = 0
-        self._blocked_s = 0.0
+        self._adders = self._moves = 0
+        self._has_sent = False
         loop.add_reader(bell, self._read_news)
 
     def connect(self, listener: DataListener) -> None:
@@ -87,13 +86,15 @@ class ThreadedDataPath:
         return self._pool.allocate(size)
 
     def has_moved(self) -> bool:
-        before, self._moves = self._moves, _data_path.counters(self._engine)[0]
+        before, self._moves = self._moves, _data_path.moves(self._engine)
         return before != self._moves
 
     def move_to(self, view: int, step: int) -> None:
         self._pool.age()
         _data_path.move_to(self._engine, view, step)
-        self._measure_links()
+        if self._has_sent:  # The workers hear of the commit first.
+            self._has_sent = False
+            self._loop.call_soon(self._measure_links, step)
         if news := _data_path.news(self._engine):  # This frees what has just been cancelled.
             self._loop.call_soon(self._tell, news)
 
@@ -127,7 +128,11 @@ class ThreadedDataPath:
         senders: list[_data_path.Sender | None] = [None] * (len(plan.machines) * stripes)
         for place, stripe in tables.links:
             senders[place * stripes + stripe] = self.stripes.sender(plan.machines[place], stripe)
-        running.result, running.held = result, (tables, inputs, senders)
+        sizes = tables.sent_bytes.items()
+        self.stripes.expect((plan.machines[place].id, size) for place, size in sizes)
+        self._has_sent |= bool(sizes)
+        compresses = np.array([machine.id in self._compressor.peers for machine in plan.machines])
+        running.result, running.held = result, (tables, inputs, senders, compresses)
         _data_path.start(
             self._engine,
             running,
@@ -138,19 +143,14 @@ class ThreadedDataPath:
             result,
             running.heard_at,
             senders,
-            self._compressor.on,
+            compresses,
         )
         while self._adders < _ADDERS:
             threading.Thread(target=self._add, args=[self._adders], daemon=True).start()
             self._adders += 1
 
-    def _measure_links(self) -> None:
-        _, sent_bytes, blocked_s = _data_path.counters(self._engine)
-        if sent_bytes - self._sent_bytes >= _SAMPLE_BYTES:
-            wire_s_a_byte = (blocked_s - self._blocked_s) / (sent_bytes - self._sent_bytes)
-            self._sent_bytes, self._blocked_s = sent_bytes, blocked_s
-            self._compressor.review(wire_s_a_byte)
-            self.stripes.review(wire_s_a_byte)
+    def _measure_links(self, step: int) -> None:
+        self._compressor.review(self.stripes.measure(), step)
 
     def _add(self, index: int) -> None:
         confine(0, index, _ADDERS)

@@ -49,6 +49,7 @@ class TcpNetwork:
             self._closed,
             timeout_s=self._timeout_s,
             place=lambda _message, size: np.empty(size, np.uint8).data,
+            on_progress=lambda: self._member.context.note_progress(),
         )
         host, port = split_address(listen) if listen else (own_host(coordinators), 0)
         self._server = self._endpoint.listen(f"{host}:{port}")

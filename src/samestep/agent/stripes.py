@@ -3,30 +3,57 @@
 With few peers, every thread has a stripe to each peer, and a chunk stays on one thread from its
 first byte to its last. With many peers, each gets one stripe, and the threads divide the peers
 among them. All peers share one budget of unacknowledged bytes, so that many senders cannot flood
-one receiver. Each further stripe adds to that budget, so more than one is used only on fast links.
+one receiver. A peer's share follows the bytes that it is sent, and grows with its round trip. Each
+further stripe adds to that budget, so more than one is used only on fast links.
 """
 
 import os
+import socket
 import threading
 from asyncio import AbstractEventLoop
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from functools import partial
 from itertools import count
+from typing import NamedTuple
 
 from samestep.agent import _data_path
 from samestep.core.entries import Machine
 from samestep.core.messages.peers import Greeting
-from samestep.core.reduce.schedule import team_size
 from samestep.system.cores import CORES
+from samestep.transport.flow import Flow, drop_unsent, flow_of, limit_in_flight
 from samestep.transport.link import Link
-from samestep.transport.tcp import Endpoint, limit_in_flight
+from samestep.transport.tcp import Endpoint
 
 THREADS = min(len(CORES), 8)
 _MOST_STRIPES = 8
 _MOST_LINKS = 32  # Peers get several stripes each only if the total stays within this.
 _FAST, _SLOW = 400e6, 200e6  # Bytes a second. Between them, the stripes in use stay as they are.
-_IN_FLIGHT_BYTES = 4 << 20  # Enough for 4 GB/s at a round trip of a millisecond.
+_SAMPLE_BYTES = 4 << 20  # The kernel's clock is too coarse to time less on a fast link.
+_IN_FLIGHT_BYTES = 4 << 20  # For round trips of up to `_NEAR_S`, and in proportion beyond.
+_NEAR_S = 0.002
 _LEAST_SHARE_BYTES = 128 << 10
+_SLACK = 1.25  # A limit that is within this factor of the right one is left alone.
+
+
+class Sent(NamedTuple):
+    """What went to one peer, and how long the network took over it."""
+
+    size: int
+    wire_s: float
+
+
+@dataclass(slots=True)
+class _Stripe:
+    machine: Machine
+    number: int
+    sender: "_data_path.Sender"
+    link: Link  # It is closed once it has made the connection.
+    # From then on, this is a second handle on the thread's connection, to watch it and limit it.
+    socket: "socket.socket | None" = None
+    flow: Flow = field(default_factory=Flow)  # As of the last measurement.
+    limit: float = 0
 
 
 class Stripes:
@@ -46,42 +73,62 @@ class Stripes:
         self._endpoint = Endpoint(
             loop, secret, Greeting, self._answered, self._unanswered, timeout_s=timeout_s
         )
-        self._share_bytes = _IN_FLIGHT_BYTES
         self._numbers = count()
-        self._senders: dict[tuple[int, int], _data_path.Sender] = {}  # By agent id and stripe.
-        self._machines: dict[int, Machine] = {}  # By the sender's number.
-        self._dialling: dict[Link, tuple[int, _data_path.Sender]] = {}
+        self._stripes: dict[tuple[int, int], _Stripe] = {}  # By agent id and the stripe's index.
+        self._dialling: dict[Link, _Stripe] = {}
+        self._planned: Counter[int] = Counter()  # This step's bytes so far, by agent id.
+        self._shares: dict[int, float] = {}
         self._dealt: Counter[tuple[bool, int]] = Counter()
         self._threads: set[int] = set()
 
     def reset(self, machines: int) -> None:
         """Closes every outgoing connection, and so drops all that has yet to be sent."""
-        for sender in self._senders.values():
-            _data_path.close_sender(sender)
-        for link in self._dialling:
-            link.close()
-        self._senders, self._machines, self._dialling = {}, {}, {}
+        for stripe in self._stripes.values():
+            self._close(stripe)
+        self._stripes, self._dialling, self._shares = {}, {}, {}
         most = min(max(_MOST_LINKS // machines, 1), _MOST_STRIPES)
         self.count = 1 << most.bit_length() - 1
-        links = max(team_size(machines) - 1, 1)
-        self._share_bytes = max(_IN_FLIGHT_BYTES // links, _LEAST_SHARE_BYTES)
 
-    def review(self, wire_s_a_byte: float) -> None:
-        """Decides whether the links are fast, given their recent seconds for each byte sent."""
-        self._fast = wire_s_a_byte * (_SLOW if self._fast else _FAST) < 1
-
-    def sender(self, machine: Machine, stripe: int) -> "_data_path.Sender":
+    def sender(self, machine: Machine, index: int) -> "_data_path.Sender":
         """A sender that can be used at once. It connects and authenticates in the background."""
-        stripe, stripes = (stripe, self.count) if self._fast else (0, 1)
-        if (machine.id, stripe) not in self._senders:
-            number, thread = next(self._numbers), self._deal(stripe, stripes, incoming=False)
+        index, stripes = (index, self.count) if self._fast else (0, 1)
+        if (machine.id, index) not in self._stripes:
+            number, thread = next(self._numbers), self._deal(index, stripes, incoming=False)
             sender = _data_path.new_sender(self._engine, thread, number)
             link = self._endpoint.dial(machine.address)
-            link.send(Greeting(machine.id, (stripe, stripes)))
-            limit_in_flight(link, self._share_bytes)
-            self._senders[machine.id, stripe], self._machines[number] = sender, machine
-            self._dialling[link] = number, sender
-        return self._senders[machine.id, stripe]
+            link.send(Greeting(machine.id, (index, stripes)))
+            stripe = _Stripe(machine, number, sender, link)
+            self._stripes[machine.id, index] = self._dialling[link] = stripe
+        return self._stripes[machine.id, index].sender
+
+    def expect(self, sizes: Iterable[tuple[int, int]]) -> None:
+        """Shares out the budget anew, given the bytes that a reduction sends to each agent."""
+        for agent, size in sizes:
+            self._planned[agent] += size
+        whole = self._planned.total() or 1
+        for agent, size in self._planned.items():
+            self._shares[agent] = max(_IN_FLIGHT_BYTES * size / whole, _LEAST_SHARE_BYTES)
+        for stripe in self._stripes.values():
+            self._limit(stripe)
+
+    def measure(self) -> dict[int, Sent]:
+        """What has gone to each agent since the last call. Call it between steps."""
+        self._planned.clear()
+        sent: dict[int, Sent] = {}
+        for (agent, _), stripe in self._stripes.items():
+            if stripe.socket is None:
+                continue
+            before = stripe.flow
+            stripe.flow = flow = flow_of(stripe.socket)
+            if size := flow.acknowledged_bytes - before.acknowledged_bytes:
+                # Any amount takes a round trip on the way to its owner, and one on the way back.
+                wire_s = flow.wire_s - before.wire_s - 2 * flow.round_trip_s
+                others = sent.get(agent, Sent(0, 0.0))
+                sent[agent] = Sent(others.size + size, max(others.wire_s, wire_s))
+        if (size := sum(each.size for each in sent.values())) >= _SAMPLE_BYTES:
+            wire_s = max(each.wire_s for each in sent.values())
+            self._fast = size > wire_s * (_SLOW if self._fast else _FAST)
+        return sent
 
     def accept(self, link: Link, greeting: Greeting, stripe: int, stripes: int) -> None:
         """Answers an authenticated peer, and gives its connection to a thread."""
@@ -92,8 +139,9 @@ class Stripes:
             _data_path.add_receiver(self._engine, thread, link.detach())
 
     def lost(self, number: int, error: int) -> None:
-        if machine := self._machines.get(number):
-            self._unreachable(machine, os.strerror(error) if error else "the connection was closed")
+        for stripe in self._stripes.values():
+            if stripe.number == number:
+                self._fail(stripe, os.strerror(error) if error else "the connection was closed")
 
     def _deal(self, stripe: int, stripes: int, *, incoming: bool) -> int:
         """Chooses the next thread in turn for a stripe, and starts that thread if it is new."""
@@ -105,11 +153,33 @@ class Stripes:
             threading.Thread(target=_data_path.serve, args=arguments, daemon=True).start()
         return thread
 
+    def _limit(self, stripe: _Stripe) -> None:
+        share = self._shares.get(stripe.machine.id, _LEAST_SHARE_BYTES)
+        limit = share * max(stripe.flow.round_trip_s / _NEAR_S, 1)
+        if stripe.socket and not limit / _SLACK < stripe.limit < limit * _SLACK:
+            stripe.limit = limit
+            limit_in_flight(stripe.socket, round(limit))
+
     def _answered(self, link: Link, _greeting: Greeting, _payload: memoryview | None) -> None:
-        _data_path.connect_sender(self._dialling.pop(link)[1], link.detach())
+        stripe = self._dialling.pop(link)
+        stripe.socket = link.socket.dup()
+        stripe.flow = flow_of(stripe.socket)
+        self._limit(stripe)
+        self._endpoint.watch(stripe.socket, stripe.machine.address, partial(self._fail, stripe))
+        _data_path.connect_sender(stripe.sender, link.detach())
 
     def _unanswered(self, link: Link, reason: str) -> None:
         if link in self._dialling:
-            number, sender = self._dialling.pop(link)
-            _data_path.close_sender(sender)
-            self._unreachable(self._machines[number], reason)
+            self._fail(self._dialling.pop(link), reason)
+
+    def _fail(self, stripe: _Stripe, reason: str) -> None:
+        self._close(stripe)
+        self._unreachable(stripe.machine, reason)
+
+    def _close(self, stripe: _Stripe) -> None:
+        _data_path.close_sender(stripe.sender)
+        stripe.link.close()
+        if stripe.socket is not None:
+            drop_unsent(stripe.socket)
+            stripe.socket.close()
+            stripe.socket = None

@@ -6,6 +6,7 @@ added. Two agents have several connections, one for each data thread, which are 
 `_engine.h` names the columns. This file only converts a plan, and makes no choices of its own.
 """
 
+from collections import Counter
 from dataclasses import dataclass
 
 import numpy as np
@@ -26,6 +27,7 @@ class Tables:
     settings: tuple[int, int, int, int, int]
     rows: tuple[int, Table, Table, Table, Table]
     links: set[tuple[int, int]]  # Each connection that it sends on: the peer's index, and a stripe.
+    sent_bytes: Counter[int]  # By the peer's index.
 
 
 def make_tables(plan: Plan, own: Spans, stripes: int) -> Tables:
@@ -35,6 +37,7 @@ def make_tables(plan: Plan, own: Spans, stripes: int) -> Tables:
     inputs: list[tuple[int, ...]] = []
     places: list[int] = []
     links: set[tuple[int, int]] = set()
+    sent_bytes: Counter[int] = Counter()
     for route in plan.routes:
         recipe, stripe = plan.combiner.recipe(route, own), route.stripe % stripes
         parent = _NOBODY if route.parent is None else route.parent
@@ -48,9 +51,12 @@ def make_tables(plan: Plan, own: Spans, stripes: int) -> Tables:
         places += route.children
         for child, subtrees in route.sources:
             places += child, plan.combiner.payload_bytes(route, subtrees)
-        links.update((child, stripe) for child in route.children)
+        for child in route.children:
+            links.add((child, stripe))
+            sent_bytes[child] += (route.stop - route.start) * itemsize
         if route.parent is not None and route.subtrees:
             links.add((route.parent, stripe))
+            sent_bytes[route.parent] += recipe.output_bytes
         for fold in recipe.folds:
             folds.append((fold.offset, fold.length, len(inputs), len(fold.inputs)))
             inputs += (
@@ -65,6 +71,7 @@ def make_tables(plan: Plan, own: Spans, stripes: int) -> Tables:
         (op, codes[partial], codes[spec.result_dtype], divisor, stripes),
         (len(routes), _table(routes), _table(folds), _table(inputs), _table(places)),
         links,
+        sent_bytes,
     )
 
 

@@ -36,6 +36,8 @@ def receive_with_files(sock: socket.socket, descriptors: deque[int]) -> bytes:
 class Link:
     """`on_message(link, message, payload)` gets each frame; `on_close(link, reason)` the end.
 
+    `on_progress()` is called whenever more of an unfinished payload has come.
+
     With a `handshake`, frames wait until the peer has proved itself. Without one the socket is a
     Unix socket, and files may travel with the messages: received ones queue in `descriptors`.
     """
@@ -50,6 +52,7 @@ class Link:
         *,
         handshake: Handshake | None = None,
         place: Place | None = None,
+        on_progress: Callable[[], object] = bool,
     ) -> None:
         self.socket = sock
         self.closed = False
@@ -61,6 +64,7 @@ class Link:
         self._parser = Parser(message_type, place)
         self._on_message = on_message
         self._on_close = on_close
+        self._on_progress = on_progress
         self._handshake = handshake
         self._local = handshake is None
         self._greeting = handshake.challenge if handshake else b""
@@ -191,7 +195,9 @@ class Link:
             self.flush()
             return []
         if self._parser.hole is not None:
-            return self._parser.filled(self._count(self.socket.recv_into(self._parser.hole)))
+            received = self._count(self.socket.recv_into(self._parser.hole))
+            self._on_progress()
+            return self._parser.filled(received)
         if self._local:
             data = receive_with_files(self.socket, self.descriptors)
         else:

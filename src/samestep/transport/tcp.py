@@ -1,7 +1,6 @@
 """Making links over TCP: dialling, listening, and staying connected.
 
-A link fails when its peer has acknowledged nothing for `timeout_s`. That is how a cut cable is
-told from a slow peer, whose kernel still answers.
+A link fails when its socket does, or when `watch.py` finds it dead.
 """
 
 import errno
@@ -12,14 +11,19 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from samestep.core.errors import UsageError
+from samestep.transport.flow import retry_steadily
 from samestep.transport.frames import Place
 from samestep.transport.handshake import Handshake
 from samestep.transport.link import Link
 from samestep.transport.names import ip_address_of
+from samestep.transport.watch import Watch, Watched
 
 log = logging.getLogger(__name__)
 _REDIAL_S = 0.05
 _SLOWEST_REDIAL_S = 0.5
+_KEEP_ALIVE_S = 10  # Tunnels and firewalls forget a way that is idle for long.
+_KERNEL_TIMEOUT_S = 900  # It only clears away the idle links of peers that are gone.
+_DEAD = "nothing that is sent there arrives"
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -57,16 +61,6 @@ def own_host(peers: Sequence[str]) -> str:
     return str(min(hosts, key=lambda host: host.startswith("127.")))
 
 
-def limit_in_flight(link: Link, size: int) -> None:
-    """Lets at most `size` bytes be unacknowledged, unless the system allows no buffer so large."""
-    asked = size // 2  # Linux doubles it.
-    with socket.socket() as probe:
-        probe.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, asked)
-        allowed = probe.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) >= 2 * asked
-    if allowed and not link.closed:
-        link.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, asked)
-
-
 class Endpoint:
     """One kind of conversation: its messages, and who hears them. Makes the links that carry it."""
 
@@ -80,6 +74,7 @@ class Endpoint:
         *,
         timeout_s: float = 10.0,
         place: Place | None = None,
+        on_progress: Callable[[], object] = bool,
     ) -> None:
         self.loop = loop
         self._secret = secret
@@ -87,18 +82,23 @@ class Endpoint:
         self._on_message = on_message
         self._on_close = on_close
         self._timeout_s = timeout_s
-        self._place = place
+        self._place, self._on_progress = place, on_progress
+        self._watch = Watch(loop, timeout_s)
 
-    def dial(self, address: str) -> Link:
-        """Returns at once. Frames queue until the link is up, and a failure comes to `on_close`."""
-        sock = socket.socket()
+    def dial(self, address: str, *, patient: bool = True) -> Link:
+        """Returns at once. Frames queue until the link is up, and a failure comes to `on_close`.
+
+        A `patient` link that is stuck is given more time, while its peer takes new connections.
+        """
+        sock, way = socket.socket(), None
         link = self._link(sock, dialled=True)
         try:
-            sock.connect(_resolve(address))
+            sock.connect(way := _resolve(address))
         except BlockingIOError:
             pass
         except OSError as error:
             link.fail(error.strerror or str(error))
+        self._watch_link(link, way if patient else None)
         return link
 
     def listen(self, address: str) -> socket.socket:
@@ -110,9 +110,19 @@ class Endpoint:
         self.loop.add_reader(server.fileno(), self._accept, server)
         return server
 
+    def watch(self, sock: socket.socket, address: str, fail: Callable[[str], None]) -> None:
+        """Goes on watching the connection of a patient link that has been detached."""
+        self._watch.add(Watched(sock, lambda: fail(_DEAD), _resolve(address)))
+
+    def _watch_link(self, link: Link, way: tuple[str, int] | None) -> None:
+        def fail() -> None:
+            link.fail(_DEAD if link.proven else "no answer")
+
+        self._watch.add(Watched(link.socket, fail, way, lambda: not link.proven))
+
     def _accept(self, server: socket.socket) -> None:
         try:
-            self._link(server.accept()[0], dialled=False)
+            self._watch_link(self._link(server.accept()[0], dialled=False), None)
         except OSError as error:
             if error.errno in (errno.EMFILE, errno.ENFILE):  # Wait for links to time out.
                 log.warning("cannot accept a connection: %s", error.strerror)
@@ -120,13 +130,13 @@ class Endpoint:
                 self.loop.call_later(1, self.loop.add_reader, server.fileno(), self._accept, server)
 
     def _link(self, sock: socket.socket, *, dialled: bool) -> Link:
-        probe_s = max(1, round(self._timeout_s / 2))
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(self._timeout_s * 1000))
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, max(probe_s, 30))
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, probe_s)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _KERNEL_TIMEOUT_S * 1000)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _KEEP_ALIVE_S)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, _KEEP_ALIVE_S)
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        link = Link(
+        retry_steadily(sock)
+        return Link(
             self.loop,
             sock,
             self._message_type,
@@ -134,14 +144,8 @@ class Endpoint:
             self._on_close,
             handshake=Handshake(self._secret, dialled=dialled),
             place=self._place,
+            on_progress=self._on_progress,
         )
-        self.loop.call_later(self._timeout_s, _demand_proof, link)
-        return link
-
-
-def _demand_proof(link: Link) -> None:
-    if not link.proven:
-        link.fail("no answer")
 
 
 class RedialingLink:
@@ -190,7 +194,7 @@ class RedialingLink:
 
     def _dial(self) -> None:
         if self._wanted:
-            self.link = self._endpoint.dial(self.address)
+            self.link = self._endpoint.dial(self.address, patient=False)
             if self._hello is not None:
                 self.link.send(self._hello())
 

@@ -1,7 +1,8 @@
 """Decides when a wait has gone on for so long that the attempt should be given up.
 
-A rank that is blocked in samestep is waiting for others, so it is never blamed. Each miss doubles
-the deadline, so a rank that is merely slow always gets its time in the end.
+A rank that is blocked in samestep is waiting for others, so it is never blamed, and that time does
+not count against it later. Nor is an attempt given up while any machine receives bytes. Each miss
+doubles the deadline, so a rank that is merely slow always gets its time in the end.
 """
 
 from collections.abc import Sequence
@@ -27,6 +28,8 @@ class Deadlines:
         self._misses = self._stalls = 0
         self._blamed: set[int] = set()
         self._excused_s = 0.0
+        # By agent: how long the wait had lasted when none of its ranks was busy.
+        self._blameless_s: dict[int, float] = {}
 
     def review(
         self, heartbeats: Sequence[Heartbeat], policy: Policy, *, everyone: bool, cold: bool
@@ -42,11 +45,14 @@ class Deadlines:
         # count against the step that follows.
         if waited_s < self._excused_s or any(heartbeat.unhurried for heartbeat in heartbeats):
             self._excused_s = waited_s
-        waited_s -= self._excused_s
-        deadline_s = self._deadline_s(policy)
+        for heartbeat in heartbeats:
+            agent = heartbeat.machine.id
+            blameless_s = self._blameless_s.get(agent, 0.0) if heartbeat.busy else waited_s
+            self._blameless_s[agent] = min(blameless_s, waited_s)
+        deadline_s, counted_s = self._deadline_s(policy), waited_s - self._excused_s
         busy = [rank for heartbeat in heartbeats for rank in heartbeat.busy]
         self.waiting_for = (
-            f"ranks {spell(busy)}, for {waited_s:.0f} s" if busy and waited_s > 1 else ""
+            f"ranks {spell(busy)}, for {counted_s:.0f} s" if busy and counted_s > 1 else ""
         )
 
         def allowed_s(heartbeat: Heartbeat) -> float:
@@ -56,7 +62,8 @@ class Deadlines:
         late = {
             rank
             for heartbeat in heartbeats
-            if waited_s > allowed_s(heartbeat)
+            if waited_s - max(self._excused_s, self._blameless_s[heartbeat.machine.id])
+            > allowed_s(heartbeat)
             for rank in heartbeat.busy
         }
         if late:
@@ -68,7 +75,8 @@ class Deadlines:
         # Every rank waits, so none can be blamed. A failed link would have been reported within one
         # time-out, so this catches any other way of getting stuck.
         patience_s = 2 * policy.machine_timeout_s * 2**self._stalls
-        if everyone and all(heartbeat.idle for heartbeat in heartbeats) and waited_s > patience_s:
+        stuck = all(heartbeat.idle and heartbeat.waited_s > patience_s for heartbeat in heartbeats)
+        if everyone and stuck and counted_s > patience_s:
             self._stalls += 1
             return MissedDeadline(f"nothing moved for {patience_s:g} s")
         return None
@@ -80,6 +88,7 @@ class Deadlines:
         """
         self.waiting_for = ""
         self._blamed.clear()
+        self._blameless_s.clear()
         self._excused_s = 0.0
         self._stalls = 0
         while self._misses and took_s < self._deadline_s(policy) / 2:

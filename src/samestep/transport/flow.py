@@ -1,0 +1,68 @@
+"""What the kernel knows of a connection's sending, and the options that steer it."""
+
+import socket
+import struct
+from contextlib import suppress
+from functools import cache
+from typing import NamedTuple
+
+# Of Linux's `struct tcp_info`: unacked, bytes_acked, notsent_bytes, min_rtt, busy_time,
+# rwnd_limited, delivered, bytes_sent and bytes_retrans.
+_TCP_INFO = struct.Struct("=24xI92xQ16xII16xQQ8xI4xQQ")
+_NO_ROUND_TRIP = 2**32 - 1
+_TCP_RTO_MAX_MS = 44
+
+
+class Flow(NamedTuple):
+    waiting: bool = False  # Whether some byte has yet to be acknowledged.
+    acknowledged_bytes: int = 0
+    delivered: int = 0  # It rises with every packet that arrives, even one after a gap.
+    sent_bytes: int = 0
+    resent_bytes: int = 0
+    round_trip_s: float = 0.0  # The shortest of late, so it leaves out the time in queues.
+    wire_s: float = 0.0  # How long bytes have waited for the network, and not for the peer to read.
+
+
+def flow_of(sock: socket.socket) -> Flow:
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    unacked, acked, unsent, least_us, busy_us, unread_us, packets, sent, resent = _TCP_INFO.unpack(
+        info.ljust(_TCP_INFO.size, b"\0")
+    )
+    round_trip_s, wire_s = least_us % _NO_ROUND_TRIP / 1e6, (busy_us - unread_us) / 1e6
+    return Flow(bool(unacked or unsent), acked, acked + packets, sent, resent, round_trip_s, wire_s)
+
+
+def is_connected(sock: socket.socket) -> bool:
+    with suppress(OSError):
+        return bool(sock.getpeername())
+    return False
+
+
+def retry_steadily(sock: socket.socket) -> None:
+    """Stops the pauses between a lost packet's tries from doubling past two seconds."""
+    with suppress(OSError):  # It came with Linux 6.15. Before that, a full link costs more time.
+        sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 2000)
+
+
+def yield_to_losses(sock: socket.socket) -> None:
+    """Makes the connection slow down when it loses packets, which BBR does not."""
+    with suppress(OSError):  # A route may lock its algorithm. Linux always has Reno.
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+
+
+def limit_in_flight(sock: socket.socket, size: int) -> None:
+    """Lets at most `size` bytes be unacknowledged, unless the system allows no buffer so large."""
+    if size <= _largest_buffer():
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, size // 2)  # Linux doubles it.
+
+
+@cache
+def _largest_buffer() -> int:
+    with socket.socket() as probe:
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 29)
+        return probe.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF)
+
+
+def drop_unsent(sock: socket.socket) -> None:
+    """Makes closing reset the connection. Otherwise the kernel would go on sending what it has."""
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))

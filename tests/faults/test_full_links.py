@@ -1,0 +1,45 @@
+"""Links that are slow, or so full that they lose packets. They cost time, and nothing else."""
+
+import shutil
+
+import pytest
+
+from .network import Network
+
+pytestmark = [pytest.mark.slow, pytest.mark.skipif(not shutil.which("tc"), reason="needs tc")]
+
+
+class Narrow(Network):
+    def narrow(self, name, rate, queue):
+        """All that goes to this process passes one queue."""
+        self._queue("add", name, f"tbf rate {rate} burst 16k limit {queue}")
+
+    def widen(self, name):
+        self._queue("del", name, "")
+
+    def _queue(self, verb, name, kind):
+        cable = f"v{self.host(name).rpartition('.')[2]}"
+        self._run("bridge", "tc", "qdisc", verb, "dev", cable, "root", *kind.split())
+
+
+def test_a_link_that_is_full_is_never_blamed(make, fault_free):
+    job = make(Narrow, machines=6, machine_timeout=3, program={"floats": 300_007, "steps": 2})
+    job.narrow("agent-0", "5mbit", "30k")
+    assert job.start().result() == fault_free(job)
+    assert not job.status().faults
+
+
+def test_a_slow_copy_of_the_state_outlasts_every_time_out(make, fault_free):
+    """One piece of it takes longer than a job may stand still, and all of it than a deadline."""
+    program = {"floats": 300_007, "steps": 7}
+    job = make(Narrow, machines=2, machine_timeout=1.5, deadline=5, program=program)
+    job.hold("between", 5, 1)
+    lost = job.agent_of(1)
+    job.narrow(lost, "2mbit", "30k")
+    restored = job.trap("restoring", 5, 1)
+    job.restart(lost)
+    job.caught(restored)
+    job.widen(lost)
+    restored.release()
+    assert job.result() == fault_free(job)
+    assert len(job.status().faults) == 1

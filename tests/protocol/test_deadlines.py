@@ -1,0 +1,39 @@
+"""A long wait for bytes that keep coming is nobody's fault."""
+
+from samestep.core.entries import Machine, Policy
+from samestep.core.messages.agents import Heartbeat
+from samestep.protocol.leader.deadlines import Deadlines
+
+POLICY = Policy(machines=2, deadline_s=60, machine_timeout_s=10)
+
+
+def review(deadlines, *conditions):
+    heartbeats = [
+        Heartbeat(Machine(agent, "", 1, ""), POLICY, 1, (1, 1), 1, **condition)
+        for agent, condition in enumerate(conditions)
+    ]
+    missed = deadlines.review(heartbeats, POLICY, everyone=True, cold=False)
+    return missed and missed.reason
+
+
+def idle(waited_s):
+    return {"idle": True, "waited_s": waited_s}
+
+
+def test_a_job_is_stuck_only_if_no_machine_has_received_anything():
+    assert not review(Deadlines(), idle(500), idle(19))
+    assert review(Deadlines(), idle(500), idle(21)) == "nothing moved for 20 s"
+
+
+def test_a_rank_gets_its_whole_deadline_after_a_long_transfer():
+    deadlines = Deadlines()
+    assert not review(deadlines, idle(500), {})
+    assert not review(deadlines, idle(559), {"busy": (1,)})
+    assert review(deadlines, idle(561), {"busy": (1,)}) == "ranks 1 missed the deadline of 60 s"
+
+
+def test_a_wait_that_is_over_excuses_nothing_in_the_next():
+    deadlines = Deadlines()
+    assert not review(deadlines, idle(500), {})
+    assert not review(deadlines, idle(0.5), {"busy": (1,)})
+    assert review(deadlines, idle(61), {"busy": (1,)}) == "ranks 1 missed the deadline of 60 s"
