@@ -14,6 +14,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from samestep.agent.caller import Caller
 from samestep.agent.data_path import ThreadedDataPath
 from samestep.agent.disk import BackgroundDisk
 from samestep.agent.network import TcpNetwork
@@ -45,6 +46,7 @@ def serve(
     policy: Policy,
     command: list[str],
     threads: int,
+    caller: int | None,
     checkpoint_dir: Path | None,
     listen: str | None,
     zone: str,
@@ -56,18 +58,20 @@ def serve(
     lock_folder(folder, f"{folder} is in use by another agent; give each one a folder of its own")
     memory.raise_descriptor_limit()
     # Chunks come and go all the time. Keep their memory, rather than fault it in at every step.
-    mallopt = ctypes.CDLL(None).mallopt
-    mallopt(_M_TRIM_THRESHOLD, 1 << 30)
-    mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):  # musl has none.
+        mallopt(_M_TRIM_THRESHOLD, 1 << 30)
+        mallopt(_M_MMAP_THRESHOLD, 32 << 20)
 
     async def main() -> Exit:
         loop = asyncio.get_running_loop()
         data = ThreadedDataPath(loop, secret, policy.machine_timeout_s)
-        agent = Agent(
+        agent: Agent = Agent(
             loop,
             data,
             TcpNetwork(loop, coordinators, secret, listen, policy, data.stripes),
-            WorkerProcesses(loop, command, count=workers, threads=threads, logs=logs),
+            WorkerProcesses(loop, command, count=workers, threads=threads, logs=logs)
+            if caller is None
+            else Caller(loop, caller, lambda order: agent.leave(order)),
             BackgroundDisk(loop, folder, checkpoint_dir),
         )
         address = agent.network.address
@@ -95,7 +99,7 @@ class Agent:
         loop: asyncio.AbstractEventLoop,
         data: ThreadedDataPath,
         network: TcpNetwork,
-        workers: WorkerProcesses,
+        workers: WorkerProcesses | Caller,
         disk: BackgroundDisk,
     ) -> None:
         self.network, self.workers, self.disk = network, workers, disk

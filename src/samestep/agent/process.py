@@ -18,11 +18,11 @@ from importlib.resources import files
 
 from samestep.agent.output import Relay
 from samestep.storage import sources
+from samestep.system.cores import THREAD_VARIABLES
 from samestep.system.linux import adopt_orphans, pidfd_open, tie_group
 from samestep.system.log_files import LogFiles
 
 _BOOT = str(files("samestep") / "worker" / "start" / "boot.py")
-_THREAD_VARIABLES = "OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS"
 
 
 class Process:
@@ -102,7 +102,7 @@ class Template(Process):
             "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
             "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
             **os.environ,
-            **dict.fromkeys(_THREAD_VARIABLES, str(threads)),
+            **dict.fromkeys(THREAD_VARIABLES, str(threads)),
             sources.VARIABLE: str(source_log),
         }
         stdin, stdout, stderr = self._streams

@@ -8,18 +8,18 @@ import signal
 import time
 from contextlib import suppress
 from functools import partial
+from typing import NamedTuple
 
 from samestep.agent.process import Process, Template, WorkerProcess
+from samestep.agent.worker_link import WorkerLink
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder
-from samestep.core.messages.workers import Contribution, Crashing, FromWorker, ToWorker
-from samestep.protocol.member.member import NOTHING, Member
+from samestep.core.messages.workers import Crashing, FromWorker, ToWorker
+from samestep.protocol.member.member import Member
 from samestep.storage.sources import inherited_log
 from samestep.system.cores import confine
 from samestep.system.log_files import LogFiles
-from samestep.transport.array_lender import ArrayLender, Envelope
-from samestep.transport.link import Link
-from samestep.transport.memory import Bytes, region_of
+from samestep.transport.memory import Bytes
 
 log = logging.getLogger(__name__)
 _FRAME = re.compile(r'File ".*", line \d+')
@@ -27,9 +27,9 @@ _RETRY_S = 1.0  # The least time between two templates, in case each one dies at
 _GRACE_S = 5.0  # How long workers get to run their `finally` blocks when the job ends early.
 
 
-class _Worker:
-    def __init__(self, process: WorkerProcess, link: Link) -> None:
-        self.process, self.link, self.lender = process, link, ArrayLender(private=False)
+class _Worker(NamedTuple):
+    process: WorkerProcess
+    link: WorkerLink
 
 
 class WorkerProcesses:
@@ -63,13 +63,7 @@ class WorkerProcesses:
 
     def start(self, local_rank: int, rank: int, world_size: int) -> None:
         process = self._fork()
-        link = Link(
-            self._loop,
-            process.socket,
-            Envelope[FromWorker],
-            partial(self._receive, local_rank),
-            lambda link, reason: None,  # The process's exit is reported instead.
-        )
+        link = WorkerLink(self._loop, process.socket, partial(self._receive, local_rank))
         self._workers[local_rank] = _Worker(process, link)
         process.label = lambda: f"rank {self._rank(local_rank, process, rank)}"
         process.on_exit = partial(self._exited, local_rank)
@@ -83,16 +77,12 @@ class WorkerProcesses:
         worker = self._workers.pop(local_rank)
         worker.process.kill(show_stack=show_stack)
         worker.link.close()
-        worker.lender.close()
         if show_stack and not worker.process.pid and worker.process.template is self._template:
             # The template never forked this worker, so it is stuck and would hold up the next too.
             self._replace_template()
 
     def send(self, local_rank: int, message: ToWorker, data: Bytes | None = None) -> None:
-        worker = self._workers[local_rank]
-        if not worker.link.closed:
-            envelope, region = worker.lender.wrap(message, data)
-            worker.link.send(envelope, file=region)
+        self._workers[local_rank].link.send(message, data)
 
     def tend(self) -> None:
         """Call now and then, so that a template is ready before a worker needs replacing."""
@@ -136,20 +126,11 @@ class WorkerProcesses:
                     return
                 os.waitpid(ended.si_pid, 0)
 
-    def _receive(
-        self, local_rank: int, link: Link, envelope: Envelope[FromWorker], _: object
-    ) -> None:
-        if isinstance(words := envelope.message, Crashing) and words.traceback:
-            self._log_crash(self._workers[local_rank].process.label(), words)
+    def _receive(self, local_rank: int, message: FromWorker, data: Bytes) -> None:
+        if isinstance(message, Crashing) and message.traceback:
+            self._log_crash(self._workers[local_rank].process.label(), message)
         if not self._closing:
-            data = self._workers[local_rank].lender.unwrap(envelope, link.descriptors)
-            region = None if data is None else region_of(data)
-            if region and isinstance(envelope.message, Contribution):
-                # It goes to no other process, and there is one for each key of each worker.
-                region.close_file()
-            self._member.from_worker(
-                local_rank, envelope.message, NOTHING if data is None else data
-            )
+            self._member.from_worker(local_rank, message, data)
 
     def _log_crash(self, who: str, words: Crashing) -> None:
         """Logs each distinct traceback once, since all ranks and retries tend to crash alike."""
@@ -164,7 +145,7 @@ class WorkerProcesses:
 
     def _exited(self, local_rank: int, code: int) -> None:
         worker = self._workers[local_rank]
-        worker.link.drain()  # It may have said why it was crashing.
+        worker.link.link.drain()  # It may have said why it was crashing.
         if self._closing or self._workers.get(local_rank) is not worker:
             return
         how = f"was killed ({signal.strsignal(-code)})" if code < 0 else f"exited with code {code}"

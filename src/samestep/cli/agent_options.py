@@ -55,6 +55,7 @@ _ANNOTATIONS: dict[str, object] = {
         int | None, Option(min=0, metavar="STEP", help="Checkpoint and stop on entering this step.")
     ],
     "replay_from": Annotated[int | None, Option(min=0, hidden=True)],
+    "caller": Annotated[int | None, Option(hidden=True)],
     "verbose": Verbose,
 }
 

@@ -94,6 +94,7 @@ def agent(
         policy=policy,
         command=options.command,
         threads=options.threads,
+        caller=options.caller,
         checkpoint_dir=options.checkpoint_dir and options.checkpoint_dir.absolute(),
         listen=listen,
         zone=options.zone or "",

@@ -4,21 +4,23 @@ Each coordinator and each agent is a process of its own, and they talk over the 
 """
 
 import asyncio
+import os
 import socket
 from contextlib import ExitStack
 from dataclasses import replace
 from itertools import count
 from pathlib import Path
 
-from samestep.core.errors import UsageError
+from samestep.core.errors import Exit, UsageError
 from samestep.launcher.commands import Commands
 from samestep.launcher.logs import log_as
 from samestep.launcher.options import MAX_LOCAL_MACHINES, AgentOptions, check_coordinator_count
 from samestep.launcher.progress import Progress
 from samestep.launcher.run_folder import RunFolder
-from samestep.launcher.supervisor import RunResult, Supervisor
+from samestep.launcher.supervisor import RunResult, Service, Supervisor
 from samestep.storage.rollback_guard import remove_note
 from samestep.storage.run_files import Note
+from samestep.system.linux import die_with
 
 # How often the leader is asked for the job's status. This is less than an agent takes to start, so
 # a halt is noticed before a restarted agent could arrive and resume the job.
@@ -41,7 +43,8 @@ def run_job(
     options = replace(options, checkpoint_dir=home.choose_shared(options.checkpoint_dir))
     fresh = not home.ledgers() and options.checkpoint_dir is None
     with ExitStack() as stack:
-        addresses = [reserve_port(stack) for _ in range(coordinators or before or 3)]
+        usual = 3 if options.caller is None else 1
+        addresses = [reserve_port(stack) for _ in range(coordinators or before or usual)]
         for address in addresses:
             # A coordinator's rollback guard is named for its address. The next run has other ports,
             # so it would never be used again.
@@ -56,8 +59,11 @@ def run_job(
             coordinators=range(len(addresses)),
             machines=machines,
             agent_listen="127.0.0.1:0",
-            locks=[lock],
+            locks=[lock] if options.caller is None else [lock, options.caller],
         )
+        if options.caller is not None:
+            die_with(os.getppid())
+            return _CallersJob(commands, fresh=fresh, spares=0).supervise()
         return _WholeJob(commands, fresh=fresh, spares=spares).supervise()
 
 
@@ -81,6 +87,26 @@ class _WholeJob(Supervisor):
 
     def open_progress(self) -> Progress:
         return Progress.open()
+
+
+class _CallersJob(_WholeJob):
+    """Runs the job of a program that had no launcher. Its one agent cannot be started again."""
+
+    _has_begun = False
+
+    def ensure_agents(self, machines: int) -> None:
+        if not self._has_begun:
+            self._has_begun = True
+            self.start_agent(0)
+
+    def restart(self, service: Service, code: int) -> None:
+        if service.role != "agent" or code == Exit.NO_FILES:
+            return super().restart(service, code)
+        line = f"samestep run --dir {os.path.relpath(self.commands.folder)} SCRIPT"
+        self.finish(RunResult(Exit.FAILED, f"the job has not finished, and `{line}` resumes it"))
+
+    def open_progress(self) -> Progress:
+        return Progress(silent=True)  # The terminal is the program's.
 
 
 def reserve_port(stack: ExitStack) -> str:

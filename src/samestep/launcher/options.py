@@ -33,10 +33,11 @@ class AgentOptions:
     checkpoint_dir: Path | None = None
     until: int | None = None
     replay_from: int | None = None  # Set only by a rerun, as in `samestep replay`.
+    caller: int | None = None  # A link to the only worker, which has started this job itself.
     verbose: bool = False
 
     def __post_init__(self) -> None:
-        if not Path(self.command[0]).is_file():
+        if self.caller is None and not Path(self.command[0]).is_file():
             raise UsageError(f"there is no script {self.command[0]}: name a Python file")
         for name in "deadline", "machine_timeout":
             if not 0 < getattr(self, name) < math.inf:

@@ -178,7 +178,7 @@ class Supervisor(ABC):
             for agent in exited:
                 code, agent.unexplained = agent.unexplained, None
                 if code:
-                    self._restart(agent, code)
+                    self.restart(agent, code)
                 else:
                     del self.agents[agent.number]  # A resize dismissed it.
             if self.stopping:
@@ -219,9 +219,9 @@ class Supervisor(ABC):
         if service.role == "agent" and code >= 0 and code != Exit.BUG:
             service.unexplained = code
         elif not self._end.done():
-            self._restart(service, code)
+            self.restart(service, code)
 
-    def _restart(self, service: Service, code: int) -> None:
+    def restart(self, service: Service, code: int) -> None:
         if time.monotonic() - service.started > _SETTLED_S:
             service.crashes = service.futile_starts = 0
         service.crashes = 0 if code == -signal.SIGKILL else service.crashes + 1

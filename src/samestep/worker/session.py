@@ -5,15 +5,13 @@ sure to be that of the current step, so that is also when requests for a copy of
 """
 
 import os
-import sys
 import time
 from collections import deque
 from collections.abc import Callable
 from functools import cache
-from pathlib import Path
 from typing import NoReturn
 
-from samestep.core.errors import Exit, JobFailed, UsageError
+from samestep.core.errors import Exit, JobFailed
 from samestep.core.messages.agents import ExitOrder
 from samestep.core.messages.evaluation import Answer, Grant
 from samestep.core.messages.meeting import Meet, Met
@@ -26,6 +24,7 @@ from samestep.transport.channel import Channel
 from samestep.transport.memory import Bytes
 from samestep.worker.snapshot_memory import SnapshotMemory
 from samestep.worker.start import ahead
+from samestep.worker.start.own_job import start_own_job
 
 
 class Abandoned(BaseException):
@@ -162,13 +161,8 @@ class Session:
 @cache
 def session() -> Session:
     descriptor = os.environ.pop("SAMESTEP_AGENT_FD", None)
-    if descriptor is None:
-        raise UsageError(
-            "this program must be started by samestep: samestep run --workers 4 --dir RUN "
-            + Path(sys.argv[0]).name
-        )
     ahead.stop_watching()
-    return Session(int(descriptor))
+    return Session(int(descriptor or start_own_job()))
 
 
 def is_success(error: BaseException | None) -> bool:

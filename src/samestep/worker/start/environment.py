@@ -3,12 +3,15 @@
 import os
 import platform
 import sys
+from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 
 from samestep.device import cuda
 from samestep.state.tensors import imported_torch
-from samestep.worker.start.program import Program
+from samestep.system.own_code import is_own_file
+from samestep.worker.start.program import Program, digested
 
 
 def own_code() -> dict[str, int]:
@@ -16,7 +19,15 @@ def own_code() -> dict[str, int]:
 
     The names, such as `train.py` and `models/gpt.py`, are the same on every machine.
     """
-    return dict(Program.running.digests) if Program.running else {}
+    if Program.running:
+        return dict(Program.running.digests)
+    found: dict[str, int] = {}  # There is no launcher, so Python has read the files itself.
+    for name, module in list(sys.modules.items()):
+        path = getattr(module, "__dict__", {}).get("__file__")
+        if isinstance(path, str) and path.endswith(".py") and is_own_file(path):
+            with suppress(OSError):
+                found |= digested(name, path, Path(path).read_bytes())
+    return found
 
 
 def started_as() -> tuple[tuple[str, ...], str]:

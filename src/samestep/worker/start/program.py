@@ -83,16 +83,20 @@ class Program:
             source = Path(path).read_bytes()
         else:
             source = self._sources.read(name, path)
-            depth = name.count(".") + 1 + path.endswith("/__init__.py")
-            digest = int.from_bytes(blake2b(source, digest_size=8).digest())
-            short_name = os.fsencode("/".join(Path(path).parts[-depth:])).decode(errors="replace")
-            self.digests[short_name] = digest
+            self.digests |= digested(name, path, source)
         self._loaded.add((name, path))
         code = compile(source, file, "exec", dont_inherit=True)
         # Tracebacks, and compilers such as TorchScript that call `inspect`, read these lines.
         lines = [f"{line}\n" for line in decode_source(source).removesuffix("\n").split("\n")]
         linecache.cache[file] = linecache.cache[path] = len(source), None, lines, path
         return code
+
+
+def digested(module: str, path: str, source: bytes) -> dict[str, int]:
+    """The digest of a module's source, under a name that is the same on every machine."""
+    depth = module.count(".") + 1 + path.endswith("/__init__.py")
+    name = os.fsencode("/".join(Path(path).parts[-depth:])).decode(errors="replace")
+    return {name: int.from_bytes(blake2b(source, digest_size=8).digest())}
 
 
 def _set_search_path(folder: Path, script: list[ast.stmt]) -> str:

@@ -1,0 +1,89 @@
+"""Starts a job for a program that was run as `python train.py`, and makes it the only worker.
+
+The job is an ordinary `samestep run`, whose agent is given this process and starts no other. So the
+loop is the same, while the terminal, the debugger and the tracebacks stay Python's own. See
+journal/no-launcher.md.
+"""
+
+import atexit
+import os
+import socket
+import subprocess
+import sys
+from contextlib import suppress
+from itertools import count
+from pathlib import Path
+
+from samestep.core.errors import UsageError
+from samestep.state.tensors import imported_torch
+from samestep.system.cores import THREAD_VARIABLES
+from samestep.system.own_code import name_script
+
+FOLDER_VARIABLE = "SAMESTEP_DIR"
+_RUNS = Path("samestep-runs")
+# Other launchers say in these how many copies of the program they have started.
+_COPIES = "WORLD_SIZE", "SLURM_STEP_NUM_TASKS", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE"
+_PATIENCE_S = 1e6  # In effect there is no deadline, since the program may be sitting in a debugger.
+
+
+def start_own_job() -> int:
+    """Returns the descriptor of the link to the job's agent. The job ends with this process."""
+    script = sys.argv[0] or "python"
+    if name := next((each for each in _COPIES if os.environ.get(each, "1") != "1"), None):
+        raise UsageError(
+            f"${name} says that another launcher has started this program, and each copy would "
+            f"train alone. Use: samestep run --workers 4 --dir RUN {Path(script).name}"
+        )
+    folder = os.environ.pop(FOLDER_VARIABLE, None) or _new_folder(Path(script).stem.lstrip("-"))
+    print(f"samestep: this process is the only worker of the job in {folder}", file=sys.stderr)
+    name_script(script)
+    _compute_as_a_worker_does()
+    ours, theirs = socket.socketpair()
+    with theirs:
+        options = [f"--dir={folder}", f"--caller={theirs.fileno()}", f"--deadline={_PATIENCE_S}"]
+        options += ["--no-self-test"]
+        launcher = subprocess.Popen(
+            [sys.executable, "-P", "-m", "samestep", "run", *options, "--", script],
+            stdin=subprocess.DEVNULL,
+            pass_fds=[theirs.fileno()],
+            start_new_session=True,  # Ctrl-C is for the program alone.
+        )
+    atexit.register(_end, ours, launcher, os.getpid())
+    return os.dup(ours.fileno())
+
+
+def _new_folder(name: str) -> str:
+    for number in count(1):
+        try:
+            (folder := _RUNS / f"{name}-{number}").mkdir(parents=True)
+            break
+        except OSError as error:
+            if not os.path.lexists(folder):
+                raise UsageError(
+                    f"cannot make {folder}: {error.strerror}. Name a folder in ${FOLDER_VARIABLE}"
+                ) from None
+    return str(folder)
+
+
+def _compute_as_a_worker_does() -> None:
+    """The number of threads can change a result's bits, so it must be that of `samestep run`."""
+    from threadpoolctl import threadpool_limits  # Only here, since it changes the environment.
+
+    given = os.environ.get("OMP_NUM_THREADS", "")
+    threads = int(given) if given.isdecimal() and int(given) else 1
+    os.environ.update(dict.fromkeys(THREAD_VARIABLES, str(threads)))
+    os.environ.update(RANK="0", LOCAL_RANK="0", WORLD_SIZE="1")
+    threadpool_limits(threads)
+    if torch := imported_torch():
+        torch.init_num_threads()  # A number that the program has set itself comes back.
+        torch.set_num_threads(torch.get_num_threads())
+
+
+def _end(link: socket.socket, launcher: subprocess.Popen[bytes], owner: int) -> None:
+    """Tells the agent that its worker has exited, and waits until the job's processes are gone."""
+    if os.getpid() == owner:
+        with suppress(OSError, ValueError):
+            sys.stdout.flush()
+        with link, suppress(OSError):
+            link.shutdown(socket.SHUT_RDWR)
+        launcher.wait()
