@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 
 from samestep.core.entries import Machine
-from samestep.protocol.leader.slice_shares import SliceShares
+from samestep.protocol.leader.routing.slice_shares import SliceShares
 
 
 def seated(count):
     balance = SliceShares()
-    balance.enter_view([Machine(place, f"host:{place}", 1, "") for place in range(count)])
+    balance.enter_view([Machine(place, f"host:{place}", 1, "") for place in range(count)], {})
     return balance
 
 
@@ -19,7 +19,7 @@ def step(balance, receive, send, noise=1.0):
     load = 1 + (len(send) - 2) * shares / shares.sum()
     times = np.maximum.outer(load / receive, load / send) * noise
     np.fill_diagonal(times, 0)
-    balance.learn(dict(enumerate(times.tolist())))
+    balance.learn({place: dict(enumerate(row)) for place, row in enumerate(times.tolist())})
     return times.max()
 
 
@@ -49,5 +49,25 @@ def test_a_machine_keeps_its_share_in_a_new_view():
     for _ in range(8):
         step(balance, speeds, speeds)
     slow = balance.shares[1]
-    balance.enter_view([Machine(agent, "", 1, "") for agent in (9, 0, 2, 1)])
+    balance.enter_view([Machine(agent, "", 1, "") for agent in (9, 0, 2, 1)], {})
     assert balance.shares[3] == slow == min(balance.shares) < balance.shares[0]
+
+
+def test_a_new_leader_starts_from_the_shares_that_the_agents_remember():
+    balance = SliceShares()
+    balance.enter_view([Machine(agent, "", 1, "") for agent in (7, 8, 9)], {8: 20, 9: 90})
+    assert list(balance.shares) == [64, 20, 90]
+
+
+def test_a_machine_is_compared_with_its_own_team():
+    balance, ends = seated(8), [1, 1.5, 1, 1, 3, 3, 3, 3]
+    for _ in range(4):
+        teams = [range(4)] * 4 + [range(4, 8)] * 4
+        balance.learn(
+            {
+                me: {mate: max(ends[me], ends[mate]) * (mate != me) for mate in team}
+                for me, team in enumerate(teams)
+            }
+        )
+    assert balance.shares[1] < 32 < 64 < balance.shares[0]
+    assert set(balance.shares[4:]) == {64}

@@ -10,10 +10,11 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Policy, Recover
 from samestep.core.errors import Exit
-from samestep.core.reduce import schedule
+from samestep.core.reduce import schedule, teams
 from samestep.protocol import layout
-from samestep.protocol.leader import pace, slice_shares
-from samestep.protocol.member import plans, state_transfer
+from samestep.protocol.leader import pace
+from samestep.protocol.leader.routing import candidates, search, slice_shares
+from samestep.protocol.member import exchange, plans, state_transfer
 
 from . import program
 from .consensus import small_blocks
@@ -30,6 +31,7 @@ class Home:
 
     address: str
     workers: int
+    zone: str = ""
     job: int = 0
     slowness: float = 1.0
     files: dict = field(default_factory=dict)
@@ -49,11 +51,14 @@ class Job:
         slots,
         compute_s=0.001,
         stateless=False,
+        zones=("",),
     ):
         """`workers` has a count for each machine, spares included."""
         self.world, self.policy, self.slots, self.compute_s = world, policy, slots, compute_s
         self.start = program.start(steps, slots, stateless)
-        self.homes = {f"a{n}": Home(f"a{n}", each) for n, each in enumerate(workers)}
+        self.homes = {
+            f"a{n}": Home(f"a{n}", each, zones[n % len(zones)]) for n, each in enumerate(workers)
+        }
         self.ids, self.addresses_by_id = count(1), {}
         self.large = set()  # The view, step and spec of each reduction on the data path.
         self.unseeded = False  # If so, each process draws another initial state.
@@ -233,12 +238,15 @@ def shrunk(random):
     stack.enter_context(small_blocks())
     stack.enter_context(patch.object(slice_shares, "_STEPS", 1))
     stack.enter_context(patch.multiple(pace, _WINDOW_STEPS=1, _SLOW_WINDOWS=1))
-    stack.enter_context(patch.object(schedule, "BALANCED_SLICE_BYTES", 256))
+    stack.enter_context(patch.object(exchange, "TIMED_BYTES", 256))
+    stack.enter_context(patch.multiple(candidates, _LEAST_SAFE_TEAM=2, _SAFE_WIDTH=2))
+    stack.enter_context(patch.multiple(search, _LEAST_SAMPLES=1, _MOST_SAMPLES=1, _BOUTS=1))
+    stack.enter_context(patch.multiple(search, _REST_STEPS=0, _FIRST_PAUSE_STEPS=1, _BUDGET=1))
     for module, name, choices in [
         (schedule, "MIN_SLICE_BYTES", [256, 512, 65536]),
         (schedule, "CHUNK_BYTES", [512, 65536]),
         (plans, "LARGE_BYTES", [0, 2048, 1 << 20]),
-        (schedule, "DIRECT_MACHINES", [2, 64]),
+        (teams, "TINY_BYTES", [0, 1024]),
         (layout, "VOTE_FAN_IN", [2, 32]),
         (layout, "CHECKPOINT_COPIES", [1, 3]),
         (state_transfer, "PIECE_BYTES", [512, 65536]),
@@ -270,6 +278,7 @@ def simulate(world):
             slots=random.choice([None, None, 2, 7, 16]),
             compute_s=random.choice([0.002, 0.05, 0.2]),
             stateless=random.random() < 0.15,
+            zones=random.choice([("",), ("",), "ab", "aab"]),
         )
         job.unseeded = random.random() < 0.3 and not job.start.settings.stateless
         job.splits_grad = random.random() < 0.3

@@ -26,7 +26,7 @@ class Agent(Process):
         super().__init__(job.world, home.address)
         self.job, self.home = job, home
         self.network, self.workers, self.disk = self, self, Disk(self)
-        self.machine = Machine(next(job.ids), home.address, home.workers, home.address)
+        self.machine = Machine(next(job.ids), home.address, home.workers, home.address, home.zone)
         self.local_workers = {}
         self.written = {}  # By step, the shares of the update that its workers have written.
         self.data = DataPath(self)
@@ -105,7 +105,11 @@ class Agent(Process):
             self.after(self.world.duration(1), self.member.unreachable, machine, "lost")
 
         self.world.events["uneven counts"] += bool(self.member.context.directive.counts)
-        self.world.events["uneven shares"] += bool(self.member.context.directive.shares)
+        routing = self.member.context.directive.routing
+        self.world.events["uneven shares"] += bool(routing.shares)
+        if routing.trial:
+            kind = "probe of a schedule" if routing.trial.parts > 1 else "trial of a schedule"
+            self.world.events[kind] += 1
         payload = None if payload is None else payload.copy()
         self.world.send(
             self.address, machine.address, message, machine.id, payload, lost, lost=lost

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from samestep.core.entries import Policy
-from samestep.core.reduce import schedule
+from samestep.core.reduce import teams
 
 from . import scale
 from .job import Job
@@ -24,6 +24,7 @@ MUST_HAPPEN = {
         *("uneven shares", "Break", "named checkpoint", "failure in a pass", "failed proof"),
         *("trial of LAST_RANK", "replay from the origin", "proof before a witness"),
         *("packed keys of a group", "keys taken out of a group's packs", "a pack for an idle rank"),
+        *("probe of a schedule", "trial of a schedule"),
         *("claim", "uneven counts", "slow machine swapped", "shared update"),
     },
 }
@@ -88,5 +89,5 @@ def test_no_process_talks_to_every_machine_in_a_step(machines):
     loads = scale.measure(machines)
     assert loads.leader == (2 * -(-machines // 32), -(-machines // 32))
     assert loads.agent_votes.peers == 32
-    team = schedule.team_size(machines)
+    team = teams.FEW_HOPS.team
     assert loads.agent_data.peers <= 4 * (team + machines / team) < machines  # Four reductions.

@@ -20,7 +20,7 @@ class Tally:
         self.checked = True  # Whether every rank so far has digested its state.
         self.dispute = ""
         self.timing: Timing | None = None
-        self.arrivals: dict[int, list[float]] = {}
+        self.arrivals: dict[int, dict[int, float]] = {}
         self.busy_s: dict[int, float] = {}
         self._ranks: dict[str, int] = {}
 

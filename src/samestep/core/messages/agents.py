@@ -14,6 +14,7 @@ from samestep.core.entries import Machine, Policy, Record, Start, Timing, View
 from samestep.core.errors import Exit
 from samestep.core.messages.evaluation import Answer, Ask, Grant
 from samestep.core.reduce.spec import Name, Spec
+from samestep.core.reduce.teams import Learned, Routing
 from samestep.core.reduce.tree import Spans
 
 
@@ -52,7 +53,7 @@ class Directive(Record, frozen=True, tag=True):
     admit: bool = False  # The members' programs agree with each other and with the ledger.
     save: bool = False  # Checkpoint the state of this step.
     inquire: bool = False  # Nothing moves, so each agent is to report a `Stall`.
-    shares: bytes = b""  # How much of each vector each place adds up. It is fixed for an attempt.
+    routing: Routing = Routing()
     check: bool = False  # Digest the whole state, even if it is not due.
     pass_done: bool = False  # The loop's pass after this step is known to have run to its end.
     last: bool = False  # The loop ends here.
@@ -114,8 +115,8 @@ class Vote(Record, frozen=True, tag=True):
     timing: Timing
     checked: bool = False  # Every one of them digested its state.
     dispute: str = ""  # How their proofs differ.
-    # When results arrived. See `protocol.leader.slice_shares`.
-    arrivals: dict[int, list[float]] = field(default_factory=dict)
+    # When results arrived. See `protocol.leader.routing.slice_shares`.
+    arrivals: dict[int, dict[int, float]] = field(default_factory=dict)
     busy_s: dict[int, float] = field(default_factory=dict)  # By place, its slowest worker's time.
 
 
@@ -175,6 +176,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     left: bool = False  # A rank has left the loop.
     all_left_at: int | None = None  # The step at which every rank has left the loop.
     looping: bool = False  # A rank that began the loop's last pass has not left the loop.
+    learned: Learned | None = None
 
 
 class Packed(Record, frozen=True, tag=True):

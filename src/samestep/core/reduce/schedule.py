@@ -1,26 +1,30 @@
 """Who sends which part of a vector to whom. No result depends on it.
 
-The vector is cut into slices, each with an owner, and slices into chunks. A chunk's partial sums
-flow to its owner, and its result flows back the same way. With M machines and a vector of V bytes,
-a machine whose slots make up one subtree sends and receives about 2V whatever M is. Past
-`DIRECT_MACHINES`, neighbours first add up in teams, so that a machine talks to about 2 sqrt(M)
-others.
+The vector is cut into chunks. For each chunk every team has a head, who adds up the team's leaves.
+A larger team's head is the head of one of its parts, and the head of all is the chunk's owner. The
+partial sums flow up to the owner, and the result flows back the same way. With a vector of V bytes,
+a machine whose slots make up one subtree sends and receives about 2V, whatever the teams are.
+
+A long vector goes in waves, which are all cut alike. A wave is measured in cells, and each of the
+smallest teams divides the cells among its members by their shares. A member's run is its slice.
 """
 
+from bisect import bisect_right
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
+from samestep.core.reduce.teams import Team
 from samestep.core.reduce.tree import Spans, cover_all
 
-DIRECT_MACHINES = 64
 MIN_SLICE_BYTES = 64 << 10  # This gives a small vector only a few owners.
-BALANCED_SLICE_BYTES = 256 << 10  # Below this, a slice's time is latency and not bandwidth.
 CHUNK_BYTES = 256 << 10
 LOCAL_CHUNK_BYTES = 128 << 10  # With one machine, chunks only spread the work over threads,
 _MOST_LOCAL_CHUNKS = 512  # and this many are enough.
+_CELLS = 32  # In a slice of the usual size.
 _SPREAD = 64  # How many first stripes there are to choose from.
-_GRAIN = 64  # Elements. Chunks start on multiples of it, as checksums need.
+GRAIN = 64  # Elements. Chunks start on multiples of it, as checksums need.
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,73 +40,116 @@ class Route:
     subtrees: Spans  # The whole subtrees that the leaves at and below this machine make up.
 
 
-def routes(
-    spans: Sequence[Spans],
-    leaves: int,
-    me: int,
-    elements: int,
-    itemsize: int,
-    salt: int,
-    shares: bytes,
-) -> list[Route]:
-    """Machine `me`'s route for each chunk. `spans` has each machine's leaves, possibly none.
+class Router:
+    """Finds machine `me`'s routes. `spans` has each machine's leaves, possibly none."""
 
-    Neighbouring chunks in the list have different owners. `salt` spreads small vectors' owners.
-    Slices are in proportion to their owners' `shares`, or equal if there are none.
-    """
-    machines, size = len(spans), elements * itemsize
-    slices = min(max(size // MIN_SLICE_BYTES, 1), machines)
-    local_bytes = max(LOCAL_CHUNK_BYTES, size // _MOST_LOCAL_CHUNKS)
-    chunk_bytes = local_bytes if machines == 1 else CHUNK_BYTES
-    waves = max(1, -(-size // (slices * chunk_bytes)))
-    owners = [(salt + i * machines // slices) % machines for i in range(slices)]
-    roles = [_role(spans, leaves, me, owner) for owner in owners]
-    ends = [0, *accumulate([shares[owner] if shares else 1 for owner in owners] * waves)]
-    grains = -(-elements // _GRAIN)
-    bounds = [min(grains * end // ends[-1] * _GRAIN, elements) for end in ends]
-    return [
-        Route(bounds[i], bounds[i + 1], salt % _SPREAD + i // slices, *roles[i % slices])
-        for i in range(waves * slices)
-    ]
+    def __init__(self, everyone: Team, spans: Sequence[Spans], leaves: int, me: int) -> None:
+        self._spans, self._leaves, self._me = spans, leaves, me
+        self._smallest = list(everyone.smallest())
+        self._largest = max(len(team.members) for team in self._smallest)
+        self._mine = [everyone]  # The teams that this machine is in, the smallest first.
+        while parts := self._mine[0].parts:
+            self._mine.insert(0, next(part for part in parts if me in part.members))
+        self.team = self._mine[0].members
+        self._subtrees: dict[Sequence[int], Spans] = {}
+        self._starts: dict[int, list[int]] = {}  # Where slices start, by their team's first member.
+
+    def gives_all_a_slice(self, size: int) -> bool:
+        """Whether a vector of that many bytes is long enough to be cut by the machines' shares."""
+        return size >= self._largest * MIN_SLICE_BYTES
+
+    def routes(self, elements: range, itemsize: int, salt: int, shares: bytes) -> list[Route]:
+        """A route for each chunk of these elements. `salt` spreads small vectors' owners."""
+        machines, size = len(self._spans), len(elements) * itemsize
+        count = min(max(size // MIN_SLICE_BYTES, 1), machines)
+        local_bytes = max(LOCAL_CHUNK_BYTES, size // _MOST_LOCAL_CHUNKS)
+        waves = max(1, -(-size // (count * (local_bytes if machines == 1 else CHUNK_BYTES))))
+        # Each team's slices end elsewhere and so add chunks, which a coarser measure keeps few.
+        fine = machines <= 2 * count or count < self._largest
+        cells = self._largest * (_CELLS if fine else min(2 * count // self._largest, _CELLS))
+        for team in self._smallest:
+            self._starts[team.members[0]] = _slice_starts(team.members, shares, cells)
+        if self.gives_all_a_slice(size):
+            firsts = self._chunk_starts(cells, count)
+            lengths = [stop - start for start, stop in pairwise([*firsts, cells])]
+        else:
+            firsts, lengths = (
+                [(salt + i * cells // count) % cells for i in range(count)],
+                [1] * count,
+            )
+
+        ends, grains = [0, *accumulate(lengths * waves)], -(-len(elements) // GRAIN)
+        bounds = [elements.start + grains * end // ends[-1] * GRAIN for end in ends]
+        found, stripes = [], Counter[int]()
+        for index, (start, stop) in enumerate(pairwise(bounds)):
+            wave, piece = divmod(index, len(firsts))
+            if start < stop or not elements:
+                head = self._head(self._mine[0], firsts[piece], 0)
+                role = self._role(head, firsts[piece], salt + wave + piece)
+                stripe = salt % _SPREAD + stripes[head]
+                found.append(Route(start, min(stop, elements.stop), stripe, *role))
+                stripes[head] += 1
+        return found
+
+    def _chunk_starts(self, cells: int, count: int) -> list[int]:
+        """Cuts a wave wherever a slice starts, and then into chunks of about one `count`-th."""
+        starts: list[int] = []
+        for start, stop in pairwise(sorted({cells}.union(*self._starts.values()))):
+            pieces = min(max(round((stop - start) * count / cells), 1), stop - start)
+            starts += (start + (stop - start) * piece // pieces for piece in range(pieces))
+        return starts
+
+    def _head(self, team: Team, cell: int, turn: int) -> int:
+        """A team's parts take turns to give it a head. Each digit of `turn` serves one level."""
+        while team.parts:
+            turn, part = divmod(turn, len(team.parts))
+            team = team.parts[part]
+        return team.members[bisect_right(self._starts[team.members[0]], cell) - 1]
+
+    def _role(
+        self, head: int, cell: int, turn: int
+    ) -> tuple[int | None, tuple[int, ...], tuple[tuple[int, Spans], ...], Spans]:
+        """The last four fields of a `Route`. `head` is that of this machine's smallest team."""
+        me, led = self._me, self._mine[0]
+        if head != me:
+            return head, (), (), self._subtrees_of((me,))
+        turns = [turn]
+        for team in reversed(self._mine[1:]):
+            turns.insert(0, turns[0] // len(team.parts))
+        # Each machine serves the one after it first, so that no receiver is everyone's first.
+        place = led.members.index(me)
+        mates = *led.members[place + 1 :], *led.members[:place]
+        below: dict[int, Sequence[int]] = {mate: (mate,) for mate in mates}
+        parent = None
+        for team, (inner_turn, own_turn) in zip(self._mine[1:], pairwise(turns), strict=True):
+            if (head := self._head(team, cell, own_turn)) != me:
+                parent = head
+                break
+            others = (part for part in team.parts if part is not led)
+            # Those who are furthest away get the result first, since they must pass it on.
+            below = {self._head(part, cell, inner_turn): part.members for part in others} | below
+            led = team
+        held = ((child, self._subtrees_of(members)) for child, members in below.items())
+        sources = tuple((child, subtrees) for child, subtrees in held if subtrees)
+        return parent, tuple(below), sources, self._subtrees_of(led.members)
+
+    def _subtrees_of(self, members: Sequence[int]) -> Spans:
+        if members not in self._subtrees:
+            spans = (span for machine in members for span in self._spans[machine])
+            self._subtrees[members] = cover_all(spans, self._leaves)
+        return self._subtrees[members]
 
 
-def can_balance(machines: int, size: int) -> bool:
-    """Whether a smaller slice would spare its owner any time. Two machines move the same anyway."""
-    return 2 < machines <= DIRECT_MACHINES and size >= machines * BALANCED_SLICE_BYTES
+def _slice_starts(members: Sequence[int], shares: bytes, cells: int) -> list[int]:
+    """The first cell of each member's slice. Each has a cell at least, so that it can be timed."""
+    *ends, total = accumulate((shares[each] if shares else 1 for each in members), initial=0)
+    free = cells - len(members)
+    return [place + round(free * end / total) for place, end in enumerate(ends)]
+
+
+DIRECT_MACHINES = 64
 
 
 def team_size(machines: int) -> int:
-    """A power of two, so that a team's leaves make up one subtree if its machines' do."""
-    if machines <= DIRECT_MACHINES:
-        return machines
-    return 1 << ((machines - 1).bit_length() + 1) // 2
-
-
-def _role(
-    spans: Sequence[Spans], leaves: int, me: int, owner: int
-) -> tuple[int | None, tuple[int, ...], tuple[tuple[int, Spans], ...], Spans]:
-    size = team_size(len(spans))
-
-    def team_of(machine: int) -> range:
-        first = machine - machine % size
-        return range(first, min(first + size, len(spans)))
-
-    def head_of(team: range) -> int:
-        return owner if owner in team else team[owner % len(team)]
-
-    def span_of(team: Sequence[int]) -> Spans:
-        return cover_all((span for machine in team for span in spans[machine]), leaves)
-
-    mine = team_of(me)
-    if me != head_of(mine):
-        return head_of(mine), (), (), span_of([me])
-    children = {machine: span_of([machine]) for machine in mine if machine != me}
-    if me == owner:
-        others = (team_of(first) for first in range(0, len(spans), size) if first != mine.start)
-        children |= {head_of(team): span_of(team) for team in others}
-    sources = tuple((child, subtrees) for child, subtrees in children.items() if subtrees)
-    # Each machine serves the one after it first, so that no receiver is everyone's first.
-    order = tuple(sorted(children, key=lambda machine: (machine - me) % len(spans)))
-    if me == owner:
-        return None, order, sources, ((0, leaves),)
-    return owner, order, sources, span_of(mine)
+    """The most peers among which `agent.stripes` divides the bytes in flight."""
+    return min(machines, DIRECT_MACHINES)

@@ -23,6 +23,7 @@ class Running:
         self._admitting = self._stopping = self._resizing = False
         self._witness = proofs.witness(view, term.member_heartbeats)
         self._self_test_step = proofs.self_test_step(term.history, view, term.roster.policy)
+        term.routing_choice.enter_view(view.machines, term.roster.heartbeats)
         term.tell_all(self._open(view.start), view)
 
     @property
@@ -158,7 +159,7 @@ class Running:
             replayed=step < history.cursor,
             admit=self._admitting,
             save=term.checkpoint_schedule.step == step,
-            shares=term.slice_shares.shares,
+            routing=term.routing_choice.routing,
             check=policy.keeps(step) or term.recorded_state(step) is not None,
             pass_done=step < history.checked and not decisive,
             last=step == history.limit,
@@ -181,4 +182,4 @@ class Running:
                 slots=term.directive.slots,
                 balance=term.balances,
             )
-        term.slice_shares.learn(tally.arrivals)
+            term.routing_choice.learn(tally, now - self._opened_at)

@@ -9,7 +9,7 @@ from samestep.protocol.leader.checkpoint_schedule import CheckpointSchedule
 from samestep.protocol.leader.deadlines import Deadlines
 from samestep.protocol.leader.pace import Pace
 from samestep.protocol.leader.roster import Roster
-from samestep.protocol.leader.slice_shares import SliceShares
+from samestep.protocol.leader.routing.choice import RoutingChoice
 from samestep.protocol.ports import LeaderPort
 
 
@@ -24,7 +24,7 @@ class Term:
         self.members: dict[int, Machine] = {}  # By agent id. There are none after a halt.
         self.deadlines = Deadlines()
         self.checkpoint_schedule = CheckpointSchedule(history)
-        self.slice_shares, self.pace = SliceShares(), Pace()
+        self.routing_choice, self.pace = RoutingChoice(), Pace()
         self.stop_requested = False
         self.commit_us = 0  # How long the ledger took over the last entry.
         self.take_members()
@@ -33,7 +33,6 @@ class Term:
         """Call when the ledger has a new view or a halt."""
         view = None if self.history.halt else self.history.view
         self.members = {machine.id: machine for machine in view.machines} if view else {}
-        self.slice_shares.enter_view(view.machines if view else ())
         self.pace.enter_view(view)
 
     @property

@@ -9,6 +9,8 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from functools import partial
 
+import numpy as np
+
 from samestep.core.messages.peers import Chunk, Started
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.spec import Spec
@@ -16,6 +18,8 @@ from samestep.core.reduce.tree import Span
 from samestep.protocol.member.plans import Plan, Plans
 from samestep.protocol.member.reduction import Reduction
 from samestep.protocol.ports import MemberPort, RunningReduction
+
+TIMED_BYTES = 256 << 10  # If a step's slices are smaller, their time is latency and not bandwidth.
 
 
 class Exchange:
@@ -35,19 +39,30 @@ class Exchange:
         self._own_leaves: Counter[Spec] = Counter()
         self._small: dict[Spec, Reduction] = {}
         self._running: dict[Spec, RunningReduction] = {}
-        self._balanced: list[RunningReduction] = []
+        self._balanced: list[tuple[Plan, RunningReduction]] = []
         self._began_at = port.data.now()
 
     @property
-    def arrivals(self) -> dict[int, list[float]]:
-        """How long into the attempt each machine's last result came, keyed by this one's place.
+    def arrivals(self) -> dict[int, dict[int, float]]:
+        """How long into the attempt each team-mate's last result came, keyed by this one's place.
 
-        The leader sizes the machines' slices by these times. Only balanced reductions count.
+        The leader sizes the machines' slices by these times. Only balanced reductions count, and
+        this machine's own entry is when it started the first of them.
         """
-        latest = [max(each) for each in zip(*(r.heard_at for r in self._balanced), strict=True)]
-        if not latest or not all(latest):
+        if not self._balanced:
             return {}
-        return {self._layout.place: [float(time - self._began_at) for time in latest]}
+        plans, me = [plan for plan, _ in self._balanced], self._balanced[0][0].me
+        team = plans[0].team
+        if (
+            len(team) <= 2
+            or sum(each.spec.result_bytes for each in plans) < len(team) * TIMED_BYTES
+        ):
+            return {}
+        heard_at = np.array([running.heard_at for _, running in self._balanced])
+        times = heard_at.max(axis=0)
+        times[me] = heard_at[:, me].min()
+        found = {mate: float(times[mate] - self._began_at) for mate in team if times[mate]}
+        return {me: found} if len(found) == len(team) else {}
 
     def close(self) -> None:
         """Cancels every reduction, and lets go of all memory."""
@@ -94,7 +109,7 @@ class Exchange:
     def _note(self, plan: Plan, running: RunningReduction) -> None:
         self._running[plan.spec] = running
         if plan.balanced:
-            self._balanced.append(running)
+            self._balanced.append((plan, running))
 
     def _small_one(self, plan: Plan) -> Reduction:
         """Makes it on first use, since a peer's chunk may come before our own contributions."""

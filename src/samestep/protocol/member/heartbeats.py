@@ -6,6 +6,7 @@ a steady rate, and also at once when something happens that the leader should ac
 
 from samestep.core.entries import Machine, Policy
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Saved
+from samestep.core.reduce.teams import Learned
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.member.context import Context
 
@@ -18,6 +19,7 @@ class Heartbeats:
         self.trouble = ""  # Why this view cannot go on.
         self.failure: ExitOrder | None = None  # Why the job cannot go on.
         self.enlisted = False  # Whether this agent has seen the job commit a step.
+        self.learned: Learned | None = None
         self._context, self._port = context, context.port
         self._unreachable: set[int] = set()
         self._saved: Saved | None = None
@@ -108,6 +110,7 @@ class Heartbeats:
             stall=attempt.stall() if attempt and idle and context.directive.inquire else None,
             vote=attempt.vote if attempt and idle else None,
             saved=self._saved,
+            learned=self.learned,
             exited=bool(workers) and not self.failure and all(each.exited for each in workers),
             stop=self._stop,
             unhurried=any(worker.unhurried for worker in workers),

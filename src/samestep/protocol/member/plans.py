@@ -1,12 +1,13 @@
 """One machine's part in each reduction. It is worked out once, and serves for many steps."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from samestep.core.entries import Machine, digest_of
-from samestep.core.reduce import schedule, tree
+from samestep.core.reduce import schedule, teams, tree
 from samestep.core.reduce.combine import Adding, Bytes, Copying, Recipe, combiner
 from samestep.core.reduce.spec import Spec
+from samestep.core.reduce.teams import Learned, Routing, Schedule
 from samestep.core.reduce.tree import Span, Spans
 from samestep.protocol.layout import MachineLayout
 
@@ -28,7 +29,8 @@ class Plan:
     own_leaves: int
     routes: list[schedule.Route]
     combiner: Adding | Copying
-    balanced: bool  # Whether all the view's machines own a slice, sized by their shares.
+    balanced: bool  # Whether all the view's machines have a slice, sized by their shares.
+    team: Sequence[int]  # The smallest team that this machine is in.
     large: bool  # Whether it runs on the data threads. All machines agree on this.
     to_tell: list[Machine]  # Machines that contribute nothing, and hear of its start from us.
     _recipes: dict[Spans, list[Recipe]] = field(default_factory=dict)
@@ -45,12 +47,19 @@ class Plans:
     def __init__(self, layout: MachineLayout) -> None:
         self.layout = layout
         self._plans: dict[Spec, Plan] = {}
-        self._shares = b""
+        self._routing = Routing()
 
-    def share_out(self, shares: bytes) -> None:
-        """Sets each machine's weight as an owner of slices. Call it only between attempts."""
-        if shares != self._shares:
-            self._shares = shares
+    @property
+    def learned(self) -> Learned:
+        schedule, shares = self._routing.schedule, self._routing.shares
+        return Learned(schedule, shares[self.layout.place] if shares else 0)
+
+    def follow(self, routing: Routing) -> None:
+        """Call it only between attempts."""
+        old, self._routing = self._routing, routing
+        if (old.schedule, old.trial) != (routing.schedule, routing.trial):
+            self._plans = {spec: plan for spec, plan in self._plans.items() if _is_tiny(spec)}
+        elif old.shares != routing.shares:
             self._plans = {spec: plan for spec, plan in self._plans.items() if not plan.balanced}
 
     def plan(self, spec: Spec) -> Plan:
@@ -68,11 +77,15 @@ class Plans:
         spans = [spec.leaves_of(layout.slots_by_place[place]) for place in places]
         me, how = places.index(layout.place), combiner(spec)
         size, salt = how.elements * how.itemsize, digest_of(spec.name)
-        everyone = len(places) == len(layout.view.machines)
-        balanced = everyone and schedule.can_balance(len(places), size)
-        shares = self._shares if balanced else b""
-        routes = schedule.routes(spans, spec.leaves, me, how.elements, how.itemsize, salt, shares)
         machines = [layout.view.machines[place] for place in places]
+        everyone, zones = len(places) == len(layout.view.machines), tuple(m.zone for m in machines)
+        routes, balanced = [], False
+        for rule, elements in _parts(Routing() if _is_tiny(spec) else self._routing, how.elements):
+            router = schedule.Router(teams.form(rule, zones), spans, spec.leaves, me)
+            by_shares = everyone and router.gives_all_a_slice(len(elements) * how.itemsize)
+            shares = self._routing.shares if by_shares else b""
+            routes += router.routes(elements, how.itemsize, salt, shares)
+            balanced |= by_shares
         inputs = 1 if spec.copies else -(-spec.leaves // len(places))
         return Plan(
             spec=spec,
@@ -82,9 +95,23 @@ class Plans:
             routes=routes,
             combiner=how,
             balanced=balanced,
+            team=router.team,
             large=size * (inputs + 1) >= LARGE_BYTES,
             to_tell=[machines[place] for place in _to_tell(spans, me)],
         )
+
+
+def _is_tiny(spec: Spec) -> bool:
+    return spec.result_bytes < teams.TINY_BYTES
+
+
+def _parts(routing: Routing, elements: int) -> list[tuple[Schedule, range]]:
+    """The elements that follow each schedule. The larger part is last."""
+    trial = routing.trial
+    if trial is None or trial.parts == 1:
+        return [(trial.schedule if trial else routing.schedule, range(elements))]
+    cut = elements // trial.parts // schedule.GRAIN * schedule.GRAIN
+    return [(trial.schedule, range(cut))] * bool(cut) + [(routing.schedule, range(cut, elements))]
 
 
 def _to_tell(spans: list[Spans], me: int) -> list[int]:

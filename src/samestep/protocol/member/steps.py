@@ -110,7 +110,8 @@ class Steps:
             self._plans = Plans(MachineLayout(view, place, *wanted))
         plans, attempt = self._plans, context.attempt
         if attempt is None:
-            plans.share_out(directive.shares)
+            plans.follow(directive.routing)
+            self._heartbeats.learned = plans.learned
             attempt = Attempt(
                 self._port, context.local_workers, plans, step, self._earlier, self._heartbeats.fail
             )

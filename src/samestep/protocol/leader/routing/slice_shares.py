@@ -1,9 +1,9 @@
-"""The leader's choice of how much of each vector a machine owns. No result depends on it.
+"""How much of each vector a machine adds up, beside the others of its team.
 
-A vector is cut into slices, and each slice is added up by the machine that owns it. Of M machines,
-one that owns a fraction f sends and receives 1 + (M - 2) f vectors: about two with an equal share,
-and one with none. So a machine whose transfers end late is given less. The timings cannot show that
-a machine has time to spare, so the shares also drift back towards equal.
+A machine with an equal share sends and receives about two vectors, and one with none a single
+vector, whatever the teams are. So a machine whose transfers end later than its team's is given
+less. The timings cannot show that a machine has time to spare, so the shares also drift back
+towards equal.
 """
 
 from collections.abc import Mapping, Sequence
@@ -19,8 +19,8 @@ _STEPS = 4
 _DRIFT = 0.03
 _EQUAL, _LEAST, _MOST = 64, 4, 128
 
-ArrivalTimes = Mapping[int, Sequence[float]]
-"""For each machine, the seconds into the attempt at which it had each owner's results.
+ArrivalTimes = Mapping[int, Mapping[int, float]]
+"""For each machine, the seconds into the attempt at which it had each team-mate's results.
 
 Machines are known by their places in the view. A machine's entry for itself is when it had its own
 contributions.
@@ -34,25 +34,32 @@ class SliceShares:
         self._by_agent: dict[int, float] = {}
         self._lateness: list[NDArray[np.float64]] = []
 
-    def enter_view(self, machines: Sequence[Machine]) -> None:
-        """A machine keeps its share from one view to the next."""
+    def enter_view(self, machines: Sequence[Machine], remembered: Mapping[int, int]) -> None:
+        """A machine keeps its share. `remembered` has those that an earlier leader gave agents."""
         self._machines, self._lateness = machines, []
-        self._set([self._by_agent.get(machine.id, _EQUAL) for machine in machines])
+        known = {**remembered, **self._by_agent}
+        self._set([known.get(machine.id, _EQUAL) for machine in machines])
 
     def learn(self, arrivals: ArrivalTimes) -> None:
-        """Call only between steps, since all machines must cut an attempt's vectors alike."""
-        count = len(self._machines)
-        if len(arrivals) < count:
+        if not arrivals:
             return
-        self._lateness.append(_lateness(np.array([arrivals[place] for place in range(count)])))
+        count = len(self._machines)
+        teams = [list(team) for team in {tuple(row) for row in arrivals.values()}]
+        self._lateness.append(np.zeros(count))
+        for team in teams:
+            if all(place in arrivals for place in team):
+                times = np.array([list(arrivals[place].values()) for place in team])
+                self._lateness[-1][team] = _lateness(times)
         if len(self._lateness) < _STEPS:
             return
         lateness, self._lateness = np.median(self._lateness, axis=0), []
         shares = np.array(list(self._by_agent.values()))
         unowned = _EQUAL * count / (count - 2)  # What a machine moves even with no share.
         shares = np.clip((unowned + shares) / (1 + lateness) - unowned, _LEAST, _MOST)
-        shares += _DRIFT * (shares.mean() - shares)
-        self._set(np.clip(shares * _EQUAL / shares.mean(), _LEAST, _MOST).tolist())
+        for team in teams:
+            mean = shares[team].mean()
+            shares[team] = (shares[team] + _DRIFT * (mean - shares[team])) * _EQUAL / mean
+        self._set(np.clip(shares, _LEAST, _MOST).tolist())
 
     def _set(self, shares: list[float]) -> None:
         self._by_agent = {
