@@ -14,7 +14,7 @@ from samestep.agent import _data_path, compressor, data_path, stripes
 from samestep.agent.stripes import Sent
 from samestep.core.entries import Machine, StateSource, View, digest_of
 from samestep.core.messages.peers import Greeting
-from samestep.core.reduce import arithmetic, schedule
+from samestep.core.reduce import arithmetic, schedule, teams
 from samestep.core.reduce.spec import Spec
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.plans import Plans
@@ -63,6 +63,7 @@ class Job:
         number = next(self._numbers)
         self.view = View(number, tuple(machines), 0, StateSource.FRESH, None, (), (), (), "", 0)
         self.slots, self.results, self.running = slots, {}, []
+        self.routing = teams.Routing()
         for agent in self.agents:
             agent.troubles.clear()
             agent.path.stripes.reset(len(machines))
@@ -76,7 +77,9 @@ class Job:
             for run in spec.leaves_of(layout.own_slots)
             for leaf in range(*run)
         }
-        results, plan = self.results, Plans(layout).plan(spec)
+        plans = Plans(layout)
+        plans.follow(self.routing)
+        results, plan = self.results, plans.plan(spec)
 
         def done(result, checksum):
             results[place] = result, checksum
@@ -143,7 +146,7 @@ def check(job, places, right):
 def test_every_machine_gets_the_bits_of_the_tree(job, monkeypatch, seed):
     """In teams or not, compressed or not, on one stripe or several, and with machines that lag."""
     choose, values = random.Random(seed), np.random.default_rng(seed)
-    monkeypatch.setattr(schedule, "DIRECT_MACHINES", choose.choice([2, 64]))
+    monkeypatch.setattr(teams, "TINY_BYTES", 0)
     monkeypatch.setattr(schedule, "MIN_SLICE_BYTES", choose.choice([64, 4096]))
     monkeypatch.setattr(schedule, "CHUNK_BYTES", choose.choice([2048, 1 << 18]))
     machines = choose.randint(1, MACHINES)
@@ -153,6 +156,9 @@ def test_every_machine_gets_the_bits_of_the_tree(job, monkeypatch, seed):
     op, length = choose.choice(["sum", "mean", "max", "gather"]), choose.choice([1, 999, 100_003])
     leaves = [(values.normal(size=length) * 30).astype(dtype) for _ in range(first, slots)]
     job.enter(machines, slots)
+    best, rival = (teams.Schedule(choose.choice([1, 2, 4, 8]), pairs) for pairs in (True, False))
+    shares = bytes(choose.randint(4, 128) for _ in range(machines))
+    job.routing = teams.Routing(best, shares, choose.choice([None, teams.Trial(rival, 4)]))
     for place in choose.sample(range(machines), machines):
         path = job.agents[place].path
         path._compressor.peers = {peer for peer in range(MACHINES) if choose.random() < 0.4}

@@ -145,11 +145,3 @@ def _slice_starts(members: Sequence[int], shares: bytes, cells: int) -> list[int
     *ends, total = accumulate((shares[each] if shares else 1 for each in members), initial=0)
     free = cells - len(members)
     return [place + round(free * end / total) for place, end in enumerate(ends)]
-
-
-DIRECT_MACHINES = 64
-
-
-def team_size(machines: int) -> int:
-    """The most peers among which `agent.stripes` divides the bytes in flight."""
-    return min(machines, DIRECT_MACHINES)
