@@ -6,8 +6,10 @@ import pytest
 
 torch = pytest.importorskip("torch")
 
+from samestep.torch.shared import aliases  # noqa: E402
 from samestep.torch.shared.pieces import cut_share, whole_share  # noqa: E402
-from samestep.torch.shared.rules import STEP, Rule, is_elementwise  # noqa: E402
+from samestep.torch.shared.rules import STEP, Group, is_elementwise  # noqa: E402
+from samestep.torch.shared.trials import can_share  # noqa: E402
 
 OPTIMIZERS = [
     ("SGD", {}),
@@ -43,8 +45,8 @@ def test_pieces_get_the_bits_of_the_whole(name, options, dtype):
     whole = torch.randn(3237, generator=generator).to(dtype)
     optimizer = getattr(torch.optim, name)([whole], **options)
     assert is_elementwise(optimizer)
-    rule = Rule(optimizer, optimizer.param_groups[0])
-    if not rule.covers(whole, {}):
+    group = Group(optimizer, optimizer.param_groups[0])
+    if not group.covers(whole, {}):
         assert (name, options.get("fused"), dtype.itemsize) == ("SGD", True, 2)
         return
     parts = [part for index in range(5) for _, part in cut_share({0: 3237}, index, 5, 192)]
@@ -59,10 +61,9 @@ def test_pieces_get_the_bits_of_the_whole(name, options, dtype):
         optimizer.step()
         for piece, part in zip(states, parts, strict=True):
             piece.grad = gradient[part].clone()
-        rule.apply(states)
-        states = {piece: rule._optimizer.state[piece] for piece in states}
+        group.rule.apply(optimizer.defaults, [(group.options, states)])
     assert torch.equal(copy.view(torch.uint8), whole.view(torch.uint8))
-    assert rule.covers(whole, optimizer.state[whole])
+    assert group.covers(whole, optimizer.state[whole])
 
 
 def test_an_optimizer_that_runs_other_code_is_not_shared():
@@ -86,3 +87,38 @@ def test_the_shares_cover_each_element_once(count):
     assert elements == [(key, at) for key, size in sizes.items() for at in range(size)]
     assert all(part.start % 64 == 0 for _, part in pieces)
     assert sorted(x for i in range(count) for x in whole_share(sizes, i, count)) == list(sizes)
+
+
+def test_a_rule_that_a_version_of_torch_does_not_keep_is_not_shared():
+    class Normalized(torch.optim.SGD):
+        def step(self):
+            for each in self.param_groups[0]["params"]:
+                each.data -= each.grad / each.grad.norm()
+
+    whole = torch.ones(3)
+    optimizer = Normalized([whole])
+    assert not Group(optimizer, optimizer.param_groups[0]).covers(whole, {})
+
+
+def clips_otherwise(parameters, clip):
+    total = torch.stack([each.grad.norm().float() for each in parameters]).norm()
+    for each in parameters:
+        each.grad.mul_(clip / (total + 1))
+    return total
+
+
+@pytest.mark.parametrize(
+    ("target", "value"),
+    [
+        ("torch.nn.utils.clip_grad_norm_", clips_otherwise),
+        ("torch._C._storage_Use_Count", None),
+        ("samestep.torch.shared.aliases._holders", lambda _: aliases._holders_of_one()),
+        ("samestep.worker.machine_memory._MADV_POPULATE_WRITE", 999),
+        ("samestep.worker.machine_memory.MachineMemory.written", lambda *_: []),
+        ("samestep.worker.machine_memory.MachineMemory.follow", lambda *_: None),
+    ],
+)
+def test_nothing_is_shared_where_torch_or_linux_behaves_otherwise(monkeypatch, target, value):
+    assert can_share.__wrapped__()
+    monkeypatch.setattr(target, value)
+    assert not can_share.__wrapped__()

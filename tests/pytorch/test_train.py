@@ -33,6 +33,10 @@ def shared(job):
     return int(count)
 
 
+def in_one_copy(job):
+    return min(map(int, re.findall(r"in one copy: (\d+)", job.out)))
+
+
 @pytest.mark.parametrize(
     "layout",
     [("--workers", 1), ("--workers", 7), ("--machines", 2, "--workers", 2)],
@@ -41,14 +45,14 @@ def shared(job):
 def test_the_layout_changes_no_bit(shell, layout):
     job = run(shell, "train", "train", "Program", *layout)
     assert ending(shell, "train", job) == plain_ending(shell, "Program")
-    assert shared(job) == ALL
+    assert shared(job) == in_one_copy(job) == ALL
 
 
 def test_workers_with_threads(shell):
     layout = "--workers", 2, "--threads", 3
     job = run(shell, "train", "train", "Program", *layout)
     assert ending(shell, "train", job) == plain_ending(shell, "Program", *layout)
-    assert shared(job) == ALL
+    assert shared(job) == in_one_copy(job) == ALL
 
 
 @pytest.mark.parametrize(
@@ -61,6 +65,14 @@ def test_workers_with_threads(shell):
         ("Clamps", ALL - UP - 1, ALL),
         ("SwapsOnOneRank", ALL - UP - DOWN, ALL),
         ("Aliases", ALL - UP - 601 - 499, ALL - UP - 601 - 499),
+        ("AliasesInAFrozenHeap", ALL - UP - 601 - 499, ALL - UP - 601 - 499),
+        ("LentMemory", ALL - DOWN - 601 - 499, ALL - DOWN - 601 - 499),
+        ("TwoParametersInOneMemory", ALL - 601 - 8, ALL - 601 - 8),
+        ("ForksInTheUpdate", ALL, ALL),
+        ("LocksInTheUpdate", ALL, ALL),
+        ("ForwardingOptimizer", 0, 0),
+        ("GroupForEach", ALL, ALL),
+        ("LeavesGradientsAlone", ALL, ALL),
         ("KeepsOldTensors", ALL - DOWN, ALL - DOWN),
         ("Reshapes", ALL - UP - 601 + 20, ALL - UP - 601 + 20),
         ("SecondOptimizer", ALL - 1, ALL - 1),
@@ -74,7 +86,7 @@ def test_a_program_gets_the_plain_loops_result(shell, name, least, most):
     options = "--workers", 3, "--no-self-test"
     job = run(shell, "train", "train", name, *options)
     assert ending(shell, "train", job) == plain_ending(shell, name, *options)
-    assert least <= shared(job) <= most
+    assert least <= in_one_copy(job) <= most
 
 
 @pytest.mark.parametrize(
@@ -96,19 +108,20 @@ def test_a_job_resumes_in_the_other_loop(shell, first, second):
     run(shell, "run", "-", "Program", "--workers", 2, "--until", 6, code=75, env={"LOOP": first})
     job = run(shell, "run", "-", "Program", env={"LOOP": second})
     assert ending(shell, "run", job) == plain_ending(shell, "Program")
-    assert shared(job) == (ALL if second == "train" else 0)
+    assert shared(job) == in_one_copy(job) == (ALL if second == "train" else 0)
 
 
 PHASES = [
     "OneCopy.__init__ 0",  # It has made the machine's memory, and not handed it out.
     "OneCopy.fill 0",
-    "OneCopy.attach 0",
+    "OneCopy.follow 0",
     "Update._apply 0",  # It has written a part of the optimizer's first state.
     "Update._norms 6",  # The others wait for it, and must take its norms themselves.
     "Sharing._meet 6",  # The others are writing.
     "Update._apply 6",
     "Update._write_share 6",  # It has written all, and not said so.
     "Update._note_update 6",
+    "OneCopy.catch_up 6",
 ]
 
 
@@ -124,7 +137,7 @@ def test_a_worker_is_lost_in_the_update(shell, trap):
     job = run(shell, "train", "train", "Program", *options, env={"TRAP": trap})
     assert (shell.folder / "trap sprung").exists()
     assert ending(shell, "train", job) == plain_ending(shell, "Program", "--workers", 1)
-    assert shared(job) == ALL
+    assert shared(job) == in_one_copy(job) == ALL
 
 
 def test_another_machine_gives_the_state_after_a_torn_update(shell):
@@ -144,7 +157,7 @@ loss = lambda part: model(torch.ones(1)).sum()
 {before}
 with samestep.join(samestep.Manifest.from_counts([8]), seed=0, global_batch=2, state=state) as job:
     for _ in samestep.torch.train(job, model, {arguments}):
-        pass
+        {body}
 """
 
 
@@ -159,6 +172,31 @@ with samestep.join(samestep.Manifest.from_counts([8]), seed=0, global_batch=2, s
     ],
 )
 def test_a_mistake_is_named(shell, before, arguments, message):
-    (shell.folder / "train.py").write_text(PROGRAM.format(before=before, arguments=arguments))
+    assert message in stop_message(shell, before=before, arguments=arguments, body="pass")
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)",
+        "torch.nn.utils.clip_grad_value_(model.parameters(), 1.0)",
+        "optimizer.step()",
+        "print([x.grad.data.cpu().norm() for x in model.parameters() if x.grad is not None])",
+        "model.weight.grad[0] = 0",
+        "model.weight.grad.data = torch.zeros(1, 1)",
+    ],
+)
+def test_a_gradient_that_is_used_after_the_update_is_named(shell, body):
+    message = stop_message(shell, before="", arguments="optimizer, loss", body=body)
+    assert "uses the gradient of 'weight'" in message
+    assert "pass clip=" in message
+
+
+def stop_message(shell, **parts):
+    (shell.folder / "train.py").write_text(PROGRAM.format(**parts))
     job = shell.run("run", "--workers", 2, "--dir", "run", "train.py", code=2)
-    assert message in " ".join(job.err.split())
+    return " ".join(job.err.split())
+
+
+def test_weights_that_cannot_move_are_still_updated_once_for_the_machine(shell):
+    assert shared(run(shell, "train", "train", "LentMemory")) == ALL

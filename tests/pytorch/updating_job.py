@@ -1,12 +1,19 @@
 """updating_job.py LOOP NAME [STEPS]: trains the program of that name with `train` or `backward`.
 
-At its end each rank prints what share of the updates was shared. If TRAP is set, as in
+At its end each rank prints how many elements' updates were shared, and how many of them lay in
+the machine's one copy. If TRAP is set, as in
 "kill Rule.apply 4", the first worker to make that call at that step kills or stops itself there.
 """
 
+import copy
+import ctypes
+import gc
+import io
+import mmap
 import os
 import signal
 import sys
+import threading
 import time
 import warnings
 from contextlib import suppress
@@ -18,9 +25,10 @@ from torch.nn.utils import prune
 
 import samestep
 import samestep.torch
-from samestep.torch.shared import one_copy, rules, sharing, update
+from samestep.torch.shared import one_copy, rules, sharing, trials, update
 
 warnings.simplefilter("error", UserWarning)  # Such as a scheduler's, about the order of calls.
+sharing._RENEWAL_STEPS = 8  # So that these short jobs have a renewal.
 
 
 class Net(nn.Module):
@@ -156,6 +164,116 @@ class Aliases(Program):
         self.source *= 0.9
 
 
+class AliasesInAFrozenHeap(Aliases):
+    def build(self):
+        super().build()
+        gc.freeze()
+
+
+class LentMemory(Program):
+    """Three weights lie in memory that torch does not own, and are read and written there."""
+
+    def build(self):
+        up, down = self.model.up, self.model.down
+        self.owners = [bytearray(601 * 4), mmap.mmap(-1, 499 * 4), (ctypes.c_float * 601 * 499)()]
+        for each, owner in zip([up.bias, down.bias, down.weight], self.owners, strict=True):
+            each.data = torch.frombuffer(owner, dtype=torch.float32).view_as(each).copy_(each.data)
+        self.state["seen"] = 0.0
+
+    def after_update(self, number, rank):
+        self.state["seen"] += sum(float(np.frombuffer(x, np.float32).sum()) for x in self.owners)
+        if number == 3:
+            self.owners[2][5][5] = 0.25
+
+
+class TwoParametersInOneMemory(Program):
+    """The optimizer updates that memory twice."""
+
+    def build(self):
+        self.model.rare.bias.data = self.model.up.bias.data[:4]
+
+    def after_update(self, number, rank):
+        if number == 2:
+            self.model.first.bias.data = self.model.tied.bias.data
+
+
+class InTheUpdate(Program):
+    """Another thread acts while this worker writes, and is given time to finish."""
+
+    def build(self):
+        real = update.Update._apply
+
+        def apply(*arguments):
+            if self.scheduler.last_epoch in (3, 5) and os.environ["LOCAL_RANK"] == "0":
+                thread = threading.Thread(target=self.act)
+                thread.start()
+                thread.join(0.3)
+            real(*arguments)
+
+        update.Update._apply = apply
+
+
+class ForksInTheUpdate(InTheUpdate):
+    def act(self):
+        with warnings.catch_warnings(action="ignore"):
+            os.waitpid(os.fork() or os._exit(0), 0)
+
+
+class LocksInTheUpdate(InTheUpdate):
+    def act(self):
+        address = ctypes.c_void_p(self.model.down.weight.data_ptr())
+        assert ctypes.CDLL(None).mlock(address, 8 * mmap.PAGESIZE) == 0
+
+
+class ForwardingOptimizer(Program):
+    """It skips torch's constructor, as Accelerate's does."""
+
+    def make_optimizer(self):
+        class Forwarding(optim.Optimizer):
+            param_groups = property(lambda self: self.inner.param_groups)
+
+            def __init__(self, inner):
+                self.inner = inner
+
+            def state_dict(self):
+                return self.inner.state_dict()
+
+            def load_state_dict(self, saved):
+                self.inner.load_state_dict(saved)
+
+            def step(self):
+                self.inner.step()
+
+        return Forwarding(super().make_optimizer())
+
+
+class GroupForEach(Program):
+    """The groups have three kinds of state, and a rate that begins at zero."""
+
+    def make_optimizer(self):
+        groups = [
+            {"params": [each], "lr": 1e-4 * index, "momentum": 0.4 * (index % 3)}
+            for index, each in enumerate(self.model.parameters())
+        ]
+        return optim.SGD(groups)
+
+
+class LeavesGradientsAlone(Program):
+    """None of this needs the gradient of the step."""
+
+    def after_update(self, number, rank):
+        up = self.model.up
+        torch.save(copy.deepcopy(self.model).state_dict(), io.BytesIO())
+        torch.save(up.to("cpu").float(), io.BytesIO())
+        if number == 1:
+            torch.compile(up, backend="eager")(torch.ones(4))
+            torch.export.export(up, (torch.ones(4),))
+        if number % 2:
+            self.optimizer.zero_grad(set_to_none=number % 4 == 1)
+            up(torch.ones(4)).sum().backward()
+            self.state["sensitivity"] = up.weight.grad.sum().item()
+
+
 class KeepsOldTensors(Program):
     """What it has replaced or forked must keep the values that it had."""
 
@@ -228,7 +346,7 @@ class Balanced(Program):
 
 class WithoutPageMap(Program):
     def build(self):
-        sharing.can_tell_writes = lambda: False
+        trials.can_tell_writes = lambda: False
 
 
 class DecaysOnOneRank(Program):
@@ -283,7 +401,13 @@ def count_shared(counts):
 
     def counted(self, step):
         shared = real(self, step)
-        counts[step] = sum(each.numel() for each in shared)
+        cells = getattr(self._sharing.copy, "cells", ())
+        followed = {cell.address for each in cells for cell in each.values() if cell.is_followed}
+        inside = []
+        for each in shared:
+            state = [x for key, x in self._optimizer.state.get(each, {}).items() if key != "step"]
+            inside += [each] * followed.issuperset(x.data_ptr() for x in [each, *state])
+        counts[step] = [sum(each.numel() for each in these) for these in (shared, inside)]
         return shared
 
     update.Update._update_shared = counted
@@ -311,7 +435,8 @@ def main(loop, name, steps=12):
             program.scheduler.step()
             if program.after_update(step.number, job.rank) == "break":
                 break
-    print(f"shared at the last step: {counts.get(int(steps) - 1, 0)}")
+    shared, inside = counts.get(int(steps) - 1, (0, 0))
+    print(f"shared at the last step: {shared}, in one copy: {inside}")
 
 
 if __name__ == "__main__":

@@ -35,7 +35,7 @@ from samestep.state.addresses import (
 )
 from samestep.state.bulk import copy_changed
 from samestep.state.digest import array_digest
-from samestep.state.tensors import empty_tensor, imported_torch, is_tensor, view_of
+from samestep.state.tensors import imported_torch, is_tensor, new_tensor, view_of
 from samestep.state.tree import array_of
 
 Arrays = dict[str, NDArray[Any]]
@@ -311,5 +311,5 @@ def _empty(like: NDArray[Any], order: list[int] | None, tensor: TensorKind) -> N
     if tensor == "cuda":
         return device_arrays.empty(like.shape, like.dtype)
     if tensor and imported_torch():
-        return view_of(empty_tensor(like.shape, like.dtype))
+        return view_of(new_tensor(like.shape, like.dtype))
     return np.empty(like.shape, like.dtype)

@@ -16,7 +16,7 @@ from samestep.state.tensors import (
     is_module,
     is_tensor,
     is_trainable,
-    tensor_view,
+    tensor_on_storage,
 )
 from samestep.state.tree import Builder, Flattener, Node, array_of, is_stateful
 
@@ -132,7 +132,7 @@ class Restorer(Builder):
 def _wrap(target: NDArray[Any], old: Any, tensor: bool) -> Any:
     if not tensor or (torch := imported_torch()) is None:
         return target
-    new = tensor_view(target)
+    new = tensor_on_storage(target)
     if not is_trainable(old) or old.dtype != new.dtype:
         return new
     if isinstance(old, torch.nn.Parameter):

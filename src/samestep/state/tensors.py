@@ -22,10 +22,6 @@ ALIGNMENT = 64  # As in torch's own tensors. Alignment can change a BLAS kernel'
 _MIN_POOLED_BYTES = 1 << 20
 
 
-class _Block(np.ndarray[Any, Any]):
-    """The memory of a large tensor. Its class tells it from an array of the program's."""
-
-
 # Large blocks that no tensor refers to any more. Reusing one saves a page fault per page.
 _idle_blocks: deque[NDArray[np.uint8]] = deque()
 
@@ -128,6 +124,19 @@ def tensor_view(array: NDArray[Any]) -> Any:
     return torch.from_numpy(array)
 
 
+def tensor_on_storage(array: NDArray[Any]) -> Any:
+    """Like `tensor_view`. But if the array views a tensor, the result has that tensor's storage."""
+    owner: Any = array
+    while isinstance(owner, np.ndarray):
+        owner = getattr(owner.base, "owner", owner.base)
+    if isinstance(owner, imported_torch().UntypedStorage) and not arrays.on_device(array):
+        places = [array.ctypes.data - owner.data_ptr(), *array.strides]
+        if not any(each % array.itemsize or each < 0 for each in places):
+            offset, *strides = (each // array.itemsize for each in places)
+            return new_tensor((0,), array.dtype).set_(owner, offset, array.shape, strides)
+    return tensor_view(array)
+
+
 def empty_like(array: NDArray[Any]) -> Any:
     """An uninitialised tensor of the array's shape and dtype, on its memory if that is aligned."""
     aligned = array.ctypes.data % ALIGNMENT == 0
@@ -147,8 +156,7 @@ def empty_tensor(shape: tuple[int, ...], dtype: np.dtype[Any]) -> Any:
     """Like `torch.empty`, but a large tensor reuses the memory of one that has been dropped."""
     nbytes = math.prod(shape) * dtype.itemsize
     if nbytes < _MIN_POOLED_BYTES:
-        torch = imported_torch()
-        return torch.empty(shape, dtype=getattr(torch, dtype.name), device="cpu")
+        return new_tensor(shape, dtype)
     block = _take_block(nbytes + ALIGNMENT)
     # The tensor's storage is the only holder of this array, and outlives every view of it.
     bits = f"i{dtype.itemsize}" if dtype.isbuiltin == 2 else dtype
@@ -158,8 +166,10 @@ def empty_tensor(shape: tuple[int, ...], dtype: np.dtype[Any]) -> Any:
     return tensor if bits is dtype else tensor.view(getattr(imported_torch(), dtype.name))
 
 
-def forget_idle_blocks() -> None:
-    _idle_blocks.clear()
+def new_tensor(shape: tuple[int, ...], dtype: np.dtype[Any]) -> Any:
+    """An uninitialised tensor whose memory torch owns."""
+    torch = imported_torch()
+    return torch.empty(shape, dtype=getattr(torch, dtype.name), device="cpu")
 
 
 def _take_block(nbytes: int) -> NDArray[np.uint8]:
@@ -169,7 +179,7 @@ def _take_block(nbytes: int) -> NDArray[np.uint8]:
             return block
         _idle_blocks.append(block)
     _idle_blocks.clear()  # Sizes have changed. This keeps the pool within the program's own peak.
-    return _Block(nbytes, np.uint8)
+    return np.empty(nbytes, np.uint8)
 
 
 def _tensor_as_array(tensor: Any) -> NDArray[Any]:

@@ -2,17 +2,19 @@
 
 import math
 from collections.abc import Callable, Generator, Iterator
-from contextlib import AbstractContextManager, nullcontext, suppress
+from contextlib import AbstractContextManager, suppress
 from typing import Any, cast
 
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from samestep.core.errors import UsageError
+from samestep.state.tensors import parameters_of
 from samestep.torch.body import Body, LossFunction
 from samestep.torch.checks import LostGradientCheck, NanCheck
 from samestep.torch.inventory import Inventory
 from samestep.torch.outcome import PendingUpdate
+from samestep.torch.placeholders import AppliedGradients
 from samestep.torch.shared.sharing import Sharing
 from samestep.torch.shared.update import Update
 from samestep.worker.job import Job
@@ -32,7 +34,7 @@ def train(
     The weights are those of a loop over `backward` that calls
     `clip_grad_norm_(model.parameters(), clip)`, if `clip` is given, and `optimizer.step()`. But a
     machine's workers hold one copy of them and of the optimizer's state, and share the update.
-    In the loop, the optimizer's parameters have no `.grad`.
+    Their gradients are gone by then, and a loop that uses one is stopped.
     """
     body = _body(model, loss, whole_gradients=False)
     if not isinstance(optimizer, Optimizer):
@@ -43,11 +45,14 @@ def train(
     limit = _limit(clip)
     if any(scaler.is_enabled() for scaler in Inventory(model, body.state).scalers):
         raise UsageError("a GradScaler must make the update itself, so use `backward`, not `train`")
-    sharing = Sharing(session())
+    sharing, applied = Sharing(session()), AppliedGradients()
+    is_first = True
 
     def update(step: Step, outcome: PendingUpdate) -> AbstractContextManager[None]:
-        Update(sharing, outcome, optimizer, limit).run(step.number)
-        return nullcontext()
+        nonlocal is_first
+        Update(sharing, outcome, optimizer, limit).run(step.number, is_first=is_first)
+        is_first, own = False, set(parameters_of(optimizer))
+        return applied.hidden({each: x for each, x in outcome.trained.items() if each in own})
 
     return _steps(job, body, update)
 

@@ -8,16 +8,14 @@ gradients, since a rank cannot know what tensors the others met. So each gets a 
 import sys
 import traceback
 import weakref
-from collections.abc import Callable, Container
+from collections.abc import Container
+from functools import partial
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 
-from samestep.core.errors import UsageError
-
-# What `zero_grad` calls, and the getter of each property, such as `shape`.
-_HARMLESS = {"zero_", "_foreach_zero_", "detach_", "requires_grad_", "__get__"}
+from samestep.torch.placeholders import Placeholder
 
 
 class UnsharedLeaves:
@@ -44,34 +42,18 @@ class UnsharedLeaves:
     def set_placeholders(self, trainable: Container[Tensor]) -> None:
         for leaf in self._leaves.values():
             if leaf not in trainable:  # It may have been added to an optimizer since it was found.
-                leaf.grad = placeholder = torch.empty_like(leaf).as_subclass(_Placeholder)
-                placeholder.leaf = weakref.ref(leaf)
+                leaf.grad = Placeholder.on(
+                    torch.empty_like(leaf), partial(_not_added_up, weakref.ref(leaf))
+                )
 
 
-class _Placeholder(Tensor):
-    leaf: weakref.ref[Tensor]
-
-    @classmethod
-    def __torch_function__(
-        cls, func: Callable[..., Any], types: Any, args: Any = (), kwargs: Any = None
-    ) -> Any:
-        kwargs = kwargs or {}
-        if getattr(func, "__name__", "") in _HARMLESS:
-            with torch._C.DisableTorchFunctionSubclass():
-                result = func(*args, **kwargs)
-            # A property such as `data` must not give a plain tensor that could be used.
-            return args[0] if isinstance(result, Tensor) else result
-        values = [*args, *kwargs.values()]
-        for value in values:
-            if isinstance(value, list | tuple):
-                values += value
-        placeholder = next(each for each in values if isinstance(each, _Placeholder))
-        raise UsageError(
-            f"the loop uses the gradient of {_name(placeholder.leaf())}, which is not in the model "
-            "that the loop was given, nor trained by an optimizer in the job's state. So the "
-            "ranks have not added up its gradients. Put both it and its optimizer in the state, "
-            "or give the loop a torch.nn.ModuleDict that holds it and the model"
-        )
+def _not_added_up(leaf: weakref.ref[Tensor]) -> str:
+    return (
+        f"the loop uses the gradient of {_name(leaf())}, which is not in the model that the loop "
+        "was given, nor trained by an optimizer in the job's state. So the ranks have not added "
+        "up its gradients. Put both it and its optimizer in the state, or give the loop a "
+        "torch.nn.ModuleDict that holds it and the model"
+    )
 
 
 def _name(leaf: Tensor | None) -> str:

@@ -14,6 +14,8 @@ from samestep.core.reduce.tree import cut
 from samestep.system.written_pages import Writes
 from samestep.transport.memory import HUGE_PAGE_BYTES, Region, huge_pages_work, map_privately
 
+_MADV_POPULATE_WRITE = 23  # From Linux 5.14.
+
 
 class MachineMemory:
     def __init__(self, region: Region) -> None:
@@ -37,17 +39,22 @@ class MachineMemory:
             start, stop = own.start * HUGE_PAGE_BYTES, own.stop * HUGE_PAGE_BYTES
             self._region.reserve(start, stop, huge=huge_pages_work())
 
-    def written(self, spans: list[range]) -> list[bool]:
-        """Whether this worker has written to each span, and so has a private page in it.
+    def written(self, spans: list[range]) -> list[int]:
+        """The indices of the spans in which this worker has a private page.
 
-        Ask only about spans that had no private page at the last call.
+        Ask only about spans that had none at the last call, or have been followed since.
         """
         pages, size = self._writes.pages(self.address, len(self.private)), mmap.PAGESIZE
-        return [pages.find(1, span.start // size, span.stop // size) >= 0 for span in spans]
+        if 1 not in pages:
+            return []
+        return [i for i, x in enumerate(spans) if 1 in pages[x.start // size : x.stop // size]]
 
     def keep(self, span: range) -> None:
-        """Makes these pages private, so that they stay as they are whatever the others write."""
-        np.frombuffer(self.private, np.uint8)[span.start : span.stop : mmap.PAGESIZE] |= 0
+        """Makes these pages private, so that they stay as they are whatever the others write.
+
+        Writing each byte back would do that too, but could undo another thread's write.
+        """
+        self.private.madvise(_MADV_POPULATE_WRITE, span.start, len(span))
 
     def follow(self, span: range) -> None:
         """Makes these pages show what is shared now. If they are locked, they count as written."""

@@ -1,34 +1,29 @@
 """Lists the parameters that a machine's workers could share, each with its optimizer's state."""
 
-from collections import Counter
-from collections.abc import Mapping
 from typing import NamedTuple
 
 import torch
 from torch import Tensor, nn
 
 from samestep.state.tensors import ALIGNMENT
-from samestep.torch.shared.rules import Rule, State
+from samestep.torch.shared.aliases import is_foreign
+from samestep.torch.shared.rules import Group, State
 
 WEIGHT = ""
 """The key of the parameter itself, in a dict that also has its optimizer's state."""
 
 
 class Entry(NamedTuple):
-    """A parameter, with the optimizer's rule and state for it."""
+    """A parameter, with the optimizer's group and state for it."""
 
     parameter: Tensor
-    rule: Rule | None  # None if the optimizer will not change it.
+    group: Group | None  # None if the optimizer will not change it.
     state: State  # Empty before its first update.
-
-    @property
-    def tensors(self) -> dict[str, Tensor]:
-        keys = self.rule.keys if self.rule and self.state else ()
-        return {WEIGHT: self.parameter} | {key: self.state[key] for key in keys}
+    tensors: dict[str, Tensor]  # The parameter, and the state's tensors of its shape.
 
     @property
     def form(self) -> "Form":
-        own, keys = self.parameter, self.rule.keys if self.rule else ()
+        own, keys = self.parameter, self.group.rule.keys if self.group else ()
         return Form(tuple(own.shape), own.stride(), own.dtype, own.data_ptr() % ALIGNMENT, keys)
 
 
@@ -38,24 +33,51 @@ class Form(NamedTuple):
     shape: tuple[int, ...]
     strides: tuple[int, ...]
     dtype: torch.dtype
-    # Weights that were mapped from a file are not aligned, and that can change a product's bits.
+    # A weight that was cut from a larger tensor is not aligned, which can change a product's bits.
     misalignment: int
     keys: tuple[str, ...]
 
 
 def list_entries(
-    parameters: list[Tensor], rules: list[Rule], states: Mapping[Tensor, State]
+    parameters: list[Tensor], groups: list[Group], states: dict[Tensor, State]
 ) -> list[Entry]:
-    """An entry for each parameter that its rule can update in pieces, and for each frozen one."""
-    entries = {each: Entry(each, None, {}) for each in parameters if not each.requires_grad}
-    listed = Counter(each for rule in rules for each in rule.parameters)
-    for rule in rules:
-        for each in rule.parameters:
-            state = states.get(each, {})
-            is_trained = each.requires_grad or state
-            if is_trained and listed[each] == 1 and _is_plain(each) and rule.covers(each, state):
-                entries[each] = Entry(each, rule, state)
-    return [entry for each, entry in entries.items() if entry.rule or _is_plain(each)]
+    """An entry for each parameter that can be updated in pieces, and for each frozen one."""
+    frozen = [x for x in parameters if not x.requires_grad and _is_plain(x) and not is_foreign(x)]
+    entries = {each: Entry(each, None, {}, {WEIGHT: each}) for each in frozen}
+    listed = [(each, group, states.get(each, {})) for group in groups for each in group.parameters]
+    overlapping = _overlapping([[each, *state.values()] for each, _, state in listed])
+    for index, (each, group, state) in enumerate(listed):
+        is_trained, is_apart = each.requires_grad or state, index not in overlapping
+        if is_trained and is_apart and _is_plain(each) and group.covers(each, state):
+            tensors = {key: state[key] for key in group.rule.keys} if state else {}
+            entries[each] = Entry(each, group, state, {WEIGHT: each} | tensors)
+    return list(entries.values())
+
+
+def _overlapping(lists: list[list[object]]) -> set[int]:
+    """The lists with a tensor that may share memory with another. Their updates have an order."""
+    spans = sorted(
+        (*_bounds(each), index)
+        for index, values in enumerate(lists)
+        for each in values
+        if isinstance(each, Tensor) and each.layout is torch.strided
+    )
+    found: set[int] = set()
+    end = last = 0
+    for low, high, index in spans:
+        if low < end:
+            found |= {last, index}
+        if high > end:
+            end, last = high, index
+    return found
+
+
+def _bounds(tensor: Tensor) -> tuple[int, int]:
+    start = tensor.data_ptr()
+    if tensor.is_contiguous():
+        return start, start + tensor.nbytes
+    steps = zip(tensor.shape, tensor.stride(), strict=True)
+    return start, start + (1 + sum((size - 1) * stride for size, stride in steps)) * tensor.itemsize
 
 
 def _is_plain(tensor: Tensor) -> bool:

@@ -1,137 +1,178 @@
 """The machine's one copy of the weights and the optimizer's state, as one worker sees it.
 
-An entry is a parameter with its optimizer's state. A worker is *attached* to an entry while its
-tensors show the machine's copy, and the program has not written to them. Otherwise they are wholly
-the worker's own, and nothing that another worker does can reach them.
+Each tensor has a *cell* in that copy. The workers update a cell together only if each one's tensor
+has the cell's bits beforehand, and each sees to it that its tensor has them afterwards. That alone
+makes the result right, wherever the tensor lies.
+
+The plain way is to compare the tensor with the cell, and to copy the cell back. Both are saved
+while the tensor *follows* the cell: it has been moved into a private mapping of it, and Linux says
+that no page there has been copied. Any write, lock or fork ends that, and changes no value.
 """
 
 import ctypes
 import math
 import mmap
+from collections.abc import Iterator
 from contextlib import suppress
 
 import torch
 from torch import Tensor
 
-from samestep.state.digest import array_digest
 from samestep.state.state import State
-from samestep.state.tensors import ALIGNMENT, forget_idle_blocks, memory_at
-from samestep.torch.shared.aliases import Aliases
+from samestep.torch.shared import aliases
 from samestep.torch.shared.entries import WEIGHT, Entry, Form
 from samestep.worker.machine_memory import MachineMemory
 
+_libc = ctypes.CDLL(None)
+_libc.memcmp.argtypes = [ctypes.c_void_p, ctypes.c_void_p, ctypes.c_size_t]
 
-class SharedPlace:
-    """Where one entry lies. It has whole pages to itself, since writes are detected by page."""
 
-    def __init__(self, form: Form, start: int) -> None:
-        self.form, self.count = form, math.prod(form.shape)
-        self.offsets: dict[str, int] = {}
-        end = start + form.misalignment
-        for key in (WEIGHT, *form.keys):
-            self.offsets[key] = end
-            end += self.count * form.dtype.itemsize
-            end += -end % ALIGNMENT
-        self.span = range(start, end + -end % mmap.PAGESIZE)
+class Cell:
+    """One tensor's place. It has whole pages to itself, since Linux copies by the page."""
 
-    def flat(self, memory: object, key: str) -> Tensor:
+    def __init__(self, memory: MachineMemory, form: Form, key: str, start: int) -> None:
+        self._memory, self._form, self._offset = memory, form, start + _misalignment(form, key)
+        self.span = range(start, start + _length(form, key))
+        self.address = memory.address + self._offset
+        """Where a tensor lies that has been moved here."""
+        self.shared = self._flat(memory.shared)
+        """The machine's values. A write to this reaches every tensor that follows the cell."""
+        self.is_followed = False
+
+    def equals(self, tensor: Tensor) -> bool:
+        return not _libc.memcmp(tensor.data_ptr(), self.shared.data_ptr(), self.shared.nbytes)
+
+    def fill(self, tensor: Tensor) -> None:
+        ctypes.memmove(self.shared.data_ptr(), tensor.data_ptr(), self.shared.nbytes)
+
+    def copy_to(self, tensor: Tensor) -> Tensor:
+        ctypes.memmove(tensor.data_ptr(), self.shared.data_ptr(), self.shared.nbytes)
+        return tensor
+
+    def new_tensor(self) -> Tensor:
+        """A tensor with the cell's bits. It follows the cell, unless an older one lies here."""
+        form = self._form
+        if aliases.is_lent(self.address):
+            own = torch.empty_strided(form.shape, form.strides, dtype=form.dtype, device="cpu")
+            return self.copy_to(own)
+        self.follow()
         # It has a storage of its own, so `torch.save` writes no more than this tensor.
-        dtype, offset = self.form.dtype, self.offsets[key]
-        return torch.frombuffer(memory, dtype=dtype, count=self.count, offset=offset)
+        view = self._flat(self._memory.private).as_strided(form.shape, form.strides)
+        aliases.note_lent(view)
+        return view.data  # The view would keep the flat tensor alive, which is an alias.
 
-    def shaped(self, memory: object, key: str) -> Tensor:
-        view = self.flat(memory, key).as_strided(self.form.shape, self.form.strides)
-        return view.data  # A view would keep the flat tensor alive, which would count as an alias.
+    def follow(self) -> None:
+        self._memory.follow(self.span)
+        self.is_followed = True
+
+    def stop_following(self) -> None:
+        """Whatever lies here keeps its values from now on."""
+        if self.is_followed and aliases.is_lent(self.address):
+            self._memory.keep(self.span)
+        self.is_followed = False
+
+    def _flat(self, memory: object) -> Tensor:
+        form = self._form
+        count = math.prod(form.shape)
+        return torch.frombuffer(memory, dtype=form.dtype, count=count, offset=self._offset)
 
 
-def lay_out(forms: list[Form]) -> list[SharedPlace]:
-    places: list[SharedPlace] = []
-    for form in forms:
-        places.append(SharedPlace(form, places[-1].span.stop if places else 0))
-    return places
+def size_of(forms: list[Form]) -> int:
+    """The bytes that a machine's copy of such entries takes."""
+    return sum(_length(form, key) for form in forms for key in (WEIGHT, *form.keys))
 
 
 class OneCopy:
-    def __init__(self, places: list[SharedPlace], memory: MachineMemory) -> None:
+    def __init__(self, forms: list[Form], memory: MachineMemory) -> None:
         self.memory = memory
-        self.shared = [{key: x.flat(memory.shared, key) for key in x.offsets} for x in places]
-        """By entry and key, flat tensors whose writes reach every attached worker."""
-        self.attached: dict[int, dict[str, int]] = {}
-        """For each entry that this worker is attached to, the addresses of its tensors."""
-        self._places = places
+        self.cells: list[dict[str, Cell]] = [{} for _ in forms]
+        """By entry and key."""
+        end = 0
+        for cells, form in zip(self.cells, forms, strict=True):
+            for key in (WEIGHT, *form.keys):
+                cells[key] = Cell(memory, form, key, end)
+                end = cells[key].span.stop
+        # Another thread may still be reading the memory that a tensor has just left.
+        self._left: list[Tensor] = []
 
-    def detach_changed(self, entries: list[Entry]) -> list[int]:
-        """Detaches from each entry that the program has written to or replaced, and lists them."""
-        written = self.memory.written([self._places[index].span for index in self.attached])
-        changed = [
-            index
-            for (index, addresses), was_written in zip(self.attached.items(), written, strict=True)
-            if was_written or _addresses(entries[index]) != addresses
-        ]
-        for index in changed:
-            self.memory.keep(self._places[index].span)
-            del self.attached[index]
-        return changed
+    def equal_entries(self, entries: list[Entry], *, thorough: bool) -> set[int]:
+        """The entries that have their cells' bits. A frozen one is compared only if `thorough`.
 
-    def keep_attached(self) -> None:
-        """Copies the attached entries into private pages. `detach_changed` then detaches them."""
-        for index in self.attached:
-            self.memory.keep(self._places[index].span)
+        No other entry is left with a tensor that follows, so its cells may be filled anew.
+        """
+        self._free_what_was_left()
+        self._notice_copied_pages()
+        equal = set()
+        for index, (entry, cells) in enumerate(zip(entries, self.cells, strict=True)):
+            is_equal = True
+            for key, cell in cells.items():
+                tensor = entry.tensors.get(key)
+                if tensor is None or not cell.is_followed or tensor.data_ptr() != cell.address:
+                    cell.stop_following()
+                    if tensor is not None and is_equal:
+                        is_equal = (thorough or bool(entry.group)) and cell.equals(tensor)
+            if is_equal:
+                equal.add(index)
+            else:
+                for cell in cells.values():
+                    cell.stop_following()
+        return equal
 
     def fill(self, index: int, entry: Entry) -> None:
-        """Writes this worker's values to the machine's copy. No worker may be attached to it."""
-        for key, tensor in entry.tensors.items():
-            self._places[index].shaped(self.memory.shared, key).copy_(tensor.detach())
+        """Writes this worker's values to the cells. No worker may be following them."""
+        for cell, tensor in self._pairs(index, entry):
+            cell.fill(tensor)
 
-    def attach(self, entries: dict[int, Entry], state: State) -> None:
-        """Attaches to each entry that can be moved, and that has the bits of the machine's copy."""
-        tensors = [each for entry in entries.values() for each in entry.tensors.values()]
-        aliases = Aliases(with_arrays=not all(x.untyped_storage().resizable() for x in tensors))
-        for index, entry in entries.items():
-            if self._can_move(index, entry, aliases) and self._is_equal(index, entry):
-                self.memory.follow(self._places[index].span)
-                for key, tensor in entry.tensors.items():
-                    if (address := tensor.data_ptr()) != self._address(index, key):
-                        tensor.data = self._places[index].shaped(self.memory.private, key)
-                        state.moved(address, tensor)
-                self.attached[index] = _addresses(entry)
-        _return_freed_memory()
+    def follow(self, index: int, entry: Entry, state: State) -> None:
+        """Lets an equal entry's tensors follow their cells, as far as that leaves no alias."""
+        for cell, tensor in self._pairs(index, entry):
+            address = tensor.data_ptr()
+            if address == cell.address:
+                if not cell.is_followed:
+                    cell.follow()
+            elif not aliases.is_lent(cell.address) and aliases.is_alone(tensor):
+                new, old = cell.new_tensor(), tensor.data
+                tensor.data = new
+                if aliases.is_alone(old):
+                    self._left.append(old)
+                    state.moved(address, tensor)
+                else:  # Another thread has made an alias just now.
+                    tensor.data = old
 
-    def new_state(self, index: int, key: str) -> Tensor:
-        """A tensor for the state that an attached entry's first update has made."""
-        self.attached[index][key] = self._address(index, key)
-        return self._places[index].shaped(self.memory.private, key)
+    def catch_up(self, updated: dict[int, Entry]) -> None:
+        """Gives the entries the new bits of their cells. Call it once all workers have written."""
+        self._notice_copied_pages()  # Another thread may have locked them, half updated.
+        for index, entry in updated.items():
+            for cell, tensor in self._pairs(index, entry):
+                if not cell.is_followed or tensor.data_ptr() != cell.address:
+                    cell.copy_to(tensor)
 
-    def _address(self, index: int, key: str) -> int:
-        return self.memory.address + self._places[index].offsets[key]
+    def stop_following(self) -> None:
+        for cell in self._followed():
+            cell.stop_following()
 
-    def _can_move(self, index: int, entry: Entry, aliases: Aliases) -> bool:
-        """Whether nothing else refers to the memory that the tensors would leave or overwrite."""
-        place, tensors = self._places[index], entry.tensors
-        for key in place.offsets:
-            tensor, target = tensors.get(key), self._address(index, key)
-            if tensor is not None and tensor.data_ptr() == target:
-                continue
-            if aliases.reach(target, target + place.count * place.form.dtype.itemsize):
-                return False
-            if tensor is not None and aliases.has_alias(tensor):
-                return False
-        return True
+    def _pairs(self, index: int, entry: Entry) -> Iterator[tuple[Cell, Tensor]]:
+        return ((self.cells[index][key], tensor) for key, tensor in entry.tensors.items())
 
-    def _is_equal(self, index: int, entry: Entry) -> bool:
-        shared = self.shared[index]
-        return all(_digest(own) == _digest(shared[key]) for key, own in entry.tensors.items())
+    def _followed(self) -> list[Cell]:
+        return [cell for cells in self.cells for cell in cells.values() if cell.is_followed]
 
+    def _notice_copied_pages(self) -> None:
+        followed = self._followed()
+        for index in self.memory.written([cell.span for cell in followed]):
+            followed[index].stop_following()
 
-def _addresses(entry: Entry) -> dict[str, int]:
-    return {key: tensor.data_ptr() for key, tensor in entry.tensors.items()}
-
-
-def _digest(dense: Tensor) -> int:
-    return array_digest(memory_at(dense.data_ptr(), dense.nbytes, dense))
+    def _free_what_was_left(self) -> None:
+        if self._left:
+            self._left.clear()
+            with suppress(AttributeError):  # Only glibc keeps freed memory, and has this function.
+                _libc.malloc_trim(0)
 
 
-def _return_freed_memory() -> None:
-    forget_idle_blocks()
-    with suppress(AttributeError):  # Only glibc keeps freed memory, and only it has this function.
-        ctypes.CDLL(None).malloc_trim(0)
+def _misalignment(form: Form, key: str) -> int:
+    return form.misalignment if key == WEIGHT else 0
+
+
+def _length(form: Form, key: str) -> int:
+    length = _misalignment(form, key) + math.prod(form.shape) * form.dtype.itemsize
+    return length + -length % mmap.PAGESIZE

@@ -9,10 +9,14 @@ and the same last few one by one.
 import inspect
 import sys
 from collections import defaultdict
+from contextlib import suppress
+from functools import cache
 from typing import Any
 
 import torch
 from torch import Tensor, optim
+
+from samestep.torch.shared.trials import passes, same_bits, sample
 
 CUT = 64
 STEP = "step"
@@ -30,11 +34,13 @@ _TORCH = sys.modules["torch.optim.optimizer"]
 
 def is_elementwise(optimizer: optim.Optimizer) -> bool:
     """Whether `optimizer.step()` would run a known rule, and none of the program's own code."""
+    if type(optimizer) not in _ELEMENTWISE:
+        return False
     hooks = (
         *(optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks),
         *(_TORCH._global_optimizer_pre_hooks, _TORCH._global_optimizer_post_hooks),
     )
-    if type(optimizer) not in _ELEMENTWISE or any(hooks):
+    if any(hooks):
         return False
     if any(each.get("differentiable") or each.get("capturable") for each in optimizer.param_groups):
         return False
@@ -50,49 +56,103 @@ def _defined_in(function: Any) -> object:
     return getattr(function, "__globals__", {}).get("__name__")
 
 
-class Rule:
-    """The update of one group, with its settings as they are now. Make a new one for each step."""
+class Group:
+    """One of the optimizer's groups, with its settings as they are in this step."""
 
     def __init__(self, optimizer: optim.Optimizer, group: dict[str, Any]) -> None:
-        sample = torch.zeros(2, dtype=torch.float32, device="cpu")
-        sample.grad = torch.zeros_like(sample)
-        self.parameters: list[Tensor] = group["params"]
         kind: Any = type(optimizer)
-        self._optimizer: Any = kind([sample])
-        self._optimizer.defaults = optimizer.defaults
-        self._group = self._optimizer.param_groups[0]
-        own = [_plain(group.get(key)) for key in self._group if key != "params"]
-        self.settings = kind.__name__, own
-        self._group.update(group)
-        self._step = inspect.unwrap(kind.step)  # Without the profiler's marks, which take time.
-        self.first_state: State = {}
-        """The optimizer's state after a first update of a sample tensor with two elements."""
-        self.apply({sample: self.first_state})
-        self.keys = tuple(key for key in self.first_state if key != STEP)
-        """The keys of the state's tensors that have the parameter's shape."""
+        self.parameters: list[Tensor] = group["params"]
+        self.options = group
+        self.settings = [_plain(group.get(key)) for key in _option_names(kind)]
+        """The options that torch reads, in values whose `repr` shows all their bits."""
+        # A rate changes at every step. Which state there is depends only on what is switched on.
+        variant = kind, torch.get_default_dtype(), *map(bool, self.settings)
+        if variant not in _rules:
+            _rules[variant] = Rule(optimizer, group)
+        self.rule = _rules[variant]
 
     def covers(self, parameter: Tensor, state: State) -> bool:
         """Whether updating this parameter in pieces gives the same bits as updating it whole."""
-        group, dtype = self._group, parameter.dtype
-        if dtype not in _DTYPES:
+        rule = self.rule
+        if not rule.is_exact(parameter.dtype):
             return False
-        if group.get("fused") and type(self._optimizer) is optim.SGD and dtype.itemsize == 2:
-            return False  # This kernel's bits have been seen to depend on the cuts.
         if not state:
             return True
-        own = Tensor, dtype, parameter.shape, parameter.stride()
+        own = Tensor, parameter.dtype, parameter.shape, parameter.stride()
         return (
-            state.keys() == self.first_state.keys()
+            state.keys() == rule.first_state.keys()
             and (STEP not in state or type(state[STEP]) is Tensor)
-            and all(_form(state[key]) == own for key in self.keys)
+            and all(_form(state[key]) == own for key in rule.keys)
         )
 
-    @torch.no_grad()
-    def apply(self, pieces: dict[Tensor, State]) -> None:
-        """Updates the pieces from their `.grad`. An empty state is filled with new tensors."""
-        self._group["params"] = list(pieces)
-        self._optimizer.state = defaultdict(dict, pieces)
-        self._step(self._optimizer)
+
+class Rule:
+    """The update of all groups that have the same options switched on."""
+
+    def __init__(self, optimizer: optim.Optimizer, options: dict[str, Any]) -> None:
+        self._kind: Any = type(optimizer)
+        self._options: dict[str, Any] = dict(options, params=[])
+        self._step = inspect.unwrap(self._kind.step)  # Without the profiler's slow marks.
+        self._optimizer = self._new_optimizer(tensor := sample(2, torch.float32))
+        self._exact: dict[torch.dtype, bool] = {}
+        self.first_state: State = {}
+        """The optimizer's state after a first update of a small tensor."""
+        tensor.grad = torch.zeros_like(tensor)
+        with suppress(Exception):  # Its trials then fail too, and torch's own `step` has its say.
+            self.apply(optimizer.defaults, [(options, {tensor: self.first_state})])
+        self.keys = tuple(key for key in self.first_state if key != STEP)
+        """The keys of the state's tensors that have the parameter's shape."""
+
+    def apply(
+        self, defaults: dict[str, Any], groups: list[tuple[dict[str, Any], dict[Tensor, State]]]
+    ) -> None:
+        """Updates each group's pieces from their `.grad`. An empty state gets new tensors."""
+        optimizer = self._optimizer
+        optimizer.defaults = defaults
+        optimizer.param_groups = [dict(options, params=list(own)) for options, own in groups]
+        optimizer.state = defaultdict(dict, [pair for _, own in groups for pair in own.items()])
+        with torch.no_grad():
+            self._step(optimizer)
+        optimizer.param_groups, optimizer.state = [], {}
+
+    def is_exact(self, dtype: torch.dtype) -> bool:
+        if dtype not in self._exact:
+            # This kernel's bits depend on the cuts, though a small trial need not show it.
+            is_fused_sgd = self._kind is optim.SGD and self._options.get("fused")
+            is_uneven = is_fused_sgd and dtype.itemsize == 2
+            self._exact[dtype] = dtype in _DTYPES and not is_uneven and passes(self._try, dtype)
+        return self._exact[dtype]
+
+    def _try(self, dtype: torch.dtype) -> bool:
+        """Whether two updates in pieces give what this version of torch gives for the whole."""
+        whole, cut = sample(3 * CUT + 7, dtype), sample(3 * CUT + 7, dtype)
+        optimizer = self._new_optimizer(whole)
+        pieces: dict[Tensor, State] = {cut[:CUT]: {}, cut[CUT:]: {}}
+        for gradient in whole.flip(0), whole.roll(5):
+            whole.grad = gradient.clone()
+            optimizer.step()
+            for piece, own in zip(pieces, gradient.tensor_split([CUT]), strict=True):
+                piece.grad = own
+            self.apply(optimizer.defaults, [(self._options, pieces)])
+        state, joined = optimizer.state[whole], [cut]
+        joined += [torch.cat([each[key] for each in pieces.values()]) for key in self.keys]
+        same = map(same_bits, [whole, *(state[key] for key in self.keys)], joined)
+        return all(same) and state.keys() == self.first_state.keys() and state.get(STEP, 2) == 2
+
+    def _new_optimizer(self, parameter: Tensor) -> Any:
+        optimizer = self._kind([parameter])
+        optimizer.param_groups[0].update(self._options, params=[parameter])
+        optimizer.state.clear()
+        optimizer.samestep_scratch = True
+        return optimizer
+
+
+_rules: dict[object, Rule] = {}
+
+
+@cache
+def _option_names(kind: Any) -> list[str]:
+    return list(kind([sample(1, torch.float32)]).defaults)
 
 
 def _form(value: Any) -> object:
@@ -101,7 +161,6 @@ def _form(value: Any) -> object:
 
 
 def _plain(value: Any) -> object:
-    """A value whose `repr` shows all its bits."""
     if isinstance(value, list | tuple):
         return list(map(_plain, value))
     return (value.dtype, value.tolist()) if isinstance(value, Tensor) else value

@@ -1,7 +1,7 @@
 """How a machine's workers agree on the parameters whose update they share.
 
 The workers *meet*: each brings a note, waits for the others, and gets all their notes. A
-parameter's update is shared only if every worker is attached to the machine's copy of it (see
+parameter's update is shared only if every worker has the bits of the machine's copy of it (see
 `one_copy`), and all of them were about to make the same update. Each worker updates any other
 parameter by itself, as in the plain loop. So a rank whose program has changed something gets the
 result that the plain loop would have given it.
@@ -11,6 +11,7 @@ from the notes, which they all see.
 """
 
 import os
+import threading
 import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -21,26 +22,24 @@ from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import Exit
 from samestep.core.messages.meeting import Meet, Met
-from samestep.system.written_pages import can_tell_writes
 from samestep.torch.shared.entries import Entry, Form
-from samestep.torch.shared.one_copy import OneCopy, SharedPlace, lay_out
+from samestep.torch.shared.one_copy import OneCopy, size_of
 from samestep.torch.shared.pieces import whole_share
 from samestep.transport.memory import Region, region_of
 from samestep.worker.machine_memory import MachineMemory
 from samestep.worker.session import Session
 
-# Attaching costs more than an update does. So while the program keeps writing to a parameter, the
-# wait before each new try doubles. It starts again once the parameter was left alone for a while.
-_LONGEST_WAIT_STEPS = 1024
-_QUIET_STEPS = 16
+# What has fallen out of the machine's copy is put back only this often. That costs more than an
+# update does, and the program may be writing to it at every step.
+_RENEWAL_STEPS = 16
 
 
 class _Note(msgspec.Struct, array_like=True):
     layout: int  # A digest of where the entries lie.
     plan: int  # A digest of everything else that decides their update.
     has_memory: bool
-    attached: set[int]
-    wanted: set[int]  # The entries to which it would like to attach.
+    wants_filling: bool
+    equal: set[int]  # The entries that have the bits of the machine's copy.
     norms: dict[int, float]
 
 
@@ -48,7 +47,7 @@ _decode = msgspec.msgpack.Decoder(_Note).decode
 
 
 class SharingPlan(NamedTuple):
-    shared: set[int]  # The entries that the workers update together.
+    shared: dict[int, Entry]  # The entries that the workers update together.
     norms: dict[int, float]  # The norms of the gradients that the workers have computed.
 
 
@@ -59,115 +58,116 @@ class Sharing:
         """This worker's place among those at the last meeting."""
         self._session = session
         self._forms: list[Form] = []
-        self._places: list[SharedPlace] = []
         self._layout = 0
-        # By entry, the step of the last try to attach to it, and how many steps to wait for the
-        # next.
-        self._tries: dict[int, tuple[int, int]] = {}
-        os.register_at_fork(before=self._before_fork)
+        # A fork on any thread waits for the update's end. Its child must not see later updates.
+        self._lock = threading.RLock()
+        release = self._lock.release
+        os.register_at_fork(before=self._pause, after_in_parent=release, after_in_child=release)
 
     @contextmanager
     def together(
-        self, step: int, entries: list[Entry], plan: object, norms: dict[int, float]
-    ) -> Iterator[SharingPlan]:
-        """Inside the block, this worker writes its share of the update to `copy`.
-
-        When the block has ended, every worker of the machine has written its share.
-        """
-        note = self._note(step, entries, plan, norms)
-        met, notes = self._meet(note)
-        if any(each.wanted for each in notes) and _same([each.layout for each in notes]):
-            self._attach(step, entries, notes)
-            met, notes = self._meet(self._note(step, entries, plan, norms, wanting=False))
-        if not _same([each.layout for each in notes]):
-            # No worker writes to that memory again, so the tensors can stay in it.
-            self.copy = None
-        shared: set[int] = set()
-        if _same([(each.layout, each.plan) for each in notes]):
-            norms = {index: norm for each in notes for index, norm in each.norms.items()}
-            if met.writing:
-                shared = set.intersection(*(each.attached for each in notes))
-        try:
-            yield SharingPlan(shared, norms)
-        except BaseException:
-            if met.writing:
-                # The shared weights are half updated. Exit, so that the program cannot catch the
-                # error and go on.
-                traceback.print_exc()
-                os._exit(Exit.FAILED)
-            raise
-        if met.writing:
-            self._session.meet(Meet())
-
-    def _before_fork(self) -> None:
-        """Makes the weights private, so that a forked child does not see later updates."""
-        if self.copy is not None:
-            self.copy.keep_attached()
-
-    def _note(
         self,
         step: int,
         entries: list[Entry],
+        due: dict[int, Entry],
         plan: object,
         norms: dict[int, float],
-        *,
-        wanting: bool = True,
-    ) -> _Note:
-        forms = [entry.form for entry in entries] if can_tell_writes() else []
-        if forms != self._forms:
-            self._forms, self._places, self._layout = forms, lay_out(forms), _digest(forms)
-            self.copy, self._tries = None, {}
-        attached: set[int] = set()
-        if self.copy is not None:
-            for index in self.copy.detach_changed(entries):
-                if step - self._tries[index][0] > _QUIET_STEPS:
-                    del self._tries[index]
-            attached = set(self.copy.attached)
-        others = set(range(len(forms))) - attached if wanting else set()
-        wanted = {index for index in others if step >= sum(self._tries.get(index, ()))}
-        return _Note(self._layout, _digest(plan), self.copy is not None, attached, wanted, norms)
+    ) -> Iterator[SharingPlan]:
+        """Inside the block, this worker writes its share of the update to `copy`.
 
-    def _meet(self, note: _Note) -> tuple[Met, list[_Note]]:
-        is_ready = bool(note.attached) and not note.wanted
+        `due` has the entries that this step changes. When the block has ended, those that were
+        shared have their new values.
+        """
+        with self._lock:
+            self._lay_out(entries)
+            renews = step % _RENEWAL_STEPS == 0
+            equal = self._equal(entries, renews=renews)
+            wants = len(equal) < len(entries) and (renews or self.copy is None)
+            note = _Note(self._layout, _digest(plan), self.copy is not None, wants, equal, norms)
+            met, notes = self._meet(note, due)
+            if not _same([each.layout for each in notes]):
+                self.copy = None  # No worker writes to it again, so the tensors can stay in it.
+            elif any(each.wants_filling for each in notes):
+                self._fill(entries, notes)
+                note.equal = self._equal(entries, renews=True)
+                note.wants_filling = False
+                met, notes = self._meet(note, due)
+            shared = {}
+            if _same([(each.layout, each.plan) for each in notes]):
+                norms = {index: norm for each in notes for index, norm in each.norms.items()}
+                if met.writing:
+                    equal = set.intersection(*(each.equal for each in notes))
+                    shared = {index: entry for index, entry in due.items() if index in equal}
+            try:
+                yield SharingPlan(shared, norms)
+            except BaseException:
+                if met.writing:
+                    # The shared weights are half updated. Exit, so that the program cannot catch
+                    # the error and go on.
+                    traceback.print_exc()
+                    os._exit(Exit.FAILED)
+                raise
+            if met.writing:
+                self._session.meet(Meet())
+                if self.copy is not None:
+                    self.copy.catch_up(shared)
+
+    def stay_away(self) -> None:
+        """Call in place of `together`. The others may then update the copy without this worker."""
+        with self._lock:
+            if self.copy is not None:
+                self.copy.stop_following()
+            self.copy = None
+
+    def _pause(self) -> None:
+        self._lock.acquire()
+        if self.copy is not None:
+            self.copy.stop_following()
+
+    def _lay_out(self, entries: list[Entry]) -> None:
+        forms = [entry.form for entry in entries]
+        if forms != self._forms:
+            self._forms, self._layout, self.copy = forms, _digest(forms), None
+
+    def _equal(self, entries: list[Entry], *, renews: bool) -> set[int]:
+        if self.copy is None or self._session.state is None:
+            return set()
+        equal = self.copy.equal_entries(entries, thorough=renews)
+        for index in sorted(equal) if renews else ():
+            self.copy.follow(index, entries[index], self._session.state)
+        return equal
+
+    def _meet(self, note: _Note, due: dict[int, Entry]) -> tuple[Met, list[_Note]]:
+        is_ready = not note.wants_filling and not note.equal.isdisjoint(due)
         met, _ = self._session.meet(Meet(msgspec.msgpack.encode(note), writing=is_ready))
         self.index, self.count = met.index, len(met.notes)
         return met, list(map(_decode, met.notes))
 
-    def _attach(self, step: int, entries: list[Entry], notes: list[_Note]) -> None:
-        """Fills the machine's copy of the wanted entries, and attaches this worker to them.
+    def _fill(self, entries: list[Entry], notes: list[_Note]) -> None:
+        """Fills the cells of the entries whose bits no worker has.
 
         Another worker may die at any point of this. The entries that it did not fill then fail the
-        comparison in `OneCopy.attach`, and stay unshared until a later try.
+        next comparison, and stay unshared until the next renewal.
         """
-        wanted = set.union(*(note.wanted for note in notes))
-        unused = sorted(wanted.difference(*(note.attached for note in notes)))
+        unused = set(range(len(entries))).difference(*(note.equal for note in notes))
         if not all(note.has_memory for note in notes):
             self._hand_out_memory([note.has_memory for note in notes])
         if self.copy is not None:
-            sizes = {index: len(self._places[index].span) for index in unused}
+            sizes = {index: size_of([self._forms[index]]) for index in sorted(unused)}
             for index in whole_share(sizes, self.index, self.count):
                 self.copy.fill(index, entries[index])
         self._session.meet(Meet())
-        if self.copy is not None:
-            wanted.difference_update(self.copy.attached)
-            for index in wanted:
-                _, wait = self._tries.get(index, (0, 1))
-                self._tries[index] = step, min(2 * wait, _LONGEST_WAIT_STEPS)
-            if wanted and self._session.state is not None:
-                self.copy.attach(
-                    {each: entries[each] for each in sorted(wanted)}, self._session.state
-                )
 
     def _hand_out_memory(self, have: list[bool]) -> None:
         """Gives every worker the machine's memory. `have` says which of them have it already."""
         brought = None
         if self.index == (have.index(True) if any(have) else 0):
             if self.copy is None:
-                self.copy = OneCopy(self._places, MachineMemory.create(self._places[-1].span.stop))
+                self.copy = OneCopy(self._forms, MachineMemory.create(size_of(self._forms)))
             brought = self.copy.memory.shared
         _, given = self._session.meet(Meet(), brought)
         if self.copy is None and given is not None and (lent := region_of(given)):
-            self.copy = OneCopy(self._places, MachineMemory(Region(os.dup(lent.fileno()))))
+            self.copy = OneCopy(self._forms, MachineMemory(Region(os.dup(lent.fileno()))))
         if not any(have):
             if self.copy is not None:
                 self.copy.memory.reserve(self.index, self.count)
