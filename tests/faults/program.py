@@ -8,6 +8,7 @@ import argparse
 import hashlib
 import json
 import os
+import time
 import traceback
 from pathlib import Path
 
@@ -25,6 +26,8 @@ parser.add_argument("--records", type=int, default=211)
 parser.add_argument("--batch", type=int, default=24)
 parser.add_argument("--steps", type=int, default=12)
 parser.add_argument("--slots", type=int)
+parser.add_argument("--balance", action="store_true")
+parser.add_argument("--slot-ms", type=int, default=0)
 parser.add_argument("--seed", type=int, default=7)
 parser.add_argument("--floats", type=int, default=20_011)
 parser.add_argument("--map-reduce", action="store_true")
@@ -73,6 +76,7 @@ if args.flaw == "forgotten":
 
 
 def gradient(part):
+    time.sleep(args.slot_ms / 1000)
     content = sum(map(sum, part.records)) if args.manifest else part.ids.sum()
     scale = np.float32(content % 1009 / 1009 + np.random.random())
     counts = np.bincount(part.ids % len(seen), minlength=len(seen))
@@ -135,6 +139,7 @@ with samestep.join(
     global_batch=args.batch,
     steps=args.steps,
     slots=args.slots,
+    balance=args.balance,
     state=None if args.stateless else state,
 ) as job:
     for step, total in job.map_reduce(gradient) if args.map_reduce else job.steps(body):

@@ -13,7 +13,8 @@ SMALLER_B = Machine(5, "b:2", 1, "b")
 WAITS = "1 more of 2 machines, with --workers 2 so that no bit changes"
 
 
-def hear(roster, *machines, now=0.0):
+def hear(roster, *machines, now=20.0):
+    """By then a machine that was never heard is lost."""
     for machine in machines:
         start = START if machine in (A, B) else None
         number = roster.heartbeats[machine.id].number + 1 if machine.id in roster.heartbeats else 1
@@ -49,9 +50,9 @@ def test_a_job_that_allows_another_size_still_prefers_the_same(leave):
 def test_when_every_member_is_lost_only_a_later_agent_may_resume_at_another_size():
     roster = Roster(0.0, Policy(1))
     hear(roster, SMALL, B)
-    hear(roster, SMALL, now=20.0)
+    hear(roster, SMALL, now=40.0)
     assert "with --workers 2" in roster.choose_machines((B,), 1, resize=False)
-    hear(roster, SMALLER_B, now=20.0)
+    hear(roster, SMALLER_B, now=40.0)
     assert roster.choose_machines((B,), 1, resize=False) == (SMALLER_B,)
 
 

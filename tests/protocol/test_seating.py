@@ -12,8 +12,10 @@ def machines(zones):
 
 def choose(live, wanted, members=(), *, at=5.0):
     roster = Roster(0.0, Policy(wanted))
-    for machine in live:
+    for machine in (*members, *live):
         roster.hear(Heartbeat(machine, roster.policy, 1, (0, 0), 0), 0.0)
+    for machine in set(members) - set(live):
+        roster.forget(machine.id)
     roster.expire(at)
     chosen = roster.choose_machines(members, wanted, resize=False)
     return chosen if isinstance(chosen, str) else [machine.id for machine in chosen]

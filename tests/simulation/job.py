@@ -12,9 +12,10 @@ from samestep.core.entries import Policy, Recover
 from samestep.core.errors import Exit
 from samestep.core.reduce import schedule, teams
 from samestep.protocol import layout
-from samestep.protocol.leader import pace
+from samestep.protocol.leader import cover, pace
 from samestep.protocol.leader.routing import candidates, search, slice_shares
 from samestep.protocol.member import exchange, plans, state_transfer
+from samestep.protocol.member.following import parcels
 
 from . import program
 from .consensus import small_blocks
@@ -130,10 +131,15 @@ class JobFaults(Faults):
         ),
         *("Joined", "Admit", "Go", "Result", "Done", "Committed", "Donate", "Donation"),
         *("Began", "Leaving", "Left", "Meet", "Met"),
+        *("Fetch", "Piece"),
     )
 
     def __init__(self, job, budget):
         super().__init__(job.world, job.ledger, budget)
+        if job.start.balance:  # Machines follow only while others go on, so hold single ones up.
+            self.kinds += self.random.choices(
+                ["pause", "stall_worker", "kill_worker", "isolate"], k=4
+            )
         self.job, self._failures = job, 0
 
     def end(self):
@@ -250,12 +256,15 @@ def shrunk(random):
         (layout, "VOTE_FAN_IN", [2, 32]),
         (layout, "CHECKPOINT_COPIES", [1, 3]),
         (state_transfer, "PIECE_BYTES", [512, 65536]),
+        (parcels, "PIECE_BYTES", [512, 65536]),
+        (cover, "MOST_KEPT_STEPS", [2, 5, 10_000]),
     ]:
         stack.enter_context(patch.object(module, name, random.choice(choices)))
     return stack
 
 
-def simulate(world):
+def simulate(world, *, balance=False):
+    """With `balance` the job always balances, and is long enough for machines to follow."""
     random = world.random
     machines = random.choice([1, 2, 2, 3, 3, 4, 6])
     policy = Policy(
@@ -274,20 +283,22 @@ def simulate(world):
             coordinators=random.choice([1, 3, 3, 3, 5]),
             workers=[random.choice([1, 1, 2, 3]) for _ in range(machines + random.randint(0, 2))],
             policy=policy,
-            steps=random.choice([5, 7, 10]),
-            slots=random.choice([None, None, 2, 7, 16]),
+            steps=random.choice([12, 25] if balance else [5, 7, 10]),
+            slots=random.choice([None, None, 2, 7, 16][2 * balance :]),
             compute_s=random.choice([0.002, 0.05, 0.2]),
             stateless=random.random() < 0.15,
             zones=random.choice([("",), ("",), "ab", "aab"]),
         )
         job.unseeded = random.random() < 0.3 and not job.start.settings.stateless
         job.splits_grad = random.random() < 0.3
-        job.start = replace(job.start, balance=bool(job.slots) and random.random() < 0.5)
+        job.start = replace(
+            job.start, balance=balance or (bool(job.slots) and random.random() < 0.5)
+        )
         random.choice(list(job.homes.values())).slowness = random.choice([1, 2, 3])
         job.habits = program.Habits(
             period=random.choice([1, 1, 4]),
-            breaks_at=random.choice([None, None, 1, 4, 5]),
-            names_at=random.choice([None, 1, 4]),
+            breaks_at=random.choice([None, None, 1, 4, 5 + 5 * balance]),
+            names_at=random.choice([None, 1, 4 + 5 * balance]),
             shares_update=random.random() < 0.3,
             knows_rank=random.random() < 0.1,
             forgets=random.choice([""] * 8 + ["compute", "update"]),
@@ -308,7 +319,8 @@ def run_to_the_end(job):
     faults = JobFaults(job, budget=random.choice([2, 6, 15, 30]))
     world.run(6, job.ended)
     faults.end()
-    require(world.run(60, job.ended), f"no end after the faults ended: {job.stuck()}")
+    limit_s = 60 * max(job.start.limit // 10, 1)
+    require(world.run(limit_s, job.ended), f"no end after the faults ended: {job.stuck()}")
     halted = job.referee.ending.agents
     gone = world.run(5, lambda: all(each.machine.id not in halted for each in job.agents()))
     require(gone, "an agent outlived the job")

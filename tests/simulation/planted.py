@@ -11,14 +11,17 @@ from samestep.protocol.consensus.node import Node
 from samestep.protocol.consensus.replication import LogFollower, LogLeader
 from samestep.protocol.history import History
 from samestep.protocol.leader import closing
+from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.roster import Roster
 from samestep.protocol.leader.running import Running
 from samestep.protocol.leader.term import Term
 from samestep.protocol.member.attempt import Attempt
 from samestep.protocol.member.directives import Directives
+from samestep.protocol.member.following.supplier import Supplier
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.packs import Packs
 from samestep.protocol.member.peer_router import PeerRouter
+from samestep.protocol.member.steps import Steps
 from samestep.protocol.tally import Tally
 
 LEDGER_BUGS = {
@@ -47,7 +50,7 @@ LEDGER_BUGS = {
 
 JOB_BUGS = {
     "no fence on frames": (
-        PeerRouter.receive,
+        PeerRouter._to_attempt,
         "(message.view, message.step)",
         "(context.directive.view, context.step)",
     ),
@@ -69,7 +72,7 @@ JOB_BUGS = {
         "history.slots",
     ),
     "an unchecked retry": (Attempt._completed, ".checksum != outcome.checksum", " is None"),
-    "a worker of another step is kept": (LocalWorkers.arrange, "and worker.step == view.start", ""),
+    "a worker of another step is kept": (LocalWorkers.arrange, "and worker.step == step", ""),
     "a pack's keys stay pending": (Attempt._completed, "difference_update(specs)", "discard(spec)"),
     "machines never compare their packs": (Packs.add, "ring.ahead[:1]", "()"),
     "an idle machine gets no listing": (Packs.add, "ring.idle", "()"),
@@ -89,6 +92,14 @@ JOB_BUGS = {
         "lasting",
     ),
     "the newest agent's options": (Roster.choose_policy, " if not heartbeat.enlisted", ""),
+}
+
+FOLLOWER_BUGS = {
+    "a follower's slots go to nobody": (Running._directive_for, "following=cover.following,", ""),
+    "results are kept under another step": (Steps._move_on, "keep(step,", "keep(step - 1,"),
+    "a state is taken for another step's": (Supplier.donated, "me.id, step,", "me.id, step - 1,"),
+    "a follower comes back unchecked": (Cover.must_check, "is not None and", "is None and"),
+    "the loop ends while a machine follows": (Running._needs_all, "step != history.limit and", ""),
 }
 
 

@@ -1,8 +1,8 @@
 """Checks the job's promises against what the ledger reports and what the workers see.
 
 1, 2, 5  Each committed step's `seen` is its own records, and an epoch's add up to one each.
-3, 4     A step commits after all its ranks are done. Whoever applies it, does so after that,
-         and with the bits of the serial sum.
+3, 4     A step commits after all its ranks are done, or with `balance` all that contribute.
+         Whoever applies it, does so after that, and with the bits of the serial sum.
 5        A step keeps the slots that the entry before it fixed, in every attempt and replay.
 6        Each worker enters each step with the state of a run without faults.
 7        The job halts for no reason but the true one. A program that is not deterministic may
@@ -53,6 +53,9 @@ class Referee:
         self._states = []  # As of entering each step, up to the cursor.
         self._results = []
         self._done = {}  # The state that each (agent, step, rank, world size) finished with.
+        self._computed = {}  # By view and step, the ranks for which an agent has voted.
+        self._voters = {}  # Likewise their workers, and whether each has digested its state.
+        self._followed = set()
         self._applied = {}
         self._finishers = set()
         self._finished_at = None  # A paused worker may hear of it while the others replay.
@@ -75,6 +78,7 @@ class Referee:
                 self._world.events["replay from the origin"] += (
                     exact and entry.start < history.cursor
                 )
+                self._world.events["late machine covered"] += "others cover" in entry.reason
                 if entry.unproven:
                     self._world.events["unproven view"] += 1
                     self.excused.update([_OTHER_BITS] * bool(self._job.habits.forgets))
@@ -161,14 +165,39 @@ class Referee:
         task = worker.go.assignment
         self._done[worker.agent.machine.id, task.step, task.rank, task.world_size] = worker.state
 
+    def voted(self, agent, vote):
+        is_back = agent.machine.id in agent.member.context.view.behind
+        self._world.events["follower taken back"] += is_back
+        ranks = {worker.rank for worker in agent.member.context.local_workers.present}
+        self._computed.setdefault((vote.view, vote.step), set()).update(ranks)
+        self._voters.setdefault((vote.view, vote.step), {}).update(
+            (worker, bool(worker.run.done.findings.state))
+            for worker in agent.member.context.local_workers.present
+            if worker.run and worker.run.done
+        )
+
+    def following(self, workers):
+        self._followed.update(workers)
+
+    def _covers(self, view):
+        return self._job.start.balance and view.policy.recover is not Recover.ORIGIN
+
     def applied(self, worker, results):
         step = worker.step
         require(step < len(self._commits), f"{worker.address} applied step {step} uncommitted")
+        self._world.events["followed by a worker"] += worker.go.assignment.shared == ()
         self._world.events["replayed by a worker"] += worker.go.assignment.replayed
         require({"seen", "grad", "back"} <= results.keys(), f"step {step} came without a result")
         first = self._applied.setdefault(step, self._results[step] if self._sound else {})
         for key, value in results.items():
             require(_same(value, first.setdefault(key, value)), f"step {step}: wrong {key!r}")
+
+    def _require_comparison(self, view, step):
+        """A worker that has followed contributes only to a step at which states are compared."""
+        voters = self._voters.get((view.number, step), {})
+        if not self._followed.isdisjoint(voters):
+            require(sum(voters.values()) >= min(2, len(voters)), "a follower came back unchecked")
+        self._followed.difference_update(voters)
 
     def _committed(self, commit):
         step, view = commit.step, self.history.view
@@ -180,11 +209,14 @@ class Referee:
             self._done.get((machine.id, step, rank, view.world_size))
             for machine, end in zip(view.machines, ends, strict=True)
             for rank in range(end - machine.workers, end)
+            if rank in self._computed.get((view.number, step), ()) or not self._covers(view)
         ]
         require(all(each is not None for each in states), f"step {step} committed without a rank")
+        self._world.events["commit without every rank"] += len(states) < view.world_size
         alike = all(_same(each, states[0]) for each in states)
         due = self._sound or commit.state or not step % self._job.habits.period
         require(alike or not due, "states differed at a commit")
+        self._require_comparison(view, step)
         require(step < self._job.end, "the job went on after its loop had ended")
         self._require_checkpoints(step)
         if self._sound and step:

@@ -5,6 +5,7 @@ import numpy as np
 from samestep.core import entries
 from samestep.core.entries import Machine
 from samestep.core.messages.agents import FromLeader, Heartbeat, Vote
+from samestep.core.messages.following import Fetch
 from samestep.core.messages.peers import Chunk
 from samestep.core.reduce.arithmetic import checksum
 from samestep.protocol.history import History
@@ -71,6 +72,10 @@ class Agent(Process):
         kept = {worker.step for worker in context.local_workers.all if worker.can_donate}
         require(kept <= {context.step}, f"{self.address} kept a worker of another step")
 
+    def _note_vote(self):
+        if (attempt := self.member.context.attempt) and attempt.vote:
+            self.job.referee.voted(self, attempt.vote)
+
     # MemberPort.
 
     def now(self):
@@ -94,6 +99,7 @@ class Agent(Process):
     # Network.
 
     def to_leader(self, message):
+        self._note_vote()
         if isinstance(message, Heartbeat) and not message.failure:
             self._check_workers()
         for coordinator in self.job.ledger.running():
@@ -104,6 +110,10 @@ class Agent(Process):
         def lost():
             self.after(self.world.duration(1), self.member.unreachable, machine, "lost")
 
+        self._note_vote()
+        if isinstance(message, Fetch) and message.step is not None:
+            self.job.referee.following(self.member.context.local_workers.present)
+        self.world.events["state for a follower"] += isinstance(message, Fetch) and not message.step
         self.world.events["uneven counts"] += bool(self.member.context.directive.counts)
         routing = self.member.context.directive.routing
         self.world.events["uneven shares"] += bool(routing.shares)

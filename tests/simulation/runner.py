@@ -1,9 +1,15 @@
 """Runs one seed of a scenario, and says how to see a failure again."""
 
+from functools import partial
+
 from . import consensus, job
 from .world import Violation, World
 
-SCENARIOS = {"ledger": consensus.simulate, "job": job.simulate}
+SCENARIOS = {
+    "ledger": consensus.simulate,
+    "job": job.simulate,
+    "followers": partial(job.simulate, balance=True),
+}
 
 
 def run_seed(scenario, seed, trace=False):

@@ -9,7 +9,7 @@ from samestep.core.reduce import teams
 
 from . import scale
 from .job import Job
-from .planted import JOB_BUGS, LEDGER_BUGS, plant
+from .planted import FOLLOWER_BUGS, JOB_BUGS, LEDGER_BUGS, plant
 from .runner import run_seed
 from .world import Violation, World
 
@@ -26,6 +26,10 @@ MUST_HAPPEN = {
         *("packed keys of a group", "keys taken out of a group's packs", "a pack for an idle rank"),
         *("probe of a schedule", "trial of a schedule"),
         *("claim", "uneven counts", "slow machine swapped", "shared update"),
+    },
+    "followers": {
+        *("commit without every rank", "followed by a worker", "state for a follower"),
+        *("late machine covered", "follower taken back", "shared update", "Break"),
     },
 }
 _QUICKLY_FOUND = {
@@ -62,7 +66,11 @@ def test_a_seed_replays_exactly(scenario, capsys):
             id=f"{scenario}: {name}",
             marks=() if name in _QUICKLY_FOUND else pytest.mark.slow,
         )
-        for scenario, bugs in [("ledger", LEDGER_BUGS), ("job", JOB_BUGS)]
+        for scenario, bugs in [
+            ("ledger", LEDGER_BUGS),
+            ("job", JOB_BUGS),
+            ("followers", FOLLOWER_BUGS),
+        ]
         for name, bug in bugs.items()
         if name != "no confirm round"  # It takes a story.
     ],

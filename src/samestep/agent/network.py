@@ -1,7 +1,8 @@
 """An agent's connections: a redialing link to each coordinator, and links to its peers.
 
-Copies of the state have links of their own, so a vote or a small key never waits behind them, and a
-heartbeat shares a connection with neither. The links for large chunks belong to the data threads.
+Copies of the state and results for followers have links of their own, so a vote or a small key
+never waits behind them, and a heartbeat shares a connection with neither. The links for large
+chunks belong to the data threads.
 """
 
 from asyncio import AbstractEventLoop
@@ -13,7 +14,8 @@ import numpy as np
 from samestep.agent.stripes import Stripes
 from samestep.core.entries import Machine, Policy, View
 from samestep.core.messages.agents import Directive, FromLeader, Heartbeat, HeartbeatReply, ToLeader
-from samestep.core.messages.peers import BetweenAgents, Greeting, OfAttempt, StatePiece
+from samestep.core.messages.following import Piece
+from samestep.core.messages.peers import BetweenAgents, FromPeer, Greeting, StatePiece
 from samestep.protocol.member.member import NOTHING, Member
 from samestep.transport.link import Link
 from samestep.transport.memory import Bytes
@@ -93,9 +95,9 @@ class TcpNetwork:
                 link.send(self._complete(message))
 
     def to_peer(
-        self, machine: Machine, message: OfAttempt | Directive, payload: Bytes | None = None
+        self, machine: Machine, message: FromPeer | Directive, payload: Bytes | None = None
     ) -> None:
-        key = machine.id, isinstance(message, StatePiece)
+        key = machine.id, isinstance(message, StatePiece | Piece)
         link = self._links.get(key)
         if link is None:
             link = self._links[key] = self._endpoint.dial(machine.address)
@@ -139,5 +141,6 @@ class TcpNetwork:
 
     def _closed(self, link: Link, reason: str) -> None:
         self._greeted.discard(link)
-        if machine := self._peers.get(link):
+        if machine := self._peers.pop(link, None):  # The next message to it dials again.
+            self._links = {key: each for key, each in self._links.items() if each is not link}
             self._member.unreachable(machine, reason)

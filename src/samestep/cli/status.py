@@ -98,6 +98,7 @@ def _rows(status: Status) -> Iterator[tuple[str, str]]:
     yield "slowest", ", ".join(f"rank {rank} in {n} steps" for rank, n in status.slowest_ranks)
     slow = status.slow_machines
     yield "slow", ", ".join(f"{at} costs {cost_s * 1e3:,.0f} ms a step" for at, cost_s in slow)
+    yield "following", ", ".join(status.following)
     yield "results", ", ".join(f"{key} {value:.6g}" for key, value in status.scalars.items())
     yield "checkpoints", ", ".join(f"step {step}" for step in status.checkpoints[-5:])
     yield "named", ", ".join(f"{name} at step {step}" for name, step in status.named.items())

@@ -101,6 +101,7 @@ def _live(history: History, leader: Leader, request: StatusRequest) -> Status:
             status.step = directive.step
     slow = sorted(leader.term.pace.slow.values(), key=lambda each: -each.cost_s)
     status.slow_machines = [(each.machine.address, each.cost_s) for each in slow[:_MOST_SLOW]]
+    status.following = [each.address for each in machines if each.id in directive.following]
     placed = {machine.id for machine in machines}
     for id_, heartbeat in heartbeats.items():
         it = heartbeat.machine

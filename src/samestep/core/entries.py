@@ -136,6 +136,8 @@ class View(Record, frozen=True, tag=2):
     planned: bool = False  # The view before this one was not ended by a fault.
     cut_short: tuple[int, ...] = ()  # Ranks that may have lost the loop's pass before `start`.
     restores: bool = False  # Some worker is new, and is given the state.
+    # With `balance`, ids of the machines that may be short of `start`, and get there by following.
+    behind: tuple[int, ...] = ()
 
     @property
     def world_size(self) -> int:

@@ -6,7 +6,7 @@ differs, and the job must then reproduce its last steps, as every resumed job mu
 """
 
 import shlex
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 
 from samestep.core.entries import Machine, Settings, Start, StateSource
 from samestep.core.errors import Exit
@@ -18,17 +18,24 @@ _MAX_NAMED = 5
 
 
 class Agreement:
-    """Compares the members' programs, once in each view. No worker is admitted before that."""
+    """Compares the members' programs, once in each view. No worker is admitted before that.
 
-    def __init__(self, history: History, members: Collection[int]) -> None:
-        self._history = history
+    Those that begin the view as followers are compared `later`, but before they contribute.
+    """
+
+    def __init__(self, history: History, members: Collection[int], later: Collection[int]) -> None:
+        self._history, self._later = history, set(later)
         self._unheard = set(members)
         self._starts: dict[int, Start] = {}
         self._first: tuple[Start, Machine] | None = None
 
     @property
     def complete(self) -> bool:
-        return bool(self._starts) and not self._unheard
+        return bool(self._starts) and self._unheard <= self._later
+
+    def has_heard(self, machines: Sequence[Machine]) -> bool:
+        """Whether all of these that were left for later have been compared."""
+        return not (left := self._later & self._unheard) or all(x.id not in left for x in machines)
 
     def hear(self, machine: Machine, start: Start) -> None:
         """Raises `MustHalt` if this machine's program differs from the others or the ledger's."""
@@ -45,8 +52,8 @@ class Agreement:
         """The program to record, if the ledger lacks it. Call this once all members have agreed."""
         view, recorded = self._history.view, self._history.start
         assert view is not None
-        start = self._starts[view.machines[0].id]
-        return start if start != recorded and view.source is not StateSource.LIVE else None
+        start = None if view.source is StateSource.LIVE else self._starts[view.machines[0].id]
+        return start if start != recorded else None
 
 
 def require_same(first: Start, one: str, second: Start, other: str) -> None:

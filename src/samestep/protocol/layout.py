@@ -1,17 +1,32 @@
 """What a view means for one machine: its ranks, its slots, and with whom it merges votes.
 
-A machine's place is its index in the view.
+A machine's place is its index in the view. The machines that follow take no part in an attempt, so
+there it is the index among the others, the *contributors*.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from itertools import accumulate
+
+from msgspec.structs import replace
 
 from samestep.core.entries import Machine, View
 from samestep.core.reduce import tree
+from samestep.core.reduce.spec import runs
 from samestep.core.reduce.tree import Span, Spans
 
 VOTE_FAN_IN = 32
 CHECKPOINT_COPIES = 3
+
+
+def contributors(view: View, following: Collection[int]) -> tuple[Machine, ...]:
+    if not following:
+        return view.machines
+    return tuple(machine for machine in view.machines if machine.id not in following)
+
+
+def among_contributors(view: View, following: Collection[int]) -> View:
+    """The view as an attempt sees it. Only the whole view says which ranks a machine has."""
+    return replace(view, machines=contributors(view, following)) if following else view
 
 
 def vote_team(place: int, machines: int) -> range:
@@ -66,6 +81,21 @@ def aligned_slots(counts: Sequence[int]) -> list[Spans]:
     return [tree.joined(spans) for spans in found]
 
 
+def covered_slots(held: Sequence[Spans], view: View, following: Collection[int]) -> list[Spans]:
+    """Each contributor's slots: those that it holds anyway, and a share of the followers'."""
+    pairs = list(zip(view.machines, held, strict=True))
+    own = [spans for machine, spans in pairs if machine.id not in following]
+    freed = tree.joined(span for each, spans in pairs if each.id in following for span in spans)
+    # Large subtrees go first, so that each share is made of as few as its size allows.
+    subtrees = sorted(tree.cover_all(freed, sum(map(tree.size, held))), key=lambda x: x[0] - x[1])
+    free = [slot for span in subtrees for slot in range(*span)]
+    shares = aligned_slots(even_counts(len(free), contributors(view, following)))
+    return [
+        tree.joined((*spans, *runs(slot for start, stop in share for slot in free[start:stop])))
+        for spans, share in zip(own, shares, strict=True)
+    ]
+
+
 class MachineLayout:
     """One machine's ranks and slots in a view, and the slots of every other machine.
 
@@ -74,9 +104,16 @@ class MachineLayout:
     """
 
     def __init__(
-        self, view: View, place: int, slots: int, counts: tuple[int, ...] | None = None
+        self,
+        view: View,
+        place: int,
+        slots: int,
+        counts: tuple[int, ...] | None = None,
+        following: tuple[int, ...] = (),
     ) -> None:
-        self.view, self.place, self.slots, self.counts = view, place, slots, counts
+        self.slots, self.counts, self.following = slots, counts, following
+        self.view = among_contributors(view, following)
+        self.place = self.view.machines.index(view.machines[place])
         self.world_size = view.world_size
         ranks = ranks_by_place(view)
         self.ranks = ranks[place]
@@ -84,9 +121,11 @@ class MachineLayout:
             self.slots_by_place = [slots_by_rank(slots, self.world_size, run) for run in ranks]
         else:
             self.slots_by_place = aligned_slots(counts or even_counts(slots, view.machines))
-        self.own_slots = self.slots_by_place[place]
-        sizes = zip(self.slots_by_place, ranks, strict=True)
-        self.all_work = all(tree.size(spans) >= len(run) for spans, run in sizes)
+        if following:
+            self.slots_by_place = covered_slots(self.slots_by_place, view, following)
+        self.own_slots = self.slots_by_place[self.place]
+        sizes = zip(self.slots_by_place, self.view.machines, strict=True)
+        self.all_work = all(tree.size(spans) >= machine.workers for spans, machine in sizes)
         # The slots that each worker may come to hold, and so whose groups' results it gets.
         self.slots_by_local_rank = [
             self.own_slots

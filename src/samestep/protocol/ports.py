@@ -10,7 +10,7 @@ from typing import Protocol, TypeVar
 
 from samestep.core.entries import Entry, Machine, View
 from samestep.core.messages.agents import Directive, ExitOrder, FromLeader, ToLeader
-from samestep.core.messages.peers import OfAttempt
+from samestep.core.messages.peers import FromPeer
 from samestep.core.messages.workers import ToWorker
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.member.plans import Parts, Plan
@@ -45,7 +45,7 @@ class Network(Protocol):
         """Sends a message, which may be lost."""
 
     def to_peer(
-        self, machine: Machine, message: OfAttempt | Directive, payload: Bytes | None = None
+        self, machine: Machine, message: FromPeer | Directive, payload: Bytes | None = None
     ) -> None:
         """Sends a message. If it is lost, `Member.unreachable` is called sooner or later."""
 

@@ -52,8 +52,8 @@ class Directive(Record, frozen=True, tag=True):
     replayed: bool = False
     admit: bool = False  # The members' programs agree with each other and with the ledger.
     save: bool = False  # Checkpoint the state of this step.
-    inquire: bool = False  # Nothing moves, so each agent is to report a `Stall`.
     routing: Routing = Routing()
+    inquire: bool = False  # The step is slow. Agents report at once, and idle ones with a `Stall`.
     check: bool = False  # Digest the whole state, even if it is not due.
     pass_done: bool = False  # The loop's pass after this step is known to have run to its end.
     last: bool = False  # The loop ends here.
@@ -62,6 +62,10 @@ class Directive(Record, frozen=True, tag=True):
     witness: int | None = None  # The rank whose slots such workers compute too.
     restart: int | None = None  # Replace this rank's worker, for the self-test.
     counts: tuple[int, ...] | None = None  # With `balance`, each place's slots. Empty means even.
+    # The rest is for `balance` too. See `protocol.leader.cover`.
+    following: tuple[int, ...] = ()  # The ids of the machines that hold no slot and have no vote.
+    covers: bool = False  # The step does not wait for a new worker that has yet to be admitted.
+    keep_from: int = 0  # Followers may still need the results of the steps from this one on.
 
 
 class HeartbeatReply(Record, frozen=True, tag=True):
@@ -108,7 +112,7 @@ class Vote(Record, frozen=True, tag=True):
 
     view: int
     step: int
-    machines: tuple[int, ...]  # Places in the view.
+    machines: tuple[int, ...]  # Places among the view's contributors.
     outcomes: tuple[ResultDigest, ...]
     findings: Findings  # Of all those workers together.
     ranks: dict[str, int]  # For each field of `findings` that is filled, a rank that filled it.
@@ -177,6 +181,10 @@ class Heartbeat(Record, frozen=True, tag=True):
     all_left_at: int | None = None  # The step at which every rank has left the loop.
     looping: bool = False  # A rank that began the loop's last pass has not left the loop.
     learned: Learned | None = None
+    step: int = 0  # The step that its workers are at. A follower's may be below the directive's.
+    joining: bool = False  # Its new workers have all called `join`, and wait for the state.
+    passing: bool = False  # A worker is in the loop's pass, or is loading the state.
+    caught_up: bool = False  # It follows, and all its workers wait for the results of `step`.
 
 
 class Packed(Record, frozen=True, tag=True):

@@ -2,6 +2,7 @@
 
 from samestep.core.entries import Record
 from samestep.core.messages.agents import Directive, Packed, StateRequest, Vote
+from samestep.core.messages.following import OfFollowing
 from samestep.core.reduce.spec import Spec
 
 
@@ -47,4 +48,5 @@ class StatePiece(Record, frozen=True, tag=True):
 
 
 OfAttempt = Chunk | Started | Packed | Vote | StateRequest | StatePiece
-BetweenAgents = Greeting | Directive | OfAttempt
+FromPeer = OfAttempt | OfFollowing
+BetweenAgents = Greeting | Directive | FromPeer

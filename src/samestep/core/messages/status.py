@@ -70,6 +70,7 @@ class Status(Struct, kw_only=True):
     # Each rank, and in how many recent steps it was the slowest.
     slowest_ranks: list[tuple[int, int]]
     slow_machines: list[tuple[str, float]] = []  # Each one's address, and its extra seconds a step.
+    following: list[str] = []  # With `balance`, the addresses of the machines that hold no slot.
     scalars: dict[str, int | float]  # The last step's.
     checkpoints: list[int]
     named: dict[str, int] = {}  # The step of each checkpoint that the program has named.

@@ -9,7 +9,7 @@ Agents hear of an entry only once a majority has it. The leader is always in one
     Running     a Commit                                Running, at the next step
     Running     a Start, Checkpoint or Finish           Running, at the same step
     Running     a Break or a Trial                      RollCall
-    Running     a fault or a resize (an `EndOfView`)    RollCall
+    Running     a fault, lateness or a resize           RollCall
     either      a Halt                                  RollCall, until agents resume the job
 
 So every recovery is the same: each member says which state it holds, and a new view follows.
@@ -33,6 +33,7 @@ from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.leader import proofs
 from samestep.protocol.leader.arrivals import Arrivals
+from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.notices import Notices
 from samestep.protocol.leader.roll_call import EndOfView, RollCall
 from samestep.protocol.leader.running import Running
@@ -44,9 +45,9 @@ class Leader:
     def __init__(self, port: LeaderPort, history: History, term: int) -> None:
         self.term = Term(port, history, term)
         self._port, self._history = port, history
-        self._arrivals = Arrivals(port, history)
+        self._arrivals, self._cover = Arrivals(port, history), Cover(history, self.term.roster)
         reason = "a new leader took over" if self.term.members else ""
-        self._phase: RollCall | Running = RollCall(self.term, EndOfView(reason))
+        self._phase: RollCall | Running = RollCall(self.term, self._cover, EndOfView(reason))
         self._appended_at: float | None = None  # Set while an entry is on its way to a majority.
         self._queued: list[Resize | Evaluation] = []
         self._must_halt: ExitOrder | None = None
@@ -106,7 +107,7 @@ class Leader:
             case View() as view, _:
                 term.take_members()
                 term.send_away(view.dismissed)
-                self._phase = Running(term, view)
+                self._phase = Running(term, self._cover, view)
             case Commit(), Running() as running:
                 self._end_view(running.pass_step())
             case Start() | Checkpoint() | Finish(), Running() as running:
@@ -160,4 +161,4 @@ class Leader:
 
     def _end_view(self, end: EndOfView | None) -> None:
         if end is not None:
-            self._phase = RollCall(self.term, end)
+            self._phase = RollCall(self.term, self._cover, end)

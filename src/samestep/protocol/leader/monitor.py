@@ -6,6 +6,7 @@ from samestep.core.entries import Break, Checkpoint, StateSource, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action, Evict, Heartbeat
 from samestep.protocol.halt import MustHalt
+from samestep.protocol.layout import among_contributors, contributors
 from samestep.protocol.leader import proofs
 from samestep.protocol.leader.notices import closing_words
 from samestep.protocol.leader.recovery import latest_restore, newest_checkpoint, slow_donor
@@ -24,6 +25,8 @@ class Monitor:
         if heartbeat.exited and heartbeat.machine.id in self._term.members:
             self._exited.add(heartbeat.machine.id)
         self.fault = self.fault or heartbeat.trouble
+        if heartbeat.rewind and heartbeat.machine.id in self._view.behind:
+            self.fault = self.fault or "a follower's pass failed, and must run again"
 
     def review(self, opened_serial: int, *, all_voted: bool) -> Checkpoint | Break | None:
         """Sets `fault`, or returns an entry to append. Raises `MustHalt`.
@@ -34,9 +37,9 @@ class Monitor:
         if self._exited >= term.members.keys():
             raise self._all_exited()
         self.fault = self.fault or self._silent_machine()
-        date = term.port.date()
+        date, writers = term.port.date(), among_contributors(self._view, directive.following)
         if checkpoint := term.checkpoint_schedule.review(
-            self._view, term.roster.heartbeats, term.roster.policy, date
+            writers, term.roster.heartbeats, term.roster.policy, date
         ):
             return checkpoint
         self.fault = self.fault or self._better_source()
@@ -48,9 +51,10 @@ class Monitor:
             heartbeat
             for heartbeat in term.member_heartbeats
             if heartbeat.heard >= (directive.term, opened_serial)
+            and heartbeat.machine.id not in directive.following
         ]
-        everyone = len(heartbeats) == len(term.members)
-        if everyone and (end := self._loop_end(heartbeats)):
+        everyone = len(heartbeats) == len(writers.machines)
+        if everyone and not directive.following and (end := self._loop_end(heartbeats)):
             return end
         if everyone and all(heartbeat.idle for heartbeat in heartbeats):
             self._ask_why_idle(heartbeats)
@@ -75,7 +79,8 @@ class Monitor:
         view, at_start = self._view, self._term.directive.step == self._view.start
         # A machine whose workers have exited may still owe another the state.
         owing = at_start and not self._exited.issuperset(view.needy)
-        for machine in view.machines + (view.donors if at_start else ()):
+        working = contributors(view, self._term.directive.following)
+        for machine in working + (view.donors if at_start and not view.behind else ()):
             if (owing or machine.id not in self._exited) and self._term.roster.lost(machine):
                 return f"the machine at {machine.address} went silent"
         return ""

@@ -72,19 +72,16 @@ def needs_witness(history: History, view: View, step: int) -> bool:
 
 
 def witness(view: View, heartbeats: Sequence[Heartbeat]) -> int | None:
-    """The witness's rank, if the view has an untested worker. `heartbeats` are its members'.
+    """The witness's rank, chosen from the machines that sent these heartbeats.
 
     New workers repeat the witness's own slots. A program may keep something for one rank's slots
     alone, and only the worker that has been computing those slots would still have it.
     """
-    untested = bool(view.needy) or least_trust(heartbeats) <= Trust.COMPUTE_UNTESTED
-    if view.source is not StateSource.LIVE or not untested:
-        return None
-    donor = next((each for each in heartbeats if each.machine == view.donors[0]), None)
-    if donor is None or Trust.TRUSTED not in donor.trust:
-        return None
-    ranks = ranks_by_place(view)[view.machines.index(donor.machine)]
-    return ranks[donor.trust.index(Trust.TRUSTED)]
+    for each in heartbeats:
+        if Trust.TRUSTED in each.trust and each.machine.id not in view.needy:
+            ranks = ranks_by_place(view)[view.machines.index(each.machine)]
+            return ranks[each.trust.index(Trust.TRUSTED)]
+    return None
 
 
 # Trials.

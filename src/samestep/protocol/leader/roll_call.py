@@ -2,20 +2,24 @@
 
 An answer is a heartbeat that was sent after its agent heard of the roll call and stopped, so the
 state that it claims to hold is still the one that it holds when the view arrives.
+
+With `balance`, a member that is slow to answer is not waited for if another has the latest state.
+It keeps its place, and follows.
 """
 
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from samestep.core.entries import StateSource, View
+from samestep.core.entries import Machine, StateSource, View
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import Action, Heartbeat, Vote
+from samestep.core.messages.agents import Action, Heartbeat, Trust, Vote
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import first_job_id
 from samestep.protocol.layout import ranks_by_place
-from samestep.protocol.leader.proofs import rank_to_restart
-from samestep.protocol.leader.recovery import plan_recovery
+from samestep.protocol.leader.cover import Cover, may_cover
+from samestep.protocol.leader.proofs import least_trust, rank_to_restart
+from samestep.protocol.leader.recovery import Recovery, plan_recovery
 from samestep.protocol.leader.term import Term
 
 
@@ -23,17 +27,21 @@ class EndOfView(NamedTuple):
     reason: str
     planned: bool = False  # No fault caused it, so `status` does not list it.
     resize: bool = False  # The next view may have another number of machines.
+    late: tuple[int, ...] = ()  # The ids of machines that are to follow in the next view.
 
 
 class RollCall:
     """Creating a roll call tells every agent to stop, and to say which state it holds."""
 
-    def __init__(self, term: Term, end: EndOfView) -> None:
+    def __init__(self, term: Term, cover: Cover, end: EndOfView) -> None:
         self.waiting_for = ""
-        self._term, self._end = term, end
+        self._term, self._end, self._lateness = term, end, cover.lateness
         self._port, self._history, self._roster = term.port, term.history, term.roster
         self._members = members = term.members
         self._unanswered = {agent for agent, each in members.items() if not term.roster.lost(each)}
+        self._covers = may_cover(term.history, term.roster.policy)
+        # The members whose answers are not waited for.
+        self._excused = {*end.late, *term.directive.following} if self._covers else set()
         self._agent_by_home = {each.home: agent for agent, each in members.items()}
         self._began_at = term.port.now()
         self._complete_at: float | None = None
@@ -58,15 +66,17 @@ class RollCall:
         ):
             return False
         self._unanswered.remove(member)
-        return not self._unanswered
+        return self._unanswered <= self._excused
 
     def decide(self, *, review: bool) -> View | None:
         """Returns the next view, or None while the job must wait. Raises `MustHalt`.
 
         With `review`, it stops waiting for the members that have gone silent.
         """
-        if self._unanswered and not review:
+        if not (review or self._unanswered <= self._excused):
             return None
+        if self._covers and self._port.now() - self._began_at > self._lateness.answer_s:
+            self._excused = set(self._members)
         self._choose_policy()
         wanted, resize = self._term.wanted_machines, self._end.resize
         # The wait for a checkpoint, below, starts again if the job has to wait for anything else.
@@ -82,7 +92,11 @@ class RollCall:
         # An empty folder at a holder's old address proves nothing, since its disk may have moved.
         self._complete_at = now if complete_at is None else complete_at
         patient = now - self._complete_at <= roster.policy.machine_timeout_s
-        recovery = plan_recovery(
+        recovery, behind = self._plan_to_cover(machines) or (None, ())
+        if recovery is None and not self._all_answered(set(self._members)):
+            self._wait_for_answers(self._unanswered)
+            return None
+        recovery = recovery or plan_recovery(
             self._history, machines, roster.heartbeats, roster.policy, patient=patient
         )
         if recovery is None:
@@ -103,6 +117,34 @@ class RollCall:
             cut_short=self._cut_short()
             if recovery.source is StateSource.LIVE and recovery.start
             else (),
+            behind=behind,
+        )
+
+    def _plan_to_cover(
+        self, machines: tuple[Machine, ...]
+    ) -> tuple[Recovery, tuple[int, ...]] | None:
+        """A plan to go on from live workers, with the machines that must catch up by following."""
+        history, heartbeats, policy = self._history, self._roster.heartbeats, self._roster.policy
+        if not may_cover(history, policy) or any(x.rewind for x in self._term.member_heartbeats):
+            return None
+        heard = [
+            each for each in machines if each.id not in self._members or self._answered(each.id)
+        ]
+        if not any(heartbeats[each.id].holds for each in heard):
+            return None
+        on_time = [each for each in heard if each.id not in self._end.late]
+        if any(heartbeats[each.id].holds == history.cursor for each in on_time):
+            heard = on_time
+        plan = plan_recovery(history, heard, heartbeats, policy, patient=True)
+        if plan is None or plan.source is not StateSource.LIVE:
+            return None
+        if plan.start < history.cursor and len(heard) < len(machines):
+            return None  # One of the others may have a later state.
+        holders = {each.id for each in heard}.difference(plan.needy)
+        answers = (heartbeats[each.id] for each in machines if each.id in heartbeats)
+        return (
+            plan._replace(needy=(), restores=least_trust(answers) is Trust.NO_STATE),
+            tuple(each.id for each in machines if each.id not in holders),
         )
 
     def _choose_policy(self) -> None:
@@ -121,30 +163,37 @@ class RollCall:
         return tuple(
             rank
             for machine, ranks in zip(view.machines, ranks_by_place(view), strict=True)
+            if self._answered(machine.id) or self._roster.lost(machine)
             for rank in (heartbeats[machine.id].cut_short if machine.id in heartbeats else ranks)
         )
 
     def _settled(self) -> bool:
         roster, members = self._roster, self._members
         self._unanswered = {agent for agent in self._unanswered if not roster.lost(members[agent])}
-        if self._unanswered or not roster.heartbeats:
-            silent = ", ".join(members[agent].address for agent in list(self._unanswered)[:5])
-            self.waiting_for = f"an answer from {silent}" if silent else "agents"
+        if (awaited := self._unanswered - self._excused) or not roster.heartbeats:
+            self._wait_for_answers(awaited)
             return False
         if not self._links_counted:
             self._links_counted = True
             roster.count_bad_links()
         if self._port.now() - self._began_at < roster.retry_pause_s:
             return False
-        # A member that fell silent and came back has not answered.
-        return all(
-            self._is_answer(roster.heartbeats[each])
-            for each in members
-            if each in roster.heartbeats
-        )
+        return self._all_answered(members.keys() - self._excused)
+
+    def _all_answered(self, agents: set[int]) -> bool:
+        """A member that fell silent and came back has not answered."""
+        return all(self._answered(x) or self._roster.lost(self._members[x]) for x in agents)
+
+    def _answered(self, agent: int) -> bool:
+        heartbeat = self._roster.heartbeats.get(agent)
+        return heartbeat is not None and self._is_answer(heartbeat)
 
     def _is_answer(self, heartbeat: Heartbeat) -> bool:
         return heartbeat.heard >= (self._directive.term, self._directive.serial)
+
+    def _wait_for_answers(self, agents: set[int]) -> None:
+        silent = ", ".join(self._members[agent].address for agent in list(agents)[:5])
+        self.waiting_for = f"an answer from {silent}" if silent else "agents"
 
     def _wait_for(self, what: str) -> None:
         self.waiting_for = what
@@ -155,8 +204,7 @@ class RollCall:
         reason = self._end.reason or (
             "the job resumed" if self._history.view else "the job started"
         )
-        heartbeats = self._roster.heartbeats
-        lost = [each.address for each in self._members.values() if each.id not in heartbeats]
+        lost = [each.address for each in self._members.values() if self._roster.lost(each)]
         if lost and not any(address in reason for address in lost):
             reason += f"; lost {', '.join(lost[:3])}" + (" and others" if lost[3:] else "")
         return reason

@@ -105,6 +105,9 @@ class Roster:
         waited_s = self._now - self._began_at
         return machine.home in self._agent_by_home or waited_s > self.policy.machine_timeout_s
 
+    def silence_s(self, agent: int) -> float:
+        return self._now - self._heard_at[agent]
+
     def spares(self, members: Sequence[Machine]) -> list[Machine]:
         """The live agents that are not members. Those with a bad link, or once slow, are last."""
         taken = {machine.id for machine in members}
@@ -198,7 +201,7 @@ class Roster:
     def _fill(
         self, members: Sequence[Machine], wanted: int, resize: bool, left_out: set[int]
     ) -> tuple[Machine, ...] | str:
-        staying = {each.id for each in members if each.id in self.heartbeats} - left_out
+        staying = {each.id for each in members if self._lives(each)} - left_out
         spares = [each for each in self.spares(members) if each.id not in left_out]
         goal = len(members) if staying and not resize else wanted
         vacant = [each for each in members if each.id not in staying]
@@ -255,7 +258,7 @@ class Roster:
         )
 
     def _lives(self, machine: Machine) -> bool:
-        return machine.id in self.heartbeats
+        return not self.lost(machine)
 
 
 def _trimmed(machines: list[Machine], size: int, staying: set[int]) -> list[Machine]:

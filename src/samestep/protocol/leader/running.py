@@ -2,28 +2,38 @@
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Entry, Timing, View
-from samestep.core.messages.agents import Action, Directive, Heartbeat, Vote
+from samestep.core.entries import Entry, StateSource, Timing, View
+from samestep.core.messages.agents import Action, Directive, Heartbeat, Trust, Vote
+from samestep.core.reduce.teams import Routing
 from samestep.protocol.agreement import Agreement
-from samestep.protocol.layout import vote_heads
+from samestep.protocol.layout import among_contributors, vote_heads
 from samestep.protocol.leader import proofs
 from samestep.protocol.leader.closing import REPLAYED, close_step
+from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.monitor import Monitor
 from samestep.protocol.leader.recovery import reason_to_go_back
 from samestep.protocol.leader.roll_call import EndOfView
 from samestep.protocol.leader.term import Term
 from samestep.protocol.tally import Tally
 
+_CHECKPOINT_STEPS = 3  # Copying the state for a checkpoint may take as long as this many steps.
+
 
 class Running:
-    def __init__(self, term: Term, view: View) -> None:
-        self._term, self._view = term, view
-        self._agreement = Agreement(term.history, term.members)
+    def __init__(self, term: Term, cover: Cover, view: View) -> None:
+        self._term, self._cover, self._view = term, cover, view
         self._monitor = Monitor(term, view)
         self._admitting = self._stopping = self._resizing = False
-        self._witness = proofs.witness(view, term.member_heartbeats)
+        self._witness: int | None = None
+        self._poll: tuple[int, float] | None = None  # The last call for reports: serial and time.
+        self._put_off_at: float | None = None  # Since when a checkpoint has waited for a follower.
+        self._untested = bool(view.needy) or (
+            proofs.least_trust(term.member_heartbeats) <= Trust.COMPUTE_UNTESTED
+        )
         self._self_test_step = proofs.self_test_step(term.history, view, term.roster.policy)
         term.routing_choice.enter_view(view.machines, term.roster.heartbeats)
+        self._cover.enter_view(view, needs_all=self._needs_all(view.start))
+        self._agreement = Agreement(term.history, term.members, later=self._cover.following)
         term.tell_all(self._open(view.start), view)
 
     @property
@@ -65,14 +75,17 @@ class Running:
             self._resizing = term.roster.should_resize(self._view.machines, term.wanted_machines)
             if entry := monitor.review(self._opened_serial, all_voted=self._all_voted):
                 return entry
-        if self._all_voted:
+        if self._all_voted and self._agreement.has_heard(self._cover.contributors):
+            self._tally.checked &= not self._cover.owes_passes
             testing = term.directive.step == self._self_test_step
             closed = close_step(
                 term, self._view, self._tally, resizing=self._resizing, self_test=testing
             )
             if decision := self.pass_step() if closed is REPLAYED else closed:
                 return decision
-        return EndOfView(monitor.fault) if monitor.fault else None
+        if monitor.fault:
+            return EndOfView(monitor.fault)
+        return self._review_cover() if review and term.balances else None
 
     def pass_step(self) -> EndOfView | None:
         """The step is committed, or its replay matched.
@@ -84,12 +97,24 @@ class Running:
         if self._resizing and following == term.history.cursor:
             term.announce(replace(term.directive, step=following))
             return EndOfView(f"resizing to {term.wanted_machines} machines", resize=True)
+        cover, followers = self._cover, self._cover.following
+        if lost := [each for each in followers if term.roster.lost(term.members[each])]:
+            term.announce(replace(term.directive, step=following))
+            return EndOfView(f"the machine at {term.members[lost[0]].address} went silent")
         policy, date = term.roster.policy, term.port.date()
-        if following == term.history.cursor and term.checkpoint_schedule.due(policy, date):
+        due = following == term.history.cursor and term.checkpoint_schedule.due(policy, date)
+        # A resume from a checkpoint would skip the passes that a follower has yet to run.
+        self._put_off_at = (self._put_off_at or date) if due and cover.owes_passes else None
+        overdue = self._put_off_at is not None and date - self._put_off_at > policy.deadline_s
+        if term.balances:
+            size = sum(spec.result_bytes for spec in self._tally.outcomes if not spec.members)
+            cover.next_step(following, size, needs_all=overdue or self._needs_all(following))
+        if due and not cover.owes_passes:
             term.checkpoint_schedule.begin(following, date, essential=False)
         term.announce(self._open(following))
-        for machine in vote_heads(self._view):
-            term.port.send(machine.id, term.directive)
+        heads = vote_heads(among_contributors(self._view, cover.following))
+        for agent in {*(machine.id for machine in heads), *followers, *cover.following}:
+            term.port.send(agent, term.directive)
         return None
 
     def refresh(self) -> None:
@@ -105,7 +130,7 @@ class Running:
 
     @property
     def _all_voted(self) -> bool:
-        return len(self._tally.machines) == len(self._view.machines)
+        return len(self._tally.machines) == len(self._view.machines) - len(self._cover.following)
 
     @property
     def _may_admit(self) -> bool:
@@ -127,12 +152,56 @@ class Running:
         term.tell_all(replace(term.directive, admit=True))
         return None
 
+    def _needs_all(self, step: int) -> bool:
+        """Whether the step cannot pass while a rank is behind."""
+        term, history, policy = self._term, self._term.history, self._term.roster.policy
+        ends = term.stop_requested or (policy.until is not None and step + 1 >= policy.until)
+        is_plain = step != history.limit and step != self._self_test_step
+        return ends or not is_plain or history.skips(step) or policy.keeps(step)
+
+    def _review_cover(self) -> EndOfView | None:
+        """Ends the view if a follower is needed after all, or a contributor is late."""
+        term, cover, directive = self._term, self._cover, self._term.directive
+        heartbeats = [x for x in term.member_heartbeats if x.machine.id not in cover.following]
+        left = any(each.left and each.view == self._view.number for each in heartbeats)
+        saves = term.checkpoint_schedule.step is not None
+        if (left and cover.following) or (saves and cover.owes_passes):
+            cover.need_all(directive.step)
+            return EndOfView("the step needs every rank", planned=True)
+        if left or self._all_voted or not cover.is_on(directive.step):
+            return None
+        now, lateness = term.port.now(), cover.lateness
+        work = cover.work(directive.step) + _CHECKPOINT_STEPS * saves
+        if len(cover.contributors) < 2 or not lateness.is_overdue(now - self._opened_at, work=work):
+            return None
+        if self._poll is not None:
+            serial, asked_at = self._poll
+            answers = [each for each in heartbeats if each.heard >= (directive.term, serial)]
+            if len(answers) < len(cover.contributors) and now - asked_at < lateness.answer_s:
+                return None
+            agents = [machine.id for machine in cover.contributors]
+            if (late := lateness.late(agents, answers, directive.step)) and cover.may_lose(late):
+                cover.found_late(late, directive.step)
+                addresses = ", ".join(term.members[agent].address for agent in late[:3])
+                return EndOfView(f"the others cover for {addresses}", planned=True, late=(*late,))
+            if now - asked_at < (now - self._opened_at) / 8:
+                return None
+        term.tell_all(replace(directive, inquire=True))
+        self._poll = term.directive.serial, now
+        return None
+
     def _open(self, step: int) -> Directive:
         """Begins an attempt at the step, and returns the directive that must be announced next."""
         term, until = self._term, self._term.roster.policy.until
         self._stopping = term.stop_requested or (until is not None and step >= until)
         self._tally = Tally(self._view.number, step)
         self._opened_serial, self._opened_at = term.directive.serial + 1, term.port.now()
+        self._poll = self._witness = None
+        if self._cover.must_prove(step) if term.balances else self._untested:
+            working = [
+                x for x in term.member_heartbeats if x.machine.id not in self._cover.following
+            ]
+            self._witness = proofs.witness(self._view, working)
         return self._directive_for(step)
 
     def _directive_for(self, step: int) -> Directive:
@@ -149,6 +218,7 @@ class Running:
         # A replay lets the program skip parts of a pass that has run before. It must not if that
         # pass evaluated or left the loop, since later steps may depend on what it decided.
         decisive = step + 1 in history.evaluations or step + 1 == history.broke_at
+        cover, routing = self._cover, term.routing_choice.routing
         return Directive(
             term.directive.term,
             0,
@@ -159,13 +229,18 @@ class Running:
             replayed=step < history.cursor,
             admit=self._admitting,
             save=term.checkpoint_schedule.step == step,
-            routing=term.routing_choice.routing,
-            check=policy.keeps(step) or term.recorded_state(step) is not None,
+            routing=Routing(routing.schedule) if cover.following else routing,
+            check=policy.keeps(step)
+            or term.recorded_state(step) is not None
+            or (term.balances and cover.must_check(step)),
             pass_done=step < history.checked and not decisive,
             last=step == history.limit,
             needs_witness=witnessed,
             witness=self._witness if witnessed else None,
             counts=term.pace.counts if term.balances else None,
+            following=cover.following,
+            covers=cover.is_on(step) and self._view.source is StateSource.LIVE,
+            keep_from=cover.keep_from,
         )
 
     def _learn_from_step(self) -> None:
@@ -173,7 +248,9 @@ class Running:
         term.deadlines.passed(now - self._opened_at, term.roster.policy)
         term.roster.forget_failures()
         if term.directive.action is Action.RUN:
-            self._witness = None
+            self._untested = False
+            if term.directive.witness is not None or term.directive.check:
+                self._cover.proved((term.directive.term, term.directive.serial + 1))
             term.pace.learn(
                 tally.busy_s,
                 now - self._opened_at,
@@ -182,4 +259,5 @@ class Running:
                 slots=term.directive.slots,
                 balance=term.balances,
             )
-            term.routing_choice.learn(tally, now - self._opened_at)
+            if not term.directive.following:
+                term.routing_choice.learn(tally, now - self._opened_at)

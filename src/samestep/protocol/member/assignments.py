@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from samestep.core.entries import Start
 from samestep.core.messages.agents import Action, Directive
 from samestep.core.messages.workers import Assignment, Go, SlotClaim, Slots
-from samestep.core.reduce.tree import cut
+from samestep.core.reduce.tree import cut, size
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.worker import Worker
@@ -30,7 +30,7 @@ class Assignments:
         if directive.action is not Action.RUN or not directive.needs_witness:
             return True
         if directive.witness is None:
-            return not any(worker.untested for worker in self._local_workers.all)
+            return not any(worker.untested for worker in self._local_workers.present)
         return not witness or any(worker.trusted for worker in self._local_workers.all)
 
     def assign(
@@ -53,11 +53,12 @@ class Assignments:
         chosen = next((worker for worker in workers if worker.trusted), None) if witness else None
         donors = [worker for worker in workers if worker.trusted][-1:] if saves_soon else []
         claims = layout.counts is not None and directive.action is Action.RUN
-        world_size = layout.view.world_size
         # A witness whose own slots are sure to have records need compute nothing for the proof.
         own_slots = not claims and _has_records(directive, layout, self._local_workers.start)
         proof = directive.witness if own_slots or directive.witness is None else 0
+        world_size = layout.world_size
         due: list[tuple[Worker, Assignment]] = []
+        kept: list[tuple[Worker, Assignment]] = []
         for worker in workers:
             if worker.step != step or worker.exited or worker.finished:
                 continue
@@ -79,15 +80,19 @@ class Assignments:
                 fresh |= worker.run is not None
                 worker.set_run(None)
                 due.append((worker, assignment))
-        if claims and fresh:
-            runs = {worker.local_rank: worker.run for worker in workers if worker.run is not None}
-            closed = [local_rank for local_rank, run in runs.items() if not run.claiming]
-            dealer.deal(layout.own_slots, {at: run.slots for at, run in runs.items()}, closed)
+            else:
+                kept.append((worker, assignment))
+        if claims and fresh and not self._deal(layout):
+            for worker, _ in kept:  # The runs that are kept stand in the way.
+                worker.set_run(None)
+            due += kept
+            self._deal(layout)
         for worker, assignment in due:
             self._runs += 1
             slots = () if claims else layout.slots_by_local_rank[worker.local_rank]
             worker.set_run(WorkerRun(self._runs, assignment, slots))
-            go = Go(self._runs, assignment, directive.check, thorough, save=directive.save)
+            is_new = thorough or not worker.trusted
+            go = Go(self._runs, assignment, directive.check, is_new, save=directive.save)
             if donors and worker is donors[0]:
                 go = replace(go, saves_soon=True)
             if claims:
@@ -98,11 +103,34 @@ class Assignments:
             chosen.run.be_witness()
         return [worker for worker, _ in due]
 
+    def follow(self, step: int, slots: int, world_size: int) -> None:
+        """Starts the body with no slot, on each worker that does not run it so already."""
+        for worker in self._local_workers.all:
+            idle = Assignment(step, Action.RUN, slots, worker.rank, world_size, False, shared=())
+            if worker.step == step and not (worker.run and worker.run.assignment == idle):
+                self._runs += 1
+                worker.set_run(WorkerRun(self._runs, idle, ()))
+                go = Go(self._runs, idle, first=Slots(self._runs, (), last=True))
+                self._port.workers.send(worker.local_rank, go)
+
     def claim(self, worker: Worker, claim: SlotClaim) -> None:
         """With `balance`, answers a worker that is ready for more slots."""
         if worker.run is not None and worker.run.number == claim.run:
             slots = self._grant(worker, self._port.now(), settle=claim.settle)
             self._port.workers.send(worker.local_rank, slots)
+
+    def _deal(self, layout: MachineLayout) -> bool:
+        """Shares out the slots that no run has.
+
+        Returns False if no worker can take them, or if they are too few for each to have one.
+        """
+        workers = self._local_workers.all
+        taken = {worker.local_rank: worker.run.slots for worker in workers if worker.run}
+        closed = [x.local_rank for x in workers if x.absent or (x.run and not x.run.claiming)]
+        self._local_workers.dealer.deal(layout.own_slots, taken, closed)
+        free = size(layout.own_slots) - sum(map(size, taken.values()))
+        owed = len(self._local_workers.present) - len(taken) if layout.all_work else 0
+        return free >= owed and (not free or len(closed) < len(workers))
 
     def _grant(self, worker: Worker, now: float, *, settle: bool) -> Slots:
         assert worker.run is not None

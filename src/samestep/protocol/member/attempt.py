@@ -19,6 +19,7 @@ from samestep.core.reduce.spec import Name, Spec, label, spell
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import vote_team
 from samestep.protocol.member.exchange import Exchange
+from samestep.protocol.member.following.parcels import Item
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.packs import Packs
 from samestep.protocol.member.plans import Plans
@@ -49,6 +50,7 @@ class Attempt:
         self.layout = layout = plans.layout
         self.step = step
         self.vote: Vote | None = None
+        self.for_followers: list[Item] = []  # With `balance`, the results that reach every rank.
         self.exchange = Exchange(port, plans, step, self._reduced)
         self.packs = Packs(port.network, layout, step, self.exchange, self._pack_reduced)
         self._port, self._local_workers = port, local_workers
@@ -127,10 +129,9 @@ class Attempt:
     def try_vote(self) -> None:
         if self.vote is not None or self._pending:
             return
-        dones = [
-            worker.run.done for worker in self._local_workers.all if worker.run and worker.run.done
-        ]
-        if len(dones) < len(self.layout.ranks):
+        workers = self._local_workers.present
+        dones = [worker.run.done for worker in workers if worker.run and worker.run.done]
+        if not dones or len(dones) < len(workers):
             return
         own = Tally(self._tally.view, self.step)
         own.machines.add(self.layout.place)
@@ -138,8 +139,8 @@ class Attempt:
         own.busy_s[self.layout.place] = max(each.read_us + each.compute_us for each in dones) / 1e6
         reduce_us = max(0, round((self._completed_at - self._contributed_at) * 1e6))
         try:
-            for rank, done in zip(self.layout.ranks, dones, strict=True):
-                timing = Timing(rank, done.read_us, done.compute_us, 0, reduce_us)
+            for worker, done in zip(workers, dones, strict=True):
+                timing = Timing(worker.rank, done.read_us, done.compute_us, 0, reduce_us)
                 own.add_rank(done.findings, timing)
         except MustHalt as halt:
             self._fail(halt)
@@ -150,7 +151,7 @@ class Attempt:
         else:
             self._port.network.to_peer(self.layout.view.machines[self._team[0]], self.vote)
         # The workers can unpack their results while the ledger is syncing the commit.
-        for worker in self._local_workers.all:
+        for worker in workers:
             self.deliver(worker)
 
     def collect(self, vote: Vote) -> None:
@@ -167,7 +168,7 @@ class Attempt:
         """What each rank has contributed and awaits, so that the leader can explain a stall."""
         contributed: dict[Spec, dict[int, bool]] = {}
         awaited: dict[Name, set[int]] = {spec.name: set() for spec in self._pending}
-        workers = self._local_workers.all
+        workers = self._local_workers.present
         held = {worker.rank: self._local_workers.slots_of(worker) for worker in workers}
         for rank, run in (
             (worker.rank, worker.run) for worker in workers if worker.run is not None
@@ -213,6 +214,8 @@ class Attempt:
             self._outcomes[outcome.spec] = outcome
         self._completed_at = self._port.now()
         self._complete |= result.names
+        if self.layout.counts is not None and not spec.members:
+            self.for_followers.append(Item(spec, result.data, result.listing))
         self._pending.difference_update(specs)
         for worker, slots in zip(
             self._local_workers.all, self.layout.slots_by_local_rank, strict=True

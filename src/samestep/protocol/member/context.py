@@ -1,5 +1,7 @@
 """What all the parts of a member share: its workers, and where it stands in the job."""
 
+from math import inf
+
 from samestep.core.entries import Machine, Policy, View
 from samestep.core.messages.agents import Action, Directive
 from samestep.protocol.member.assignments import Assignments
@@ -31,6 +33,21 @@ class Context:
         self.transfer: StateTransfer | None = None
 
         self.progress_at = port.now()  # Waiting is measured from this time.
+        self.following_at = -inf  # When it last applied a step as a follower, or got part of one.
+
+    @property
+    def follows(self) -> bool:
+        """Whether others compute its current step, or it has yet to get a state from them."""
+        if self.view is None or self.place is None:
+            return False
+        is_new = self.me.id in self.view.behind and not self.local_workers.have_state
+        return is_new or self.step < self.directive.step or self.me.id in self.directive.following
+
+    @property
+    def caught_up(self) -> bool:
+        """Whether it follows, and its workers have done all that they can without more results."""
+        runs = (worker.run for worker in self.local_workers.present)
+        return self.follows and all(run and (run.waiting or run.done) for run in runs)
 
     def note_progress(self) -> None:
         self.progress_at = self.port.now()

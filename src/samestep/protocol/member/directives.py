@@ -1,7 +1,7 @@
 """Follows the leader: takes each new directive, enters each new view, and obeys other orders.
 
 Directives may be lost, repeated or reordered, so only one that is newer than the last is heeded.
-There is no separate message for a commit. When a directive of the same view names the next step,
+There is no separate message for a commit. When a directive of the same view names a later step,
 the step that this machine voted for is in the ledger, and only then do the workers move on.
 """
 
@@ -15,7 +15,7 @@ from samestep.core.messages.agents import (
     HeartbeatReply,
 )
 from samestep.core.messages.evaluation import Answer, Grant
-from samestep.protocol.layout import ranks_by_place, vote_team
+from samestep.protocol.layout import contributors, ranks_by_place, vote_team
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.steps import Steps
@@ -61,7 +61,7 @@ class Directives:
         if relay:
             self._relay(directive)
         attempt = context.attempt
-        if attempt is not None and attempt.vote is not None and directive.step == context.step + 1:
+        if attempt is not None and attempt.vote is not None and directive.step > context.step:
             self._steps.commit(attempt, replayed=old.replayed)
         self._steps.advance()
         context.meetings.review()  # A new view or the self-test may have replaced a worker.
@@ -72,28 +72,38 @@ class Directives:
 
     def _relay(self, directive: Directive) -> None:
         """The first machine of each voting team passes directives on to the rest of its team."""
-        view, place = self._context.view, self._context.place
-        if view is not None and place is not None:
-            team = vote_team(place, len(view.machines))
-            if place == team[0]:
-                for other in team[1:]:
-                    self._port.network.to_peer(view.machines[other], directive)
+        view, place, me = self._context.view, self._context.place, self._context.me
+        if view is None or place is None or me.id in directive.following:
+            return
+        machines = contributors(view, directive.following)
+        place = machines.index(me) if directive.following else place
+        team = vote_team(place, len(machines))
+        if place == team[0]:
+            for other in team[1:]:
+                self._port.network.to_peer(machines[other], directive)
 
     def _enter(self, view: View) -> None:
         context, me = self._context, self._context.me
         last = context.view.number if context.view and context.place is not None else None
         continuous = last == view.number - 1
+        step = view.start
+        if me.id in view.behind:
+            # Only at step 0 can a state be other than the job's, however many views it has missed.
+            continuous = (continuous or context.step > 0) and context.step <= step
+            continuous &= any(worker.can_donate for worker in context.local_workers.all)
+            step = context.step if continuous else step
         context.view, context.policy = view, view.policy or context.policy
         context.place = place = view.machines.index(me) if me in view.machines else None
         self._heartbeats.forget_trouble()
         self._port.network.enter(view)
-        self._steps.begin_view(view, continuous=continuous)
+        self._steps.begin_view(view, step, continuous=continuous)
         if place is None:
             context.local_workers.dismiss()
             self._heartbeats.failure = None
         elif self._heartbeats.failure is None:
             self._port.disk.claim(view.job)
-            context.local_workers.arrange(view, ranks_by_place(view)[place], continuous=continuous)
+            ranks = ranks_by_place(view)[place]
+            context.local_workers.arrange(view, ranks, step, continuous=continuous)
 
     def _evict(self, ranks: tuple[int, ...]) -> None:
         local_workers = self._context.local_workers

@@ -9,6 +9,7 @@ from samestep.core.messages.agents import ExitOrder, Heartbeat, Saved
 from samestep.core.reduce.teams import Learned
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.member.context import Context
+from samestep.protocol.member.worker import Phase
 
 IDLE_S = 0.5  # A machine is idle once all of its workers have waited this long with no progress.
 
@@ -62,7 +63,9 @@ class Heartbeats:
         view, me, workers = self._context.view, self._context.me, self._context.local_workers.all
         if workers and all(worker.finished for worker in workers):
             return  # These workers need no peer any more, and their peers may well have exited.
+        following = self._context.directive.following
         needed = view.machines + view.donors if view else ()
+        needed = tuple(each for each in needed if each.id not in following)
         if machine in needed and me in needed:  # A link that is left from an old view may fail.
             self._unreachable.add(machine.id)
             self.abort(f"{me.address} cannot reach {machine.address}: {reason}")
@@ -89,8 +92,10 @@ class Heartbeats:
         self._number += 1
         context, local_workers = self._context, self._context.local_workers
         workers, attempt, idle = local_workers.all, context.attempt, self._idle()
-        waited_s = self._waited_s() if any(worker.blocked for worker in workers) else 0.0
+        present = local_workers.present
+        waited_s = self._waited_s() if any(worker.blocked for worker in present) else 0.0
         starting = [worker for worker in workers if worker.start is None]
+        lagging = context.follows and local_workers.have_state
         return Heartbeat(
             context.me,
             self.own_policy,
@@ -103,7 +108,7 @@ class Heartbeats:
             trouble=self.trouble,
             unreachable=tuple(self._unreachable),
             failure=self.failure,
-            busy=tuple(worker.rank for worker in workers if worker.busy),
+            busy=tuple(worker.rank for worker in present if worker.busy),
             starting=bool(starting),
             waited_s=waited_s,
             idle=idle,
@@ -113,7 +118,7 @@ class Heartbeats:
             learned=self.learned,
             exited=bool(workers) and not self.failure and all(each.exited for each in workers),
             stop=self._stop,
-            unhurried=any(worker.unhurried for worker in workers),
+            unhurried=self._catching_up() or any(worker.unhurried for worker in workers),
             slow_disk=self._slow_disk,
             job=self._port.disk.job,
             enlisted=self.enlisted,
@@ -123,8 +128,17 @@ class Heartbeats:
             rewind=local_workers.rewind,
             left=any(worker.left for worker in workers),
             all_left_at=context.step if workers and all(each.left for each in workers) else None,
-            looping=any(worker.looping for worker in workers),
+            looping=lagging or any(worker.looping for worker in workers),
+            step=context.step,
+            joining=local_workers.joining,
+            passing=any(x.busy and (x.in_pass or x.phase is Phase.READY) for x in present),
+            caught_up=context.caught_up,
         )
+
+    def _catching_up(self) -> bool:
+        context = self._context
+        recently = self._port.now() - context.following_at < 2 * context.policy.heartbeat_s
+        return recently and context.follows
 
     def _waited_s(self) -> float:
         context = self._context
@@ -133,7 +147,7 @@ class Heartbeats:
         return self._port.now() - context.progress_at
 
     def _idle(self) -> bool:
-        workers = self._context.local_workers.all
+        workers = self._context.local_workers.present
         if not workers or self._waited_s() < IDLE_S:
             return False
         return all(worker.blocked or worker.exited for worker in workers)

@@ -38,6 +38,21 @@ class LocalWorkers:
         return next((worker.start for worker in self.all if worker.start is not None), None)
 
     @property
+    def present(self) -> list[Worker]:
+        """The workers that take part in the current step."""
+        return [worker for worker in self.all if not worker.absent]
+
+    @property
+    def have_state(self) -> bool:
+        return any(worker.step is not None for worker in self.all)
+
+    @property
+    def joining(self) -> bool:
+        """Whether there are new workers, and all of them wait for the state."""
+        new = [worker for worker in self.all if worker.step is None]
+        return bool(new) and all(worker.joining for worker in new)
+
+    @property
     def holds(self) -> int | None:
         """The step whose state a trusted worker of this machine could donate."""
         return next((each.step for each in self.all if each.can_donate and each.trusted), None)
@@ -48,10 +63,10 @@ class LocalWorkers:
             return worker.run.slots if worker.run else ()
         return joined((*worker.run.slots, *self.dealer.share(worker.local_rank)))
 
-    def arrange(self, view: View, ranks: range, *, continuous: bool) -> None:
-        """Gives each rank a process that has the view's first state, or can be admitted with it.
+    def arrange(self, view: View, ranks: range, step: int, *, continuous: bool) -> None:
+        """Gives each rank a process that has the state of `step`, or can be admitted with it.
 
-        `continuous` means that this machine was in the view before, so its state is the job's.
+        `continuous` means that this machine's state is known to be the job's.
         """
         self._world_size = view.world_size
         self.rewind &= view.source is StateSource.LIVE
@@ -69,13 +84,19 @@ class LocalWorkers:
             else:
                 # A worker that has finished runs the rest of the program under its old rank.
                 usable = worker.rank == rank if worker.finished else not worker.exited
-                fits = keeps and worker.step == view.start and usable
+                fits = keeps and worker.step == step and usable
             worker.take_rank(rank)
             if not fits:
                 self.replace(worker)
             elif worker.step is not None and view.source is not StateSource.LIVE:
                 worker.weigh(Evidence.RESUMED)
         self.cut_short.clear()
+
+    def excuse(self, *, starting: bool, joining: bool) -> None:
+        """Says which new workers the step does not wait for, if others here have the state."""
+        excused = joining if self.joining else starting
+        for worker in self.all:
+            worker.set_absent(excused and worker.step is None and self.have_state)
 
     def dismiss(self) -> None:
         """Kills all the workers, and starts no others."""
@@ -95,6 +116,11 @@ class LocalWorkers:
                 self.cut_short.add(each.rank)
             self._processes.kill(each.local_rank, show_stack=show_stack and each is worker)
             self.all[each.local_rank] = self._spawn(each.local_rank, each.rank)
+
+    def replace_all(self) -> None:
+        for worker in list(self.all):
+            if worker.step is not None:
+                self.replace(worker)
 
     def joined(self, worker: Worker, start: Start) -> None:
         """Raises `MustHalt` if the worker called `join` differently from the others."""
@@ -124,7 +150,8 @@ class LocalWorkers:
 
     def progressed(self) -> None:
         """Forgets earlier deaths. A new step is committed, so they have not stopped the job."""
-        self._deaths.clear()
+        if self._deaths and not any(worker.absent for worker in self.all):
+            self._deaths.clear()
 
     def _spawn(self, local_rank: int, rank: int) -> Worker:
         self._processes.start(local_rank, rank, self._world_size)

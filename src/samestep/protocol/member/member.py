@@ -2,6 +2,7 @@
 
     Directives    takes directives and views from the leader.
     Steps         does what the directive allows at the current step.
+    Follower      does so instead while the machine holds no slot, with what a `Supplier` sends.
     WorkerRouter  takes messages and exits from this machine's workers.
     PeerRouter    takes messages from other agents.
     Heartbeats    reports to the leader.
@@ -15,7 +16,7 @@ import numpy as np
 from samestep.core.entries import Machine, Policy
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder, FromLeader
-from samestep.core.messages.peers import OfAttempt
+from samestep.core.messages.peers import FromPeer
 from samestep.core.messages.workers import FromWorker
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.member.context import Context
@@ -35,16 +36,17 @@ class Member:
         steps = Steps(self.context, self.heartbeats)
         self._directives = Directives(self.context, self.heartbeats, steps)
         self._workers = WorkerRouter(self.context, self.heartbeats, steps)
-        self._peers = steps.peers
+        self._peers, self._follower = steps.peers, steps.follower
 
     def tick(self) -> None:
         """Call this at least twice in each period between heartbeats."""
+        self._follower.tick()
         self.heartbeats.tick()
 
     def from_leader(self, message: FromLeader) -> None:
         self._directives.receive(message)
 
-    def from_peer(self, message: OfAttempt, payload: Bytes = NOTHING) -> None:
+    def from_peer(self, message: FromPeer, payload: Bytes = NOTHING) -> None:
         self._peers.receive(message, payload)
 
     def from_worker(self, local_rank: int, message: FromWorker, data: Bytes = NOTHING) -> None:

@@ -1,16 +1,19 @@
 """Hands each message from another agent to the part of the member that it is meant for.
 
-Every such message names the view and step of its attempt. One from an older attempt is dropped, so
-that it can never enter a later result. One from a newer attempt waits until this member gets there.
+Most name the view and step of an attempt. One from an older attempt is dropped, so that it can
+never enter a later result. One from a newer attempt waits until this member gets there.
 """
 
 from collections.abc import Callable
 
 from samestep.core.messages.agents import Packed, StateRequest, Vote
-from samestep.core.messages.peers import Chunk, OfAttempt, Started, StatePiece
+from samestep.core.messages.following import Fetch, Gone, Piece
+from samestep.core.messages.peers import Chunk, FromPeer, OfAttempt, Started, StatePiece
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.member.context import Context
+from samestep.protocol.member.following.fetcher import Fetcher
+from samestep.protocol.member.following.supplier import Supplier
 from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.reduction import Garbled
 
@@ -19,12 +22,26 @@ class PeerRouter:
     """`advance` is called when a peer has asked for the state, so that the state is obtained."""
 
     def __init__(
-        self, context: Context, heartbeats: Heartbeats, advance: Callable[[], None]
+        self,
+        context: Context,
+        heartbeats: Heartbeats,
+        supplier: Supplier,
+        fetcher: Fetcher,
+        advance: Callable[[], None],
     ) -> None:
+        self._supplier, self._fetcher = supplier, fetcher
         self._context, self._heartbeats, self._advance = context, heartbeats, advance
         self._early: list[tuple[OfAttempt, Bytes]] = []
 
-    def receive(self, message: OfAttempt, payload: Bytes) -> None:
+    def receive(self, message: FromPeer, payload: Bytes) -> None:
+        if isinstance(message, Fetch):
+            self._supplier.serve(message)
+        elif isinstance(message, Gone | Piece):
+            self._fetcher.receive(message, payload)
+        else:
+            self._to_attempt(message, payload)
+
+    def _to_attempt(self, message: OfAttempt, payload: Bytes) -> None:
         context = self._context
         theirs, ours = (message.view, message.step), (context.directive.view, context.step)
         if theirs < ours:
@@ -57,4 +74,4 @@ class PeerRouter:
         """Offers the messages that came too early again. Call it when the member has moved on."""
         early, self._early = self._early, []
         for message, payload in early:
-            self.receive(message, payload)
+            self._to_attempt(message, payload)

@@ -82,7 +82,7 @@ class StateTransfer:
         """
         newcomers = [
             worker
-            for worker in self._local_workers.all
+            for worker in self._local_workers.present
             if worker.step is None and not worker.exited
         ]
         if self._state is None:

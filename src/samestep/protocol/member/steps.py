@@ -1,7 +1,8 @@
 """Takes a machine from one step to the next, doing as much as the current directive allows.
 
 For each step it obtains the state for whoever needs it, starts the workers' bodies, and begins an
-attempt. When the step is committed it lets the workers go on to their update.
+attempt. When the step is committed it lets the workers go on to their update. While the machine
+follows, a `Follower` takes the attempt's place.
 """
 
 from samestep.core.entries import StateSource, View
@@ -9,47 +10,55 @@ from samestep.core.messages.agents import Action, ResultDigest
 from samestep.core.messages.workers import Committed
 from samestep.core.reduce.spec import Name
 from samestep.protocol.halt import MustHalt
-from samestep.protocol.layout import MachineLayout
+from samestep.protocol.layout import MachineLayout, among_contributors
 from samestep.protocol.member.attempt import Attempt
 from samestep.protocol.member.checkpoints import CheckpointWriter
 from samestep.protocol.member.context import Context
+from samestep.protocol.member.following.follower import Follower
+from samestep.protocol.member.following.parcels import Item
+from samestep.protocol.member.following.supplier import Supplier
 from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.peer_router import PeerRouter
 from samestep.protocol.member.plans import Plans
 from samestep.protocol.member.state_transfer import StateTransfer
+from samestep.protocol.member.worker import Worker
 
-FULLY_CHECKED_STEPS = 3  # These open each view, because a restore may have missed something.
+# These open each view, because a restore may have missed something. With `covers`, the leader asks
+# for the same checks at the steps at which a worker enters.
+FULLY_CHECKED_STEPS = 3
 
 
 class Steps:
     def __init__(self, context: Context, heartbeats: Heartbeats) -> None:
-        self.peers = PeerRouter(context, heartbeats, self.advance)
+        self.follower = Follower(context, heartbeats, self.advance)
+        self.supplier, fetcher = Supplier(context), self.follower.fetcher
+        self.peers = PeerRouter(context, heartbeats, self.supplier, fetcher, self.advance)
         self._context, self._port, self._heartbeats = context, context.port, heartbeats
         self._checkpoints = CheckpointWriter(context, heartbeats)
         self._plans: Plans | None = None
         self._earlier: dict[Name, ResultDigest] = {}  # What any attempt at this step has produced.
 
-    def begin_view(self, view: View, *, continuous: bool) -> None:
-        """`continuous` means that this machine had a place in the view before."""
-        if not continuous or view.start != self._context.step or view.source is StateSource.FRESH:
+    def begin_view(self, view: View, step: int, *, continuous: bool) -> None:
+        """The machine goes on from `step`. `continuous` means that its state is the job's."""
+        if not continuous or view.source is StateSource.FRESH:
             self._earlier = {}
         self._plans = None
-        self._begin_step(view.start)
+        self._begin_step(step)
+        self.supplier.begin_view()
+        self.follower.fetcher.begin_view()
 
     def commit(self, attempt: Attempt, *, replayed: bool) -> None:
         """Tells the workers that the current step is committed, and moves to the next one."""
-        context, local_workers = self._context, self._context.local_workers
+        local_workers = self._context.local_workers
         done = [worker for worker in local_workers.all if worker.run and worker.run.done]
+        on_trial = not all(worker.trusted for worker in done)
         for worker in done:
             attempt.deliver(worker)
-            worker.commit(context.step)
-        self._earlier = {}
-        # Ending the attempt first frees the workers' buffers, which the next message gives back.
-        self._begin_step(context.step + 1)
-        for worker in done:
-            self._port.workers.send(worker.local_rank, Committed())
+        self._move_on(done, attempt.for_followers, voted=True)
         if not replayed:
             local_workers.progressed()
+        if on_trial:
+            self._heartbeats.send()
 
     def advance(self) -> None:
         """Does whatever has become possible. Calling it too often does no harm."""
@@ -61,12 +70,15 @@ class Steps:
             return
         if context.place is None and context.step != directive.step:
             self._begin_step(directive.step)
-        if context.transfer is None:
-            context.transfer = self._make_transfer(view)
-        if directive.save:
-            self._checkpoints.save(view, context.step, context.transfer)
         try:
-            context.transfer.advance(admit=directive.admit)
+            if context.follows:
+                self._follow(view)
+                return
+            transfer = self._transfer(view)
+            if directive.save:
+                writers = among_contributors(view, directive.following)
+                self._checkpoints.save(writers, context.step, transfer)
+            transfer.advance(admit=directive.admit)
         except MustHalt as halt:
             heartbeats.fail(halt)
             return
@@ -74,17 +86,55 @@ class Steps:
             self._run(view, context.place)
         self.peers.retry_early()
 
+    def _follow(self, view: View) -> None:
+        context, follower = self._context, self.follower
+        follower.require_loop()
+        if context.local_workers.have_state:
+            self._transfer(view).advance(admit=context.directive.admit)
+            if (results := follower.run()) is None:
+                return
+            self._move_on(context.local_workers.present, results, voted=False)
+        else:
+            if not follower.fetcher.asked_for_state:
+                self._begin_step(context.directive.step)
+            if (step := follower.restore()) is None:
+                return
+            self._begin_step(step)
+        context.following_at = self._port.now()
+        self.advance()
+
+    def _move_on(self, workers: list[Worker], results: list[Item], *, voted: bool) -> None:
+        context, step = self._context, self._context.step
+        if context.directive.counts is not None and context.view and context.view.machines[1:]:
+            self.supplier.keep(step, results)
+        for worker in workers:
+            worker.commit(step, voted=voted)
+        # Ending the attempt first frees the workers' buffers, which the next message gives back.
+        self._begin_step(step + 1)
+        for worker in workers:
+            self._port.workers.send(worker.local_rank, Committed())
+
     def _begin_step(self, step: int) -> None:
         context = self._context
         if context.attempt is not None:
             context.attempt.close()
+        if step != context.step:
+            self._earlier = {}
         context.step, context.attempt, context.transfer = step, None, None
         self._port.data.move_to(context.view.number if context.view else 0, step)
         self._port.step_began()
+        self.follower.fetcher.move_to(step)
         context.note_progress()
 
-    def _make_transfer(self, view: View) -> StateTransfer:
-        context, step = self._context, self._context.step
+    def _transfer(self, view: View) -> StateTransfer:
+        """The step's transfer. Making it settles which new workers get the state at this step."""
+        context, step, directive = self._context, self._context.step, self._context.directive
+        if context.transfer is not None:
+            return context.transfer
+        context.local_workers.excuse(
+            starting=directive.covers or context.follows,
+            joining=directive.covers and directive.witness is None and not context.follows,
+        )
 
         def changed(trouble: str) -> None:
             current = (context.directive.view, context.step) == (view.number, step)
@@ -96,17 +146,21 @@ class Steps:
             else:
                 self.advance()
 
-        return StateTransfer(self._port, context.local_workers, context.me, view, step, changed)
+        workers = context.local_workers
+        context.transfer = StateTransfer(self._port, workers, context.me, view, step, changed)
+        return context.transfer
 
     def _run(self, view: View, place: int) -> None:
         """Starts the body on the workers that are ready, and the attempt if there is none yet."""
         context = self._context
-        directive, step, witness = context.directive, context.step, context.me == view.donors[0]
+        directive, step = context.directive, context.step
+        witness = any(worker.rank == directive.witness for worker in context.local_workers.all)
         if directive.admit and not context.assignments.can_prove(directive, witness=witness):
             self._heartbeats.abort("a restored worker has no witness")
             return
-        wanted = directive.slots, directive.counts
-        if self._plans is None or (self._plans.layout.slots, self._plans.layout.counts) != wanted:
+        wanted = directive.slots, directive.counts, directive.following
+        old = self._plans and self._plans.layout
+        if self._plans is None or not old or (old.slots, old.counts, old.following) != wanted:
             self._plans = Plans(MachineLayout(view, place, *wanted))
         plans, attempt = self._plans, context.attempt
         if attempt is None:
@@ -119,8 +173,8 @@ class Steps:
             step,
             directive,
             plans.layout,
-            thorough=step - view.start < FULLY_CHECKED_STEPS,
-            saves_soon=self._checkpoints.saves_soon(view),
+            thorough=step - view.start < FULLY_CHECKED_STEPS and not directive.covers,
+            saves_soon=self._checkpoints.saves_soon(plans.layout.view),
             witness=witness,
             fresh=context.attempt is None,
         ):

@@ -81,6 +81,7 @@ class Worker:
         self.exited = False
         self.start: Start | None = None  # What it passed to `join`.
         self.step: int | None = None  # The step whose state it has, once it is admitted.
+        self.absent = False  # It is new, and the current step does not wait for it.
         self.run: WorkerRun | None = None
         self.meeting: Meet | None = None  # Set while it waits for the machine's other workers.
         self.writing = False  # Whether it is writing to the memory that those workers share.
@@ -102,12 +103,12 @@ class Worker:
         self.step = step
         self.weigh(evidence)
 
-    def commit(self, step: int) -> None:
-        """Moves on from `step`."""
+    def commit(self, step: int, *, voted: bool) -> None:
+        """Moves on from `step`. A follower has not `voted`, so it was compared with nobody."""
         assert self.run is not None
         ran = self.run.assignment.action is Action.RUN
         self._move(Event.STEP_COMMITTED if ran else Event.STEP_SKIPPED)
-        if ran:
+        if ran and voted:
             self.weigh(Evidence.MATCHED if self.run.computes else Evidence.IDLED)
         self.step, self.run = step + 1, None
 
@@ -145,6 +146,9 @@ class Worker:
     def take_rank(self, rank: int) -> None:
         self.rank = rank
 
+    def set_absent(self, absent: bool) -> None:
+        self.absent = absent
+
     def set_run(self, run: WorkerRun | None) -> None:
         self.run = run
 
@@ -167,6 +171,10 @@ class Worker:
         self.last_words = last_words
 
     # What follows from all of that.
+
+    @property
+    def joining(self) -> bool:
+        return self.phase is Phase.JOINING and not self.exited
 
     @property
     def in_pass(self) -> bool:

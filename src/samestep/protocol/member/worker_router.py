@@ -42,8 +42,7 @@ class WorkerRouter:
         context.note_progress()
         match message:
             case Contribution() | Waiting() | Done():
-                if worker.run is not None and worker.run.note(message, data) and context.attempt:
-                    context.attempt.from_body(worker, message, data)
+                self._from_body(worker, message, data)
             case SlotClaim():
                 context.assignments.claim(worker, message)
             case Meet():
@@ -55,12 +54,14 @@ class WorkerRouter:
                 self._leaving(worker, message)
             case Left():
                 worker.leave_loop()
+                self._steps.advance()
                 if not any(each.looping for each in self._local_workers.all):
                     self._heartbeats.send()
             case Joined():
                 self._joined(worker, message)
             case Donation():
                 worker.set_donating(False)
+                self._steps.supplier.donated(message.step, data)
                 if context.transfer is not None and message.step == context.step:
                     context.transfer.obtained(data)
             case Unhurried():
@@ -71,6 +72,16 @@ class WorkerRouter:
                 worker.set_ask(None)
             case Crashing():
                 worker.note_crash(message)
+
+    def _from_body(
+        self, worker: Worker, message: Contribution | Waiting | Done, data: Bytes
+    ) -> None:
+        if worker.run is None or not worker.run.note(message, data):
+            return
+        if attempt := self._context.attempt:
+            attempt.from_body(worker, message, data)
+        elif self._context.follows:
+            self._steps.advance()
 
     def exited(self, local_rank: int, how: str | None, *, killed: bool) -> None:
         worker = self._local_workers.all[local_rank]
@@ -84,6 +95,7 @@ class WorkerRouter:
                 self._heartbeats.fail(halt)
             return
         worker.exit()
+        self._steps.advance()
         if worker.donating:
             self._heartbeats.abort(f"rank {worker.rank} left the loop before it gave its state")
         elif all(each.exited for each in self._local_workers.all):
@@ -96,7 +108,7 @@ class WorkerRouter:
         except MustHalt as halt:
             self._heartbeats.fail(halt)
         self._steps.advance()
-        if first:
+        if first or self._local_workers.joining:
             self._heartbeats.send()
 
     def _leaving(self, worker: Worker, message: Leaving) -> None:

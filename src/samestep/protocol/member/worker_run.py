@@ -26,6 +26,7 @@ class WorkerRun:
     waiting: Name | None = None  # The result that it is waiting for.
     done: Done | None = None
     witnesses: bool = False
+    parcel_from: int | None = None  # For a follower, the agent whose results it has been sent.
 
     @property
     def computes(self) -> bool:

@@ -1,0 +1,179 @@
+"""With `balance`, which machines follow: they keep their ranks, but hold no slot and have no vote.
+
+    A machine                   When                                     How
+    follows                     it is late, or behind at a roll call     in a new view
+    follows                     it lacks workers, or must restore one    between two steps
+    contributes again           it has caught up                         between two steps
+    contributes, and is awaited the step needs every rank                in either way
+
+A step needs every rank if it ends the loop or saves a checkpoint that a pass could be lost behind.
+A follower is also awaited if it is at work, and no more results can be kept for it.
+"""
+
+from collections.abc import Collection, Sequence
+
+from samestep.core.entries import Machine, Policy, Recover, StateSource, View
+from samestep.core.messages.agents import Heartbeat, Trust
+from samestep.protocol.history import History
+from samestep.protocol.layout import contributors
+from samestep.protocol.leader.lateness import Lateness
+from samestep.protocol.leader.roster import Roster
+
+# Each machine keeps up to this much of results for followers, but no fewer and no more steps.
+KEPT_BYTES, LEAST_KEPT_STEPS, MOST_KEPT_STEPS = 1 << 30, 4, 10_000
+_CATCH_UP_S = 0.05  # A follower that is no further behind, or by one step, has caught up.
+_SOON_STEPS = 3  # A late machine that is back within this many steps was hardly worth covering.
+_SILENT_HEARTBEATS = 3
+
+
+def may_cover(history: History, policy: Policy) -> bool:
+    """Whether the job may go on without some of its ranks, as far as the ledger says."""
+    balances = history.start is not None and history.start.balance
+    settled = history.trial is None and history.broke_at is None and not history.finished
+    return balances and settled and history.cursor > 0 and policy.recover is not Recover.ORIGIN
+
+
+class Cover:
+    def __init__(self, history: History, roster: Roster) -> None:
+        self.following: tuple[int, ...] = ()  # Agents' ids.
+        self.keep_from = 0
+        self.lateness = Lateness(history)
+        self._history, self._roster = history, roster
+        self._needs_all_at: int | None = None
+        self._late_at: dict[int, int] = {}  # The step at which each follower was found late.
+        self._check_until: int | None = None
+
+    def enter_view(self, view: View, *, needs_all: bool) -> None:
+        self._view, step = view, view.start
+        self._unusual_until, self._known_from = step, (0, 0)
+        if self._check_until is None or (set(self.following) - set(view.behind)):
+            self._check_until = step + 1  # A follower may have been taken back just now.
+        self.following = ()
+        self.keep_from = min(self.keep_from, step - 1) if view.behind else step - 1
+        if needs_all:
+            self.need_all(step)
+        if self.is_on(step):
+            self._relieve([*view.behind, *self._short_of_workers()])
+            if not set(view.behind) <= set(self.following):
+                self.following = ()
+                self.need_all(step)
+        if view.behind and not self.following:
+            self._check_until = step + 1
+
+    def is_on(self, step: int) -> bool:
+        """Whether this step may pass without a machine that is late or a worker that is new."""
+        is_new = step == self._history.cursor != self._needs_all_at
+        return is_new and may_cover(self._history, self._roster.policy)
+
+    def need_all(self, step: int) -> None:
+        self._needs_all_at = step
+
+    def found_late(self, agents: Collection[int], step: int) -> None:
+        self._late_at |= dict.fromkeys(agents, step)
+
+    def next_step(self, step: int, result_bytes: int, *, needs_all: bool) -> None:
+        """Chooses who follows at `step`. The step before had results of this size."""
+        self.lateness.step_passed()
+        before, heartbeats = self.following, self._roster.heartbeats
+        kept = min(max(KEPT_BYTES // max(result_bytes, 1), LEAST_KEPT_STEPS), MOST_KEPT_STEPS)
+        needed = {each: _first_needed(heartbeats.get(each)) for each in before}
+        awaited = [at for each, at in needed.items() if at <= step - kept and self._at_work(each)]
+        self.keep_from = min([max(min([step - 1, *needed.values()]), step - kept), *awaited])
+        if needs_all or awaited:
+            self.need_all(step)
+        if self.is_on(step):
+            self.following = tuple(each for each in before if not self._caught_up(each, step))
+            self._relieve(self._short_of_workers())
+        else:
+            self.following = ()
+        if back := set(before) - set(self.following):
+            self._check_until = step + 1
+            if any(step <= self._late_at.pop(each, -_SOON_STEPS) + _SOON_STEPS for each in [*back]):
+                self.lateness.guessed_wrong()
+        if before != self.following:
+            self._unusual_until = step
+
+    @property
+    def contributors(self) -> Sequence[Machine]:
+        return contributors(self._view, self.following)
+
+    @property
+    def owes_passes(self) -> bool:
+        """Whether a follower has a state, and so has yet to run passes that others have run."""
+        heartbeats = map(self._roster.heartbeats.get, self.following)
+        return any(each is None or any(each.trust) for each in heartbeats)
+
+    def must_check(self, step: int) -> bool:
+        """Whether all states are compared at this step, since a rank is new or back."""
+        return self._check_until is not None and step <= self._check_until
+
+    def must_prove(self, step: int) -> bool:
+        """Whether a contributor has a worker that is to prove itself at this step."""
+        news = self._news()
+        trusts = {trust for each in news for trust in each.trust or [Trust.NO_STATE]}
+        is_ready = Trust.COMPUTE_UNTESTED in trusts or any(each.joining for each in news)
+        if must := is_ready or (Trust.NO_STATE in trusts and not self.is_on(step)):
+            self._check_until, self._unusual_until = step + 1, step
+        elif Trust.UPDATE_UNTESTED in trusts:
+            self._check_until = max(step, self._check_until or 0)
+        return must
+
+    def proved(self, directive: tuple[int, int]) -> None:
+        """A proof has passed. Heartbeats show that only if they have heard this directive."""
+        self._known_from = directive
+
+    def work(self, step: int) -> float:
+        """How many usual steps this one may be worth."""
+        short = self.following or any(x.starting for x in self._heartbeats(self._view.machines))
+        return 1 + bool(short) + (step <= self._unusual_until)
+
+    def may_lose(self, agents: Collection[int]) -> bool:
+        """Whether the others can take these machines' slots."""
+        rest = [each for each in self.contributors if each.id not in agents]
+        trusted = any(Trust.TRUSTED in each.trust for each in self._heartbeats(rest))
+        return trusted and len(rest) >= (self._roster.policy.min_machines or 1)
+
+    def _relieve(self, agents: Sequence[int]) -> None:
+        for agent in agents:
+            if agent not in self.following and self.may_lose([agent]):
+                self.following = (*self.following, agent)
+
+    def _short_of_workers(self) -> list[int]:
+        if self._view.source is not StateSource.LIVE:
+            return []
+        return [each.machine.id for each in self._news() if self._is_short(each)]
+
+    def _news(self) -> list[Heartbeat]:
+        """The contributors' heartbeats, but for those that a proof has made out of date."""
+        return [x for x in self._heartbeats(self.contributors) if x.heard >= self._known_from]
+
+    def _is_short(self, heartbeat: Heartbeat) -> bool:
+        """Whether its slots would take it longer than they would the other machines."""
+        missing = heartbeat.trust.count(Trust.NO_STATE) / heartbeat.machine.workers
+        return heartbeat.joining or missing > 1 / len(self._view.machines)
+
+    def _caught_up(self, agent: int, step: int) -> bool:
+        if (heartbeat := self._fresh(agent)) is None or self._is_short(heartbeat):
+            return False
+        lag = step - 1 - heartbeat.step
+        return heartbeat.caught_up and (lag <= 1 or lag * self.lateness.usual_s <= _CATCH_UP_S)
+
+    def _at_work(self, agent: int) -> bool:
+        heartbeat = self._fresh(agent)
+        return heartbeat is not None and (heartbeat.passing or heartbeat.unhurried)
+
+    def _fresh(self, agent: int) -> Heartbeat | None:
+        heartbeat = self._roster.heartbeats.get(agent)
+        if heartbeat is None or heartbeat.view != self._view.number:
+            return None
+        longest_s = _SILENT_HEARTBEATS * self._roster.policy.heartbeat_s
+        return heartbeat if self._roster.silence_s(agent) <= longest_s else None
+
+    def _heartbeats(self, machines: Sequence[Machine]) -> list[Heartbeat]:
+        heartbeats = self._roster.heartbeats
+        return [heartbeats[each.id] for each in machines if each.id in heartbeats]
+
+
+def _first_needed(heartbeat: Heartbeat | None) -> int:
+    """A machine with no state may get it from one that has yet to hear of the last commit."""
+    return heartbeat.step - (not any(heartbeat.trust)) if heartbeat else 0

@@ -1,0 +1,63 @@
+"""Decides that a machine is later than recent steps make likely, long before any time-out would.
+
+A wrong guess changes no bit, and costs part of a step. Each one doubles the patience, which then
+wears off so slowly that wrong guesses take under a hundredth of the job's time.
+"""
+
+from collections.abc import Sequence
+from itertools import pairwise
+
+from samestep.core.messages.agents import Heartbeat
+from samestep.protocol.history import History
+
+_LEAST_STEPS = 3  # With fewer, nothing is known to be likely.
+_LEAST_MARGIN_S = 0.1
+_MARGIN = 0.25  # A step may take this much longer than the ninth longest of ten.
+_ANSWER_S = 0.05  # An agent that is alive answers within this time, or a tenth of a step.
+_WEAR = 0.995  # At each step.
+
+
+class Lateness:
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._patience = 1.0
+        self._measured_at = -1
+        self._usual_s = self._long_s = 0.0
+
+    @property
+    def usual_s(self) -> float:
+        """The median step, or 0. It is read from the ledger, so a new leader knows it too."""
+        commits = self._history.recent_commits
+        if self._measured_at != self._history.cursor and len(commits) > _LEAST_STEPS:
+            self._measured_at = self._history.cursor
+            took = sorted(abs(b.time - a.time) for a, b in pairwise(commits))
+            self._usual_s, self._long_s = took[len(took) // 2], took[(len(took) - 1) * 9 // 10]
+        return self._usual_s
+
+    @property
+    def margin_s(self) -> float:
+        """How much longer than usual a step may take."""
+        usual_s = self.usual_s
+        return self._patience * max((1 + _MARGIN) * self._long_s - usual_s, _LEAST_MARGIN_S)
+
+    @property
+    def answer_s(self) -> float:
+        return self._patience * max(_ANSWER_S, self.usual_s / 10)
+
+    def is_overdue(self, elapsed_s: float, *, work: float) -> bool:
+        """`work` says how many usual steps this one may be worth."""
+        return 0 < work * self.usual_s < elapsed_s - self.margin_s
+
+    def late(self, agents: Sequence[int], answers: Sequence[Heartbeat], step: int) -> list[int]:
+        """Those of the agents that are silent or at work, if at least half wait for them."""
+        ready = [x for x in answers if x.step == step and not (x.busy or x.unhurried)]
+        if 2 * sum(each.waited_s >= self.margin_s / 2 for each in ready) < len(agents):
+            return []
+        blameless = {each.machine.id for each in ready}
+        return [agent for agent in agents if agent not in blameless]
+
+    def step_passed(self) -> None:
+        self._patience = max(self._patience * _WEAR, 1.0)
+
+    def guessed_wrong(self) -> None:
+        self._patience *= 2

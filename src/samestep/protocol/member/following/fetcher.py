@@ -1,0 +1,117 @@
+"""Gets a follower the results of its next steps, or a state, from the machines that contribute.
+
+Each step is asked of another machine, so that none has much to send. A request that brings nothing
+is repeated to the next machine, after a wait that doubles.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable
+
+from samestep.core.entries import Machine
+from samestep.core.messages.following import Fetch, Gone, Piece
+from samestep.core.reduce.combine import Bytes
+from samestep.protocol.layout import contributors
+from samestep.protocol.member.context import Context
+from samestep.protocol.member.following.parcels import Inbox, Parcel
+
+# How far a follower asks ahead, so that it need not wait for a round trip at each step.
+_AHEAD_BYTES, _LEAST_AHEAD, _MOST_AHEAD = 64 << 20, 2, 32
+
+
+class Fetcher:
+    """`changed` is called when something has come."""
+
+    def __init__(self, context: Context, changed: Callable[[], None]) -> None:
+        self.results: dict[int, Parcel] = {}  # By step.
+        self.state: Parcel | None = None
+        self.heard_at = -float("inf")  # When a piece last came.
+        self._context, self._port, self._changed = context, context.port, changed
+        self._inbox = Inbox(context.port, self._arrived)
+        self._asked: set[int | None] = set()  # The steps that are asked for. None is the state.
+        self._lacking: defaultdict[int | None, set[int]] = defaultdict(set)  # Agents, by step.
+        self._ahead, self._misses, self._turn, self._quiet_since = _LEAST_AHEAD, 0, 0, 0.0
+
+    @property
+    def asked_for_state(self) -> bool:
+        return None in self._asked
+
+    def begin_view(self) -> None:
+        """Whatever was on its way may be lost."""
+        self._asked.clear()
+        self._lacking.clear()
+        self.state = None
+        self.results = {at: each for at, each in self.results.items() if at == self._context.step}
+
+    def move_to(self, step: int) -> None:
+        """The workers have the state of this step now."""
+        self.state = None
+        self._inbox.drop_before(step)
+        self._asked = {at for at in self._asked if at is not None and at >= step}
+        for held in self.results, self._lacking:
+            for at in [at for at in held if at is not None and at < step]:
+                del held[at]
+
+    def want_state(self) -> None:
+        self._ask(None)
+
+    def want_results(self) -> bool:
+        """Returns False if no machine has those of the current step."""
+        first, newest = self._context.step, self._context.directive.step
+        for step in range(first, min(first + self._ahead, newest + 1)):
+            if step not in self.results:
+                self._ask(step)
+        return first in self.results or first in self._asked
+
+    def reject(self, sender: int, step: int) -> None:
+        """That machine lacks some of the step's results, so another is to be asked."""
+        if step >= self._context.step:
+            self._lacking[step].add(sender)
+            self._asked.discard(step)
+            self.results.pop(step, None)
+
+    def receive(self, message: Piece | Gone, payload: Bytes) -> None:
+        if isinstance(message, Gone):
+            self.reject(message.sender, message.step)
+            self._changed()
+        elif (None if message.label.spec is None else message.step) in self._asked:
+            self.heard_at = self._quiet_since = self._port.now()
+            self._inbox.receive(message, payload)
+
+    def tick(self) -> None:
+        context, now = self._context, self._port.now()
+        is_due = context.step < context.directive.step and context.step not in self.results
+        if self.state or self._inbox.unpacking or not (is_due or self.asked_for_state):
+            self._quiet_since = now
+        policy = context.policy
+        patience_s = policy.machine_timeout_s if self.asked_for_state else policy.heartbeat_s
+        if now - self._quiet_since > patience_s * 2**self._misses:
+            self._misses, self._turn, self._quiet_since = self._misses + 1, self._turn + 1, now
+            self._asked.clear()
+            self._changed()
+
+    def _ask(self, step: int | None) -> None:
+        if step in self._asked:
+            return
+        if able := [each for each in self._suppliers() if each.id not in self._lacking[step]]:
+            if not self._asked:
+                self._quiet_since = self._port.now()
+            self._asked.add(step)
+            turn = (step or 0) + self._turn + (self._context.place or 0)
+            self._port.network.to_peer(able[turn % len(able)], Fetch(self._context.me, step))
+
+    def _suppliers(self) -> list[Machine]:
+        """Those that began the view with its state have kept the most."""
+        view, me = self._context.view, self._context.me
+        assert view is not None
+        others = [x for x in contributors(view, self._context.directive.following) if x != me]
+        return [each for each in others if each.id not in view.behind] or others
+
+    def _arrived(self, parcel: Parcel) -> None:
+        self._misses = 0
+        if parcel.items[0].spec is None:
+            self.state = parcel if self.asked_for_state else None
+        elif parcel.step in self._asked:
+            self.results.setdefault(parcel.step, parcel)
+            fits = _AHEAD_BYTES // sum(len(each.data) for each in parcel.items)
+            self._ahead = min(max(fits, _LEAST_AHEAD), _MOST_AHEAD)
+        self._changed()

@@ -1,0 +1,126 @@
+"""Takes a machine through steps that others compute: it holds no slot, and has no vote.
+
+Its workers run the body with no part, get the committed results, and run the loop's pass as usual.
+So they end in the state that they would have had, and miss no pass. A machine with no state, or one
+whose next results no machine has kept, first gets a copy of a later state.
+"""
+
+from collections.abc import Callable
+
+from samestep.core.errors import Exit
+from samestep.core.messages.agents import Action
+from samestep.core.messages.workers import Admit, Result
+from samestep.core.reduce.spec import spell
+from samestep.protocol.halt import MustHalt
+from samestep.protocol.leader.proofs import Evidence
+from samestep.protocol.member.context import Context
+from samestep.protocol.member.following.fetcher import Fetcher
+from samestep.protocol.member.following.parcels import Item, Parcel
+from samestep.protocol.member.following.supplier import names_in
+from samestep.protocol.member.heartbeats import Heartbeats
+from samestep.protocol.member.worker import Worker
+
+_DEADLINES = 3  # As long as a rank that holds the job up is given: one deadline, and then two.
+
+
+class Follower:
+    """`advance` is called when there may be something to do."""
+
+    def __init__(
+        self, context: Context, heartbeats: Heartbeats, advance: Callable[[], None]
+    ) -> None:
+        self.fetcher = Fetcher(context, advance)
+        self._context, self._port, self._heartbeats = context, context.port, heartbeats
+        self._reported: tuple[int, int] | None = None  # Where it last said that it had caught up.
+        self._at_work: dict[Worker, tuple[int | None, float]] = {}  # At which step, and since when.
+        self._evictions = 0
+
+    def require_loop(self) -> None:
+        """Raises `MustHalt` if a worker will never run the steps that the others have run."""
+        context = self._context
+        workers, committed = context.local_workers.all, context.step < context.directive.step
+        if left := [each.rank for each in workers if each.exited or (each.left and committed)]:
+            raise MustHalt(
+                Exit.MISMATCH,
+                f"step {context.step}: rank {spell(left)} left the loop, while the others went on. "
+                "To end a job early, all ranks must leave at the same step.",
+            )
+
+    def restore(self) -> int | None:
+        """Gives the workers a state once all have called `join`. Returns its step, if it has."""
+        context, workers = self._context, self._context.local_workers.all
+        if not context.directive.admit or not context.local_workers.joining:
+            return None
+        state = self.fetcher.state
+        if state is None or state.step > context.directive.step:
+            self.fetcher.want_state()
+            return None
+        assert context.view is not None
+        for worker in workers:
+            worker.admit(state.step, Evidence.COPIED)
+            order = Admit(state.step, worker.rank, context.view.world_size)
+            self._port.workers.send(worker.local_rank, order, state.items[0].data)
+        return state.step
+
+    def run(self) -> list[Item] | None:
+        """Returns the current step's results once the workers may apply them."""
+        context, directive = self._context, self._context.directive
+        assert context.view is not None
+        workers, committed = context.local_workers.present, context.step < directive.step
+        if not committed and directive.action is not Action.RUN:
+            return None
+        context.assignments.follow(context.step, directive.slots, context.view.world_size)
+        parcel = self.fetcher.results.get(context.step)
+        if parcel is not None and not all(self._deliver(each, parcel) for each in workers):
+            self.fetcher.reject(parcel.sender, parcel.step)
+            parcel = None
+        if not self.fetcher.want_results():
+            context.local_workers.replace_all()
+            self._heartbeats.abort(f"{context.me.address} fell too far behind, and starts afresh")
+        elif parcel is None:
+            self._report_if_caught_up()
+        elif committed and all(worker.run and worker.run.done for worker in workers):
+            return parcel.items
+        return None
+
+    def tick(self) -> None:
+        self.fetcher.tick()
+        self._context.following_at = max(self._context.following_at, self.fetcher.heard_at)
+        self._evict_stuck_workers()
+
+    def _deliver(self, worker: Worker, parcel: Parcel) -> bool:
+        """Returns False if the worker waits for a result that the parcel lacks."""
+        if (run := worker.run) is None:
+            return True
+        if run.parcel_from != parcel.sender:
+            run.parcel_from = parcel.sender
+            for result in parcel.items:
+                assert result.spec is not None
+                run.note_delivery(set(names_in(result)))
+                message = Result(result.spec, result is not parcel.items[-1], result.listing)
+                self._port.workers.send(worker.local_rank, message, result.data)
+        run.end_wait_if_delivered()
+        return run.waiting is None
+
+    def _report_if_caught_up(self) -> None:
+        context = self._context
+        if context.caught_up and self._reported != (context.directive.view, context.step):
+            self._reported = context.directive.view, context.step
+            self._heartbeats.send()
+
+    def _evict_stuck_workers(self) -> None:
+        """Nobody waits for a worker that is left behind, so the leader's deadlines miss it."""
+        context, now = self._context, self._port.now()
+        lagging = context.step < context.directive.step
+        before, self._at_work = self._at_work, {}
+        for worker in context.local_workers.all:
+            unawaited = worker.absent or (context.follows and (lagging or worker.step is None))
+            if unawaited and worker.busy:
+                step, since = before.get(worker, (worker.step, now))
+                self._at_work[worker] = worker.step, since if step == worker.step else now
+        allowed_s = _DEADLINES * context.policy.deadline_s * 2**self._evictions
+        stuck = [each for each, (_, since) in self._at_work.items() if now - since > allowed_s]
+        self._evictions += bool(stuck)
+        for worker in stuck:
+            context.local_workers.replace(worker, show_stack=True)
+            self._heartbeats.abort(f"rank {worker.rank} stayed late and was replaced")

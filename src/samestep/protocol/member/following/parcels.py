@@ -1,0 +1,116 @@
+"""Sends a step's results, or a state, from one agent to another, in pieces and with checksums."""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from samestep.core.entries import Machine
+from samestep.core.messages.following import Label, Piece
+from samestep.core.reduce.arithmetic import checksum
+from samestep.core.reduce.combine import Bytes
+from samestep.core.reduce.spec import Spec
+from samestep.protocol.ports import MemberPort, Value
+
+PIECE_BYTES = 1 << 20
+
+
+class Item(NamedTuple):
+    """A result, or with no spec a state."""
+
+    spec: Spec | None
+    data: Bytes
+    listing: bytes = b""  # For a pack, the keys that it holds.
+
+
+class Parcel(NamedTuple):
+    sender: int
+    step: int
+    items: list[Item]
+
+
+def send(port: MemberPort, parcel: Parcel, machine: Machine) -> None:
+    sender, step, items = parcel
+
+    def describe() -> list[Label]:
+        return [
+            Label(each.spec, each.listing, len(each.data), checksum(each.data)) for each in items
+        ]
+
+    def described(labels: list[Label]) -> None:
+        for index, (item, label) in enumerate(zip(items, labels, strict=True)):
+            for offset in _offsets(label):
+                piece = Piece(sender, step, index, len(items), label, offset)
+                port.network.to_peer(machine, piece, item.data[offset : offset + PIECE_BYTES])
+
+    _work(port, sum(len(each.data) for each in items), describe, described)
+
+
+class Inbox:
+    """Calls `arrived` with each parcel that has come whole. A damaged one is dropped."""
+
+    def __init__(self, port: MemberPort, arrived: Callable[[Parcel], None]) -> None:
+        self.unpacking = 0  # How many parcels have come, and are being put together.
+        self._port, self._arrived = port, arrived
+        self._open: dict[tuple[int, int, bool], _Unfinished] = {}
+
+    def receive(self, piece: Piece, payload: Bytes) -> None:
+        key = piece.sender, piece.step, piece.label.spec is None
+        parcel = self._open.setdefault(key, _Unfinished())
+        parcel.add(piece, payload)
+        if len(parcel.labels) < piece.count or parcel.missing:
+            return
+        del self._open[key]
+
+        def unpacked(items: list[Item] | None) -> None:
+            self.unpacking -= 1
+            if items is not None:
+                self._arrived(Parcel(piece.sender, piece.step, items))
+
+        self.unpacking += 1
+        size = sum(label.size for label in parcel.labels.values())
+        _work(self._port, size, lambda: parcel.unpack(self._port), unpacked)
+
+    def drop_before(self, step: int) -> None:
+        self._open = {key: parcel for key, parcel in self._open.items() if key[1] >= step}
+
+
+class _Unfinished:
+    def __init__(self) -> None:
+        self.labels: dict[int, Label] = {}
+        self.missing: set[tuple[int, int]] = set()
+        self._payloads: dict[tuple[int, int], Bytes] = {}
+
+    def add(self, piece: Piece, payload: Bytes) -> None:
+        if piece.index not in self.labels:
+            self.labels[piece.index] = piece.label
+            self.missing.update((piece.index, offset) for offset in _offsets(piece.label))
+        if (place := (piece.index, piece.offset)) in self.missing:
+            self.missing.remove(place)
+            self._payloads[place] = payload
+
+    def unpack(self, port: MemberPort) -> list[Item] | None:
+        items = []
+        for index, label in sorted(self.labels.items()):
+            data = (port.allocate if label.spec is None else port.data.allocate)(label.size)
+            for offset in _offsets(label):
+                payload, room = self._payloads.pop((index, offset)), data[offset:][:PIECE_BYTES]
+                if len(payload) != len(room):
+                    return None
+                room[:] = payload
+            if checksum(data) != label.checksum:
+                return None
+            items.append(Item(label.spec, data, label.listing))
+        return items
+
+
+def _offsets(label: Label) -> Sequence[int]:
+    return range(0, max(label.size, 1), PIECE_BYTES)
+
+
+def _work(
+    port: MemberPort, size: int, work: Callable[[], Value], then: Callable[[Value], None]
+) -> None:
+    """Small parcels are not worth waking a thread for."""
+    if size > PIECE_BYTES:
+        port.compute(work, then)
+    else:
+        then(work())

@@ -1,0 +1,219 @@
+"""With `balance` the job goes on without a late machine, which follows and then takes slots again.
+
+Every time-out here is far longer than the test, so none of them can be what moves the job on.
+"""
+
+import pytest
+
+from samestep.core.entries import Checkpoint, View
+from samestep.core.errors import Exit
+
+from .cluster import HERE, Cluster
+
+slow = pytest.mark.slow
+STEPS, STRUCK = 60, 10
+PROGRAM = {"balance": True, "slots": 12, "steps": STEPS, "slot_ms": 5}
+PATIENT = {"workers": 2, "machine_timeout": 600, "deadline": 600}
+
+
+def balancing(make, *, program=None, **options):
+    return make(program=PROGRAM | (program or {}), **PATIENT | options)
+
+
+def goes_on_to(job, step):
+    """Waits until some rank has the pass of that step behind it."""
+    job.until(lambda: job.passed("committed", step), f"step {step}")
+
+
+def ran_each_pass_once(job, rank):
+    (pid,) = job.passed("starting", who=rank)
+    return job.passed("committed", who=rank) == [pid] * STEPS
+
+
+def ends_as_without_faults(job, fault_free):
+    result = job.result()
+    job.program["slot_ms"] = 0
+    return result == fault_free(job)
+
+
+def restarted(job):
+    return {rank for rank in range(6) if len(job.passed("starting", who=rank)) > 1}
+
+
+@pytest.mark.parametrize(
+    "point",
+    ["computing", *(pytest.param(x, marks=slow) for x in ("between", "returning", "committed"))],
+)
+def test_a_hung_worker_is_covered_and_catches_up(make, fault_free, point):
+    job = balancing(make)
+    trap = job.hold(point, STRUCK, 3)
+    goes_on_to(job, STRUCK + 10)
+    assert job.status().following == [job.address_of(job.agent_of(3))]
+    trap.release()
+    assert ends_as_without_faults(job, fault_free)
+    assert all(ran_each_pass_once(job, rank) for rank in range(6))
+
+
+@slow
+def test_a_follower_takes_slots_again_with_no_new_view(make):
+    job = balancing(make, program={"steps": 100_000})
+    trap = job.hold("computing", STRUCK, 3)
+    view = job.status(lambda status: status.following).view
+    trap.release()
+    assert job.status(lambda status: not status.following).view == view
+
+
+@slow
+@pytest.mark.parametrize("program", [{}, {"map_reduce": True}, {"floats": 700_001}])
+def test_a_paused_machine_is_covered_and_catches_up(make, fault_free, program):
+    job = balancing(make, program=program)
+    trap = job.hold("committed", STRUCK, 0)
+    job.pause(agent := job.parent_of(trap.pid))
+    trap.release()
+    goes_on_to(job, STRUCK + 10)
+    job.resume(agent)
+    assert ends_as_without_faults(job, fault_free)
+    assert all(ran_each_pass_once(job, rank) for rank in range(6))
+
+
+@slow
+@pytest.mark.parametrize("machines", [1, 3])
+@pytest.mark.parametrize("point", ["computing", "between", "committed"])
+def test_the_job_does_not_wait_for_a_killed_workers_successor(make, fault_free, point, machines):
+    job = balancing(make, machines=machines)
+    trap = job.hold(point, STRUCK, 1)
+    start = job.trap("starting", 0, 1)
+    job.kill(trap.pid)
+    job.caught(start)
+    goes_on_to(job, STEPS - 10)
+    start.release()
+    assert ends_as_without_faults(job, fault_free)
+    assert restarted(job) == {1}
+
+
+@slow
+@pytest.mark.parametrize("phase", ["starting", "restoring"])
+def test_a_restarted_machine_starts_in_the_background(make, fault_free, phase):
+    job = balancing(make, program={"steps": 200})
+    trap = job.hold("between", STRUCK, 2)
+    agent = job.parent_of(trap.pid)
+    held = [job.trap(phase, step, 2) for step in range(200 if phase == "restoring" else 1)]
+    job.restart(agent)
+    job.until(lambda: any(each.pid for each in held))
+    goes_on_to(job, job.status().committed_steps + 10)
+    for each in held:
+        each.release()
+    assert ends_as_without_faults(job, fault_free)
+    assert restarted(job) == {2, 3}
+
+
+@slow
+@pytest.mark.parametrize(
+    "victim", ["follower", "its other worker", "stand-in", "machine", "leader"]
+)
+def test_a_second_fault_while_a_machine_follows(make, fault_free, victim):
+    job = balancing(make, program={"steps": 150})
+    first, second = job.hold("computing", STRUCK, 2), job.trap("between", STRUCK + 5, 2)
+    goes_on_to(job, STRUCK + 10)
+    first.release()
+    job.caught(second)  # It is in the middle of catching up.
+    if victim in ("machine", "leader"):
+        job.restart(job.leader() if victim == "leader" else job.agent_of(0))
+    else:
+        job.kill(job.pid_of({"follower": 2, "its other worker": 3, "stand-in": 0}[victim]))
+    second.release()
+    assert ends_as_without_faults(job, fault_free)
+    assert not job.passed("replayed", STRUCK)
+
+
+@slow
+@pytest.mark.parametrize("victim", ["worker", "machine"])
+def test_a_donor_dies_while_it_copies_the_state_for_a_newcomer(make, fault_free, victim):
+    job = balancing(make, program={"steps": 200})
+    trap = job.hold("between", STRUCK, 2)
+    held = [job.trap("donating", step, rank) for step in range(1, 200) for rank in (0, 1, 4, 5)]
+    job.restart(job.parent_of(trap.pid))
+    donor = job.until(lambda: next((each.pid for each in held if each.pid), None))
+    job.kill(donor) if victim == "worker" else job.restart(job.parent_of(donor))
+    for each in held:
+        each.release()
+    assert ends_as_without_faults(job, fault_free)
+
+
+@slow
+def test_a_follower_whose_state_has_drifted_never_contributes(make):
+    job = balancing(make, workers=1, program={"flaw": "drift", "flaw_step": STRUCK})
+    trap = job.hold("computing", STRUCK, 1)
+    goes_on_to(job, STRUCK + 10)
+    trap.release()
+    job.ends(Exit.NOT_REPRODUCIBLE, "the state's key 'weights' differs")
+
+
+@slow
+def test_no_checkpoint_passes_a_rank_that_is_behind(make, fault_free):
+    job = balancing(make, keep_every=30)
+    trap = job.hold("committed", STRUCK, 3)
+    goes_on_to(job, 29)
+    job.status(lambda status: not status.following)
+    assert not job.checkpoints(30)
+    trap.release()
+    assert ends_as_without_faults(job, fault_free)
+    assert not restarted(job)
+    job.close()
+    assert 30 in [each.step for each in job.ledger(Checkpoint)]
+
+
+@slow
+@pytest.mark.parametrize(("point", "restarts"), [("committed", set()), ("computing", {2, 3})])
+def test_past_the_limit_a_long_pass_is_awaited_and_a_hung_body_is_not(
+    make, fault_free, point, restarts
+):
+    job = balancing(
+        make, machine_timeout=30, program={"floats": 8_000_000, "steps": 45, "slots": 3}
+    )
+    trap = job.hold(point, 5, 3)
+    if restarts:
+        goes_on_to(job, 42)
+    else:
+        goes_on_to(job, 15)
+        assert job.waits_for("ranks 3").committed_steps < 42
+    trap.release()
+    assert ends_as_without_faults(job, fault_free)
+    assert restarted(job) == restarts
+
+
+@slow
+def test_a_time_out_gives_a_dead_followers_place_to_a_spare(make, fault_free):
+    job = balancing(make, machine_timeout=2, program={"steps": 250})
+    trap = job.hold("between", STRUCK, 2)
+    job.start("agent-3").status(lambda status: len(status.agents) == 4)
+    job.kill(job.parent_of(trap.pid))
+    assert ends_as_without_faults(job, fault_free)
+    job.close()
+    assert any("went silent" in view.reason and view.behind for view in job.ledger(View))
+
+
+@pytest.fixture(scope="module")
+def trained(tmp_path_factory):
+    job = Cluster(tmp_path_factory.mktemp("trained"), machines=1, coordinators=1, program=PROGRAM)
+    job.script = HERE / "training_program.py"
+    try:
+        return job.start().result()
+    finally:
+        job.close()
+
+
+@slow
+@pytest.mark.parametrize("fault", ["hang", "kill", "kill while it follows"])
+@pytest.mark.parametrize("point", ["computing", "updating", "committed"])
+def test_under_train(make, trained, point, fault):
+    job = balancing(make)
+    job.script = HERE / "training_program.py"
+    trap = job.hold(point, STRUCK, 3)
+    if fault != "kill":
+        goes_on_to(job, STRUCK + 10)
+    if fault != "hang":
+        job.kill(trap.pid)
+    trap.release()
+    assert job.result() == trained
+    assert restarted(job) <= ({2, 3} if fault != "hang" else set())
