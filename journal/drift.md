@@ -22,6 +22,7 @@ slow step in 64 for a large state.
 With two survivors, the steps after a fault compare the donor with the other. With one, nothing can.
 Always replaying in that case would make every kill in a job of two workers cost minutes. We trust a
 lone survivor only if the last commit compared the whole state, which holds for small states.
+`recover-origin.md` says why a lone survivor is now always kept.
 
 One window stays open, in any design that does not hash every step: a difference that only dead
 ranks could have shown. If rank 0 alone changes the state once, and dies before the next check, the

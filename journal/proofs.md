@@ -1,5 +1,7 @@
 # A restored worker proves itself
 
+`recover-origin.md` later moved the self-test, and took the witness's extra runs away.
+
 ## The problem
 
 0.2.0 promised that a program which is not deterministic is stopped. But it only compared a step
