@@ -28,16 +28,35 @@ But they save 14% at most, and would be a second format in C.
 
 The data threads call Python for it. A chunk takes 4 ms on such a link, so the call costs nothing.
 
-A sender packs when its sockets were full for long enough that the link carried under 150 MB/s, one
-core can keep up with it, and the data shrank by 5%. The header says whether a chunk is packed, so
-machines need not agree. The checksum is that of the plain bytes.
+The header says whether a chunk is packed, so machines need not agree. The checksum is that of the
+plain bytes.
 
-## What it gains
+## What it gains, and the switch that lost it
 
-On 8 namespaces at 500 Mbit/s, on a quiet machine, float32 took 1,769 ms a step against Gloo's
-1,926. Before packing stayed on, a busy machine gave about 2,060. Under autocast we have only runs on
-a busy machine, from 1,412 to 2,061 ms, where the packed bytes need about 1,200. We have not found
-where the rest goes.
+Packing costs 160 lines and is the only reason that the data threads call Python, so we measured it
+again in order to delete it. `benchmarks/slow_links.py`, 8 namespaces, real gradients, medians of 5
+steps in ms. The variants took turns, at a load of 6 to 16 on 32 cores.
+
+| Link | Gradients | Never packed | The first switch | Always packed |
+| --- | --- | --- | --- | --- |
+| 1 Gbit/s | float32 | 1,016; 1,016 | 873; 871 | 876; 871 |
+| 1 Gbit/s | autocast | 1,021; 1,031 | 949; 962 | 705; 759 |
+| 500 Mbit/s | float32 | 2,096 | 1,800 | 1,930 |
+| 500 Mbit/s | autocast | 2,358 | 1,610 | 1,581 |
+
+So packing gains a steady 14% on float32 and about 30% under autocast, and it stays. What was not
+steady was the switch. It judged a link by the time for which a socket was full. A vector that fits
+the buffers never fills one, and a link that packing has relieved looks fast, so the better packing
+worked the sooner it was turned off.
+
+Now the kernel says for how long each connection had bytes under way (`tcpi_busy_time`), and only a
+step that was sent plain is judged. Two slow steps turn packing on, for the slow links alone, so that
+a zone's own traffic stays plain. Slow means that those links together carried under 150 MB/s, and
+less than one core can pack. Every 32nd step is plain again, the same one on all machines, and data
+that shrinks by under 5% waits for that step too.
+
+We did not choose by timing steps with and without. The search for a schedule times the same steps,
+and each would take the other's trials for its own.
 
 ## Wrong guesses
 
