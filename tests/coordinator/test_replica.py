@@ -4,6 +4,7 @@ import asyncio
 import functools
 import shutil
 import sqlite3
+import threading
 
 import pytest
 from replicas import Served, free_addresses, until
@@ -183,6 +184,27 @@ async def test_corruption_found_while_running_is_repaired_from_the_others(cluste
     await until(lambda: list(cluster.folders[0].glob("corrupt-*")))
     await until(lambda: cluster.up[0].replica.read_range(7, 8) == [(7, b"7")])
     assert await cluster.commit(b"last") == [*log, b"last"]
+
+
+@pytest.mark.parametrize("whose", [0, 1], ids=["the leader's", "a follower's"])
+@on_a_loop
+async def test_no_commit_waits_for_one_slow_disk(cluster, whose, monkeypatch):
+    cluster.start()
+    await cluster.commit(b"a")
+    first = await cluster.leader()
+    leader, ledger = cluster.up[first], cluster.up[(first + whose) % 3].replica._disk._ledger
+    recovered, write = threading.Event(), ledger.write
+    monkeypatch.setattr(ledger, "write", lambda writes: recovered.wait() and write(writes))
+    try:
+        with monkeypatch.context() as patch:
+            patch.setattr(ledger, "read", None)  # A read would hold up the event loop.
+            for length in range(2, 40):
+                leader.replica.append([b"b"])
+                await until(lambda: len(leader.entries) == length)  # noqa: B023
+    finally:
+        recovered.set()
+    assert len(await cluster.commit(b"c")) == 40
+    assert len(leader.terms) == 1
 
 
 @pytest.mark.parametrize("cluster", [1], indirect=True)

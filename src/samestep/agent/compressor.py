@@ -6,7 +6,6 @@ planes are mostly zeros too. A chunk's checksum is that of its plain bytes, and 
 decompression. Each machine decides for itself which peers get its chunks compressed.
 """
 
-import sys
 import threading
 import time
 from collections.abc import Mapping
@@ -15,11 +14,7 @@ from contextlib import suppress
 import numpy as np
 
 from samestep.agent.stripes import Sent
-
-if sys.version_info >= (3, 14):
-    from compression import zstd
-else:
-    from backports import zstd
+from samestep.system.zstd import zstd
 
 _MOST_RATIO = 0.95
 _FASTEST_LINK = 150e6  # Bytes a second. On a faster link, compression is not worth its CPU time.

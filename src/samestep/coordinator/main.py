@@ -2,15 +2,17 @@
 
 import asyncio
 import logging
+import os
 import signal
 import time
 from collections.abc import Coroutine, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
-from samestep.coordinator import status
 from samestep.coordinator.archivist import Archivist
 from samestep.coordinator.replica import Replica
+from samestep.coordinator.watchers import Watchers
 from samestep.core import entries
 from samestep.core.entries import Checkpoint, Entry, Evaluation, Halt, Resize, View
 from samestep.core.messages.agents import (
@@ -24,7 +26,13 @@ from samestep.core.messages.agents import (
     Vote,
 )
 from samestep.core.messages.evaluation import Ask
-from samestep.core.messages.status import Page, PageRequest, StatusRequest
+from samestep.core.messages.status import (
+    CoordinatorStatus,
+    Page,
+    PageRequest,
+    Presence,
+    StatusRequest,
+)
 from samestep.protocol.consensus import Message
 from samestep.protocol.consensus.log import fill_block
 from samestep.protocol.history import History
@@ -32,6 +40,7 @@ from samestep.protocol.leader.evaluations import EvaluationScheduler
 from samestep.protocol.leader.leader import Leader
 from samestep.protocol.leader.takeover import Takeover
 from samestep.system.event_loop import SteadyClock, run
+from samestep.transport.frames import encode_compactly
 from samestep.transport.link import Link
 from samestep.transport.memory import raise_descriptor_limit
 from samestep.transport.tcp import Endpoint
@@ -104,6 +113,8 @@ class Coordinator:
         self._evaluations = EvaluationScheduler(self, self._history)
         self._callers: dict[Link, int | str] = {}  # An agent's id, or a coordinator's address.
         self._resizers: list[Link] = []
+        self._watchers = Watchers(loop, address, lambda: self._leader)
+        self._last_sent: tuple[FromLeader | None, bytes] = None, b""
         self.replica = Replica(
             loop, me=address, coordinators=coordinators, folder=folder, secret=secret, listener=self
         )
@@ -222,7 +233,10 @@ class Coordinator:
 
     def send(self, agent: int, message: FromLeader) -> None:
         if link := self.agents.get(agent):
-            link.send(message)
+            # A view lists every machine and goes to every machine, so it is encoded only once.
+            if message != self._last_sent[0]:
+                self._last_sent = message, encode_compactly(message)
+            link.send_frame(self._last_sent[1])
             link.flush()
 
     def append(self, entry: Entry) -> None:
@@ -256,15 +270,12 @@ class Coordinator:
                 if leader is not None:
                     self._evaluations.ask(message, self.now(), leader.term.roster.policy.deadline_s)
             case StatusRequest():
-                status.answer(
-                    message,
-                    address=self._address,
-                    folder=self._folder,
-                    replica=self.replica,
-                    history=self._history,
-                    leader=leader,
-                    reply=link.send,
+                waiting_for = self.replica.waiting_for or ""
+                own = CoordinatorStatus(
+                    self._address, os.getpid(), str(self._folder), waiting_for=waiting_for
                 )
+                link.send(Presence(message.serial, own))
+                self.replica.confirm(partial(self._watchers.add, link, message))
             case PageRequest(start):
                 link.send(Page(start, fill_block(self._payloads_from(start)), self._learned))
             case StopRequest():

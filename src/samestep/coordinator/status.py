@@ -1,25 +1,17 @@
-"""Answers to `samestep status`. Only a leader that a majority still follows describes the job."""
+"""What `samestep status` shows: the job as its ledger records it, and as its leader sees it."""
 
-import os
 from collections import Counter
-from collections.abc import Callable
-from pathlib import Path
 from statistics import fmean
 
-from samestep.coordinator.replica import Replica
 from samestep.core.entries import Halt, StateSource
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 from samestep.core.messages.status import (
     AgentStatus,
-    CoordinatorStatus,
     Fault,
     HaltInfo,
-    Presence,
-    Report,
     State,
     Status,
-    StatusRequest,
     WorkerStatus,
 )
 from samestep.protocol.history import History
@@ -28,26 +20,6 @@ from samestep.protocol.leader.leader import Leader
 _PHASES = "read", "compute", "wait", "reduce", "commit"
 _MOST_SLOW = 5
 _HALTED: dict[Exit, State] = {Exit.FINISHED: "finished", Exit.STOPPED: "stopped"}
-
-
-def answer(
-    request: StatusRequest,
-    *,
-    address: str,
-    folder: Path,
-    replica: Replica,
-    history: History,
-    leader: Leader | None,
-    reply: Callable[[Presence | Report], None],
-) -> None:
-    own = CoordinatorStatus(
-        address, os.getpid(), str(folder), waiting_for=replica.waiting_for or ""
-    )
-    reply(Presence(request.serial, own))
-    if leader is not None:
-        replica.confirm(
-            lambda: reply(Report(request.serial, address, _live(history, leader, request)))
-        )
 
 
 def recorded(history: History) -> Status:
@@ -84,7 +56,8 @@ def recorded(history: History) -> Status:
     )
 
 
-def _live(history: History, leader: Leader, request: StatusRequest) -> Status:
+def live(leader: Leader, *, with_workers: bool) -> Status:
+    history = leader.term.history
     status, heartbeats, directive = (
         recorded(history),
         leader.term.roster.heartbeats,
@@ -110,7 +83,7 @@ def _live(history: History, leader: Leader, request: StatusRequest) -> Status:
                 _hex(id_), heartbeat.pid, it.address, it.home, it.workers, spare=id_ not in placed
             )
         )
-    for machine in machines if request.with_workers else ():
+    for machine in machines if with_workers else ():
         pids = dict(
             enumerate(heartbeats[machine.id].worker_pids if machine.id in heartbeats else ())
         )

@@ -5,7 +5,6 @@ import gzip
 import lzma
 import os
 import shutil
-import sys
 import zlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -13,11 +12,7 @@ from functools import lru_cache
 from typing import Any, BinaryIO
 
 from samestep.data.formats.base import Unsound
-
-if sys.version_info >= (3, 14):
-    from compression import zstd
-else:
-    from backports import zstd
+from samestep.system.zstd import zstd
 
 SAMPLE_BYTES = 2 << 20
 

@@ -1,7 +1,8 @@
 """The wire format: a header, one msgpack message, and an optional raw payload.
 
 The header holds both lengths and a checksum of the message. A payload's checksum travels inside
-its message, because the sum that made the payload has already computed it.
+its message, because the sum that made the payload has already computed it. A message may be
+compressed, which the top bit of its length says.
 """
 
 import struct
@@ -12,6 +13,8 @@ from typing import Any
 import msgspec
 from xxhash import xxh3_64_intdigest
 
+from samestep.system.zstd import zstd
+
 MAX_BYTES = 64 << 20
 """The limit on a message, and on a payload."""
 
@@ -19,6 +22,8 @@ Place = Callable[[Any, int], memoryview]
 """Given a message and the size of its payload, returns the memory to receive the payload in."""
 
 _HEADER = struct.Struct("<IIQ")
+_COMPRESSED = 1 << 31
+_SMALL_BYTES = 4096
 _encode = msgspec.msgpack.Encoder().encode
 _decoder = cache(msgspec.msgpack.Decoder)
 
@@ -30,6 +35,14 @@ class BadFrame(Exception):
 def encode(message: object, payload_bytes: int = 0) -> bytes:
     body = _encode(message)
     return _HEADER.pack(len(body), payload_bytes, xxh3_64_intdigest(body, payload_bytes)) + body
+
+
+def encode_compactly(message: object) -> bytes:
+    """For a message that may list every machine, and that goes to many peers."""
+    if len(frame := encode(message)) <= _SMALL_BYTES:
+        return frame
+    body = zstd.compress(frame[_HEADER.size :], level=1)
+    return _HEADER.pack(len(body) | _COMPRESSED, 0, xxh3_64_intdigest(body)) + body
 
 
 class Parser:
@@ -54,12 +67,13 @@ class Parser:
         with memoryview(self._rest or data) as view:
             while len(view) - at >= _HEADER.size:
                 size, payload_bytes, checksum = _HEADER.unpack_from(view, at)
+                compressed, size = divmod(size, _COMPRESSED)
                 if max(size, payload_bytes) > MAX_BYTES:
                     raise BadFrame(f"a frame is over the limit of {MAX_BYTES} bytes")
                 end = at + _HEADER.size + size
                 if end > len(view):
                     break
-                message = self._message(view[end - size : end], payload_bytes, checksum)
+                message = self._message(view[end - size : end], compressed, payload_bytes, checksum)
                 at = end
                 if not payload_bytes:
                     frames.append((message, None))
@@ -84,10 +98,12 @@ class Parser:
         frame, self.hole, self._unfinished = self._unfinished, None, None
         return [frame]
 
-    def _message(self, body: memoryview, payload_bytes: int, checksum: int) -> Any:
+    def _message(self, body: memoryview, compressed: int, payload_bytes: int, checksum: int) -> Any:
         if xxh3_64_intdigest(body, payload_bytes) != checksum:
             raise BadFrame("a frame's checksum is wrong")
         try:
-            return self._decode(body)
-        except msgspec.DecodeError as error:
+            return self._decode(
+                zstd.ZstdDecompressor().decompress(body, MAX_BYTES) if compressed else body
+            )
+        except (msgspec.DecodeError, zstd.ZstdError) as error:
             raise BadFrame(f"a frame holds no known message: {error}") from None

@@ -85,14 +85,19 @@ class Link:
         """Queues a frame. The payload is not copied, so it must not change until it has left."""
         if self.closed:
             return
-        head = encode(message, len(payload) if payload else 0)
-        self._queue.append(head)
-        self.queued_bytes += len(head)
+        self.send_frame(encode(message, len(payload) if payload else 0))
         if payload:
             self._queue.append(payload)
             self.queued_bytes += len(payload)
         if file is not None:
             self._files.append(file)
+
+    def send_frame(self, frame: bytes) -> None:
+        """Queues a message that is encoded already."""
+        if self.closed:
+            return
+        self._queue.append(frame)
+        self.queued_bytes += len(frame)
         if not self._flush_due and not self._blocked:
             self._flush_due = True
             self._loop.call_soon(self.flush)

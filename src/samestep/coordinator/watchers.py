@@ -1,0 +1,62 @@
+"""Answers the clients that ask for the job's status, in a bounded share of the leader's time.
+
+A status lists every process, so for a large job it takes milliseconds to make. A client that waits
+asks again, so making one for each request would keep the leader from its heartbeats. All who are
+waiting therefore share one, and the next is made only after a rest. See journal/sound-leader.md.
+"""
+
+from asyncio import AbstractEventLoop
+from collections.abc import Callable
+from functools import cache
+from typing import cast
+
+import msgspec
+
+from samestep.coordinator.status import live
+from samestep.core.messages.status import Report, Status, StatusRequest
+from samestep.protocol.leader.leader import Leader
+from samestep.transport.frames import encode_compactly
+from samestep.transport.link import Link
+
+_REST = 9  # Times as long as the last answers took.
+_LONGEST_REST_S = 0.5
+
+
+class Watchers:
+    """`leader()` gives the job's leader, while that is this coordinator."""
+
+    def __init__(
+        self, loop: AbstractEventLoop, address: str, leader: Callable[[], Leader | None]
+    ) -> None:
+        self._loop, self._address, self._leader = loop, address, leader
+        self._waiting: dict[Link, StatusRequest] = {}
+        self._rested_at = 0.0
+
+    def add(self, link: Link, request: StatusRequest) -> None:
+        """Call once a majority has confirmed the lead anew, so that no answer is stale."""
+        if not self._waiting:
+            self._loop.call_at(self._rested_at, self._answer)
+        self._waiting[link] = request
+
+    def _answer(self) -> None:
+        began_at, waiting, self._waiting = self._loop.time(), self._waiting, {}
+        if (leader := self._leader()) is None:
+            return
+
+        @cache
+        def status(with_workers: bool) -> Status:
+            encoded = msgspec.msgpack.encode(live(leader, with_workers=with_workers))
+            return cast(Status, msgspec.Raw(encoded))  # It goes into each report as it is.
+
+        @cache
+        def frame(request: StatusRequest) -> bytes:
+            report = Report(request.serial, self._address, status(request.with_workers))
+            return encode_compactly(report)
+
+        for link, request in waiting.items():
+            # A client that has yet to take its last answer gets no other.
+            if not link.closed and link.queued_bytes < 1024:
+                link.send_frame(frame(request))
+                link.flush()
+        now = self._loop.time()
+        self._rested_at = now + min(_REST * (now - began_at), _LONGEST_REST_S)
