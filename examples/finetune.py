@@ -45,6 +45,7 @@ def main():
         global_batch=args.batch,
         steps=args.steps,
         slots=args.slots,
+        balance=True,
         state={"model": model, "optimizer": optimizer, "scheduler": scheduler},
     ) as job:
         for step, loss in samestep.torch.train(job, model, optimizer, mean_loss, clip=1.0):

@@ -84,6 +84,7 @@ def main():
         global_batch=192,
         steps=args.steps,
         slots=args.slots,
+        balance=True,
         state={"weights": weights, "velocity": velocity},
     ) as job:
         for step, total in job.map_reduce(gradients):
