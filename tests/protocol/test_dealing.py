@@ -6,15 +6,16 @@ import random
 import numpy as np
 import pytest
 
+from samestep.core.entries import Machine
 from samestep.core.reduce import tree
 from samestep.protocol.layout import aligned_slots
-from samestep.protocol.leader.pace import best_counts
+from samestep.protocol.leader.pace.counts import Forecast
 from samestep.protocol.member.dealer import Dealer
 
 
-def play(dealer, slots, costs, began=0.0):
+def play(dealer, slots, costs, began=0.0, cores=0):
     """One step. Returns each worker's slots, and how long the last took."""
-    dealer.deal(slots, {}, ())
+    dealer.deal(slots, {}, (), cores)
     done, ready, end = [[] for _ in costs], [(began, worker) for worker in range(len(costs))], began
     while ready:
         now, worker = heapq.heappop(ready)
@@ -55,7 +56,19 @@ def test_a_machine_has_a_subtree_for_each_binary_digit_at_most(counts):
         assert len(tree.cover_all(spans, total)) <= count.bit_count()
 
 
+@pytest.mark.parametrize(
+    ("slots", "held"),
+    [(3, [1] * 3), (8, [1] * 8), (9, [1, 2, 2, 2, 2]), (12, [2] * 6), (32, [4] * 8)],
+)
+def test_workers_that_outnumber_the_cores_work_in_rounds_of_one_size(slots, held):
+    done, _ = play(Dealer(8), ((0, slots),), [1] * 8, cores=4)
+    assert sorted(len(each) for each in done if each) == held
+
+
 def test_slots_move_only_where_the_extra_vectors_pay():
-    costs = np.array([1.0] * 7 + [2.0]), np.ones(8, int)
-    assert sorted(best_counts(*costs, 0.5, 64).tolist()) == [4, 8, 8, 8, 9, 9, 9, 9]
-    assert {count.bit_count() for count in best_counts(*costs, 20.0, 64).tolist()} == {1}
+    machines, round_s = [Machine(at, "", 1, "") for at in range(8)], np.array([1.0] * 7 + [2.0])
+    cheap, dear = (
+        Forecast(machines, round_s, send_s, 0.01).best_counts(64) for send_s in (0.5, 20)
+    )
+    assert sorted(cheap.tolist()) == [4, 8, 8, 8, 9, 9, 9, 9]
+    assert {count.bit_count() for count in dear.tolist()} <= {0, 1}

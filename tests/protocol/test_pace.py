@@ -3,52 +3,120 @@
 import numpy as np
 import pytest
 
-from samestep.core.entries import Machine, StateSource, View
+from samestep.core.entries import Machine, Pacing, StateSource, View
 from samestep.protocol.leader.pace import Pace
 
-
-def play(slowness, *, workers, slots, balance, cores=None, noise=0.0, steps=120, seed=0):
-    """Returns the pace afterwards, and each step's time. A slot usually takes a second."""
-    machines = tuple(Machine(at, f"m{at}", workers, f"home{at}") for at in range(len(slowness)))
-    pace, draw, took = Pace(), np.random.default_rng(seed), []
-    pace.enter_view(View(1, machines, 0, StateSource.FRESH, None, (), (), (), "", 0.0))
-    for _ in range(steps):
-        counts = np.array(pace.counts or [slots // len(machines)] * len(machines))
-        rounds = np.ceil(counts / (cores or workers))
-        busy = rounds * slowness * draw.lognormal(0, noise, len(machines))
-        took.append(busy.max() + 0.1)
-        pace.learn(dict(enumerate(busy)), took[-1], 0.1, sum(took), slots=slots, balance=balance)
-    return pace, took
+SEEDS = [0, 1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(2, 10))]
 
 
-@pytest.mark.parametrize("seed", range(10))
+def view_of(count, workers=1, cores=0):
+    ids = range(count)
+    machines = tuple(Machine(at, f"m{at}", workers, f"home{at}", cores=cores) for at in ids)
+    return View(1, machines, 0, StateSource.FRESH, None, (), (), (), "", 0.0)
+
+
+def pace_of(view, known=None):
+    pace = Pace(known or Pacing())
+    pace.enter_view(view)
+    return pace
+
+
+class Fleet:
+    """A slot usually takes a second. The workers may have `true_cores` to compute on."""
+
+    def __init__(self, count, *, workers, slots, balance, cores=0, true_cores=0, noise=0, seed=0):
+        self.view, self.slots, self.balance = view_of(count, workers, cores), slots, balance
+        self.pace, self.now = pace_of(self.view), 0.0
+        self._workers, self._cores = workers, true_cores or cores or workers
+        self._noise, self._draw = noise, np.random.default_rng(seed)
+
+    def play(self, slowness, steps=120):
+        """Returns each step's time."""
+        took = []
+        for _ in range(steps):
+            counts = np.array(self.pace.counts or [self.slots // len(slowness)] * len(slowness))
+            assert counts.sum() == self.slots
+            rounds = np.maximum(np.ceil(counts / self._workers), counts / self._cores)
+            busy = rounds * slowness * self._draw.lognormal(0, self._noise, len(slowness))
+            took.append(busy.max() + 0.1)
+            self.now += took[-1]
+            options = {"slots": self.slots, "balance": self.balance}
+            self.pace.learn(dict(enumerate(busy)), took[-1], 0.1, self.now, **options)
+        return took
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("spread", [0, 0.12])
 @pytest.mark.parametrize("slots", [512, 4096])
-def test_balance_costs_nothing_on_noisy_machines(slots, seed):
-    slowness = np.random.default_rng(seed).lognormal(0, 0.12, 64)
+def test_balance_costs_nothing_on_noisy_machines(slots, spread, seed):
+    slowness = np.random.default_rng(seed).lognormal(0, spread, 64)
     job = {"workers": 8, "slots": slots, "noise": 0.12, "seed": seed}
-    balanced, fixed = (sum(play(slowness, balance=on, **job)[1]) for on in (True, False))
+    balanced, fixed = (sum(Fleet(64, balance=on, **job).play(slowness)) for on in (True, False))
     assert balanced <= 1.01 * fixed
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_one_slot_for_each_worker_is_enough_where_workers_share_cores(seed):
+    slowness = np.random.default_rng(seed).lognormal(0, 0.15, 64)
+    job = {"workers": 8, "cores": 4, "slots": 512, "noise": 0.09, "seed": seed}
+    balanced, fixed = (Fleet(64, balance=on, **job).play(slowness, 60) for on in (True, False))
+    assert sum(balanced[10:]) < 0.95 * sum(fixed[10:])
 
 
 @pytest.mark.parametrize("seed", range(10))
 def test_a_steadily_slow_machine_gives_slots_away_despite_noise(seed):
-    job = {"workers": 2, "slots": 256, "noise": 0.05, "seed": seed}
-    _, took = play([1] * 7 + [4], balance=True, **job)
+    took = Fleet(8, workers=2, slots=256, balance=True, noise=0.05, seed=seed).play([1] * 7 + [4])
     evenly_s = 256 / 2 / 7.25
-    assert np.median(took[20:]) < 1.25 * evenly_s
+    assert np.median(took[5:]) < 1.25 * evenly_s
 
 
-@pytest.mark.parametrize("seed", range(10))
-def test_only_a_machine_that_holds_the_job_up_is_swapped(seed):
-    job = {"workers": 8, "slots": 512, "balance": False, "noise": 0.05, "seed": seed}
-    pace, _ = play([1] * 63 + [2], **job)
-    assert [machine.id for machine in pace.to_swap(np.inf)] == [63]
+@pytest.mark.parametrize("machines", [2, 8, 200])
+def test_a_machine_is_relieved_after_two_slow_steps_and_taken_back_as_soon(machines):
+    fleet = Fleet(machines, workers=2, slots=32 * machines, balance=True, noise=0.02)
+    well, slow = [1] * machines, [1] * (machines - 1) + [4]
+    usual_s = np.median(fleet.play(well, 10))
+    assert max(fleet.play(slow, 10)[2:]) < 1.25 * usual_s * machines / (machines - 0.75)
+    assert max(fleet.play(well, 10)[2:]) < 1.15 * usual_s
+
+
+def test_one_slow_step_moves_nothing():
+    fleet = Fleet(8, workers=2, slots=256, balance=True)
+    for _ in range(5):
+        assert set(fleet.play([1] * 8, 6)) == {16.1}
+        fleet.play([1] * 7 + [4], 1)
+
+
+def test_a_new_leader_knows_the_slow_machine_and_the_counts():
+    fleet, slowness = Fleet(8, workers=2, slots=256, balance=True, noise=0.02), [1] * 7 + [4]
+    before_s = fleet.play(slowness, 10)[-1]
+    fleet.pace = pace_of(fleet.view, fleet.pace.known)
+    assert fleet.pace.was_slow() == [7]
+    assert max(fleet.play(slowness, 10)) < 1.1 * before_s
+
+
+def test_with_one_slot_for_each_worker_a_very_slow_machine_gives_all_away_until_it_is_well():
+    fleet = Fleet(8, workers=8, slots=64, balance=True)
+    assert np.mean(fleet.play([1] * 7 + [4], 300)) < 0.53 * 4.1
+    assert fleet.play([1] * 8)[-1] == 1.1
+
+
+def test_counts_that_make_the_steps_longer_are_dropped():
+    """The workers wait for something else than their cores, so a ninth slot takes a whole round."""
+    fleet = Fleet(8, workers=8, cores=4, true_cores=8, slots=64, balance=True)
+    took = fleet.play([1] * 7 + [1.5], 500)
+    assert max(took) > took[0] and np.mean(took) < 1.02 * took[0]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("balance", [False, True])
+def test_only_a_machine_that_is_slow_is_swapped(balance, seed):
+    fleet = Fleet(64, workers=8, slots=4096, balance=balance, noise=0.05, seed=seed)
+    fleet.play([1] * 63 + [2], 30)
+    assert [machine.id for machine in fleet.pace.to_swap(np.inf)] == [63]
 
 
 def test_a_slow_machine_stays_if_the_steps_would_end_as_late_without_it():
-    machines = tuple(Machine(at, f"m{at}", 1, f"home{at}") for at in range(8))
-    pace = Pace()
-    pace.enter_view(View(1, machines, 0, StateSource.FRESH, None, (), (), (), "", 0.0))
+    pace = pace_of(view_of(8))
     for step in range(40):
         busy = dict.fromkeys(range(7), 1.0) | {7: 1.5, step % 7: 1.6}
         pace.learn(busy, 1.7, 0.1, 1.7 * step, slots=8, balance=False)
@@ -56,23 +124,13 @@ def test_a_slow_machine_stays_if_the_steps_would_end_as_late_without_it():
     assert not pace.to_swap(np.inf)
 
 
-def test_with_one_slot_for_each_worker_a_very_slow_machine_still_gives_some_away():
-    job = {"workers": 8, "slots": 64, "balance": True}
-    _, took = play([1] * 7 + [4], cores=4, **job)
-    assert took[-1] < 0.6 * took[0]
-    _, took = play([1] * 7 + [4], cores=8, **job)  # Nothing can gain here, so few trials follow.
-    assert np.mean(took) <= 1.01 * took[0]
-
-
 @pytest.mark.parametrize(("well_steps", "swaps"), [(0, 2), (30, 5)])
 def test_a_place_is_left_alone_only_while_its_new_machines_stay_slow(well_steps, swaps):
-    machines = tuple(Machine(at, f"m{at}", 1, f"home{at}") for at in range(3))
-    pace, made = Pace(), 0
-    pace.enter_view(View(1, machines, 0, StateSource.FRESH, None, (), (), (), "", 0.0))
+    fleet, made = Fleet(3, workers=1, slots=3, balance=False), 0
     for _ in range(5):
-        for slowness in [1.0] * well_steps + [4.0] * 30:
-            pace.learn({0: 1.0, 1: 1.0, 2: slowness}, slowness, 0.1, 0.0, slots=3, balance=False)
-        if leaving := pace.to_swap(np.inf):
-            pace.swapped(leaving)
+        fleet.play([1, 1, 1], well_steps)
+        fleet.play([1, 1, 4], 30)
+        if leaving := fleet.pace.to_swap(np.inf):
+            fleet.pace.swapped(leaving)
             made += 1
     assert made == swaps

@@ -47,6 +47,27 @@ def test_a_job_that_allows_another_size_still_prefers_the_same(leave):
     assert roster.choose_machines((A, B), 2, resize=False) == (A, EQUAL)
 
 
+def test_bad_links_cost_the_last_holder_of_the_state_its_place_only_after_a_time_out():
+    roster, spare = Roster(0.0, Policy(2)), Machine(6, "e:1", 2, "e")
+
+    def fail(now):
+        for machine, peers in (A, (B.id, spare.id)), (B, ()), (spare, ()):
+            news = {"holds": 7 if machine is A else None, "unreachable": peers}
+            roster.hear(Heartbeat(machine, roster.policy, now, (1, 1), 1, **news), now)
+        roster.expire(now)
+        roster.count_bad_links()
+        return roster.choose_machines((A, B), 2, resize=False)
+
+    assert [A in fail(now) for now in (20, 21, 22, 29, 31)] == [True] * 4 + [False]
+
+
+def test_a_spare_that_the_last_leader_found_slow_is_the_last_to_be_used():
+    roster, later = Roster(0.0, Policy(2)), Machine(6, "e:1", 2, "e")
+    roster.note_slow([EQUAL.id])
+    hear(roster, EQUAL, later, A)
+    assert roster.choose_machines((A, B), 2, resize=False) == (A, later)
+
+
 def test_when_every_member_is_lost_only_a_later_agent_may_resume_at_another_size():
     roster = Roster(0.0, Policy(1))
     hear(roster, SMALL, B)

@@ -27,7 +27,10 @@ class Agent(Process):
         super().__init__(job.world, home.address)
         self.job, self.home = job, home
         self.network, self.workers, self.disk = self, self, Disk(self)
-        self.machine = Machine(next(job.ids), home.address, home.workers, home.address, home.zone)
+        cores = 2 if home.workers > 2 and not job.start.limit % 2 else 0
+        self.machine = Machine(
+            next(job.ids), home.address, home.workers, home.address, home.zone, cores=cores
+        )
         self.local_workers = {}
         self.written = {}  # By step, the shares of the update that its workers have written.
         self.data = DataPath(self)

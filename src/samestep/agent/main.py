@@ -24,6 +24,7 @@ from samestep.core.errors import Exit, without_traceback
 from samestep.core.messages.agents import ExitOrder, Heartbeat
 from samestep.protocol.member.member import Member
 from samestep.protocol.ports import Value
+from samestep.system.cores import CORES
 from samestep.system.event_loop import SteadyClock, run
 from samestep.system.linux import too_many_files
 from samestep.system.lock import lock_folder
@@ -76,7 +77,8 @@ def serve(
         )
         address = agent.network.address
         home = f"{address.rpartition(':')[0]}:{folder}"
-        me = Machine(secrets.randbits(63), address, workers, home, zone, host_number)
+        cores = max(len(CORES) // threads, 1) if len(CORES) < workers * threads else 0
+        me = Machine(secrets.randbits(63), address, workers, home, zone, host_number, cores)
         return await agent.serve(me, policy, began_at, quiet_end=quiet_end)
 
     try:

@@ -107,6 +107,7 @@ class Machine(Record, frozen=True):
     home: str  # The agent's host and folder. The folder is locked, so only one live agent has it.
     zone: str = ""  # Machines of one zone are near each other in the network.
     host_number: int = 0  # Its index in `--hosts`, if `launch` started it.
+    cores: int = 0  # How many of its workers can compute at once, if that is not all of them.
 
 
 class StateSource(IntEnum):
@@ -164,8 +165,17 @@ class StateCheck(Record, frozen=True):
     unsaved: tuple[str, ...] = ()  # Data that the program carries from pass to pass, outside it.
 
 
+class Pacing(Record, frozen=True):
+    """What a leader knows of the machines' speeds, for the next one. No result depends on it."""
+
+    slowness: dict[int, float] = {}  # By agent id, its time for a slot over the usual machine's.
+    noise: float = 0.0  # By what fraction that time varies from step to step.
+    workers: tuple[int, ...] = ()  # Each place's,
+    counts: tuple[int, ...] = ()  # and its slots. Empty means an even split.
+
+
 class Commit(Record, frozen=True, tag=3):
-    """One saved step. Its size is bounded, apart from `keys`, which seldom change."""
+    """One saved step. Its size is bounded, apart from `keys` and `pacing`, which seldom change."""
 
     step: int
     slots: int
@@ -181,6 +191,7 @@ class Commit(Record, frozen=True, tag=3):
     timing: Timing
     time: float
     state: StateCheck | None = None  # A large state is not checked at every step.
+    pacing: Pacing | None = None  # None: as at the step before.
 
 
 class Checkpoint(Record, frozen=True, tag=4):

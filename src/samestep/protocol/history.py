@@ -19,6 +19,7 @@ from samestep.core.entries import (
     Fork,
     Halt,
     Machine,
+    Pacing,
     Resize,
     Settings,
     Start,
@@ -90,6 +91,7 @@ class History:
         self.halt: Halt | None = None  # It is set until the job is resumed.
         self.last_halt: Halt | None = None
         self.resize: Resize | None = None
+        self.pacing = Pacing()
         self.forks: list[Fork] = []
         self.exit_orders: dict[int, ExitOrder] = {}  # By agent id.
         self.recent_commits: deque[Commit] = deque(maxlen=100)
@@ -170,6 +172,7 @@ class History:
                 self.step_in_view = self.cursor
                 self.slots, self.chain = entry.next_slots, entry.chain
                 self.recent_commits.append(entry)
+                self.pacing = entry.pacing or self.pacing
                 timing = entry.timing
                 busy_us = timing.read_us + timing.compute_us
                 self.run_s += (busy_us + timing.reduce_us + timing.commit_us) / 1e6

@@ -125,7 +125,8 @@ class MachineLayout:
             self.slots_by_place = covered_slots(self.slots_by_place, view, following)
         self.own_slots = self.slots_by_place[self.place]
         sizes = zip(self.slots_by_place, self.view.machines, strict=True)
-        self.all_work = all(tree.size(spans) >= machine.workers for spans, machine in sizes)
+        # On a machine that is short of cores, the dealer may let some workers rest.
+        self.all_work = all(tree.size(held) >= x.workers and not x.cores for held, x in sizes)
         # The slots that each worker may come to hold, and so whose groups' results it gets.
         self.slots_by_local_rank = [
             self.own_slots

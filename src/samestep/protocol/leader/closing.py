@@ -59,6 +59,8 @@ def close_step(
         raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
     if step < history.cursor:
         return REPLAYED
+    if term.pace.known != history.pacing:
+        commit = replace(commit, pacing=term.pace.known)
     if directive.action is Action.SKIP:
         return commit
     if not tally.dispute and not history.trial and (swap := _swap_slow_machines(term, view)):

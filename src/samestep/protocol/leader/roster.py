@@ -33,6 +33,7 @@ class Roster:
         self._began_at = self._arrival_at = self._now = now
         self._bad_links: Counter[frozenset[int]] = Counter()
         self._failed_attempts = 0
+        self._failing_since = now
         # True with `balance`, where the survivors take over a lost machine's slots.
         self.may_shrink = False
         self.fixed_slots = False  # If so, the world size cannot change a bit.
@@ -156,8 +157,11 @@ class Roster:
             if free[machine.workers] >= 0:
                 leaving.append(machine)
         self._leaving = {machine.id for machine in leaving}
-        self._slow_at |= dict.fromkeys(self._leaving, self._now)
+        self.note_slow(self._leaving)
         return leaving
+
+    def note_slow(self, agents: Iterable[int]) -> None:
+        self._slow_at |= dict.fromkeys(agents, self._now)
 
     def count_bad_links(self) -> None:
         """Counts the links that failed in the last attempt although both ends are alive."""
@@ -168,6 +172,8 @@ class Roster:
             if peer in self.heartbeats
         }
         self._bad_links.update(links)
+        if not self._failed_attempts:
+            self._failing_since = self._now
         self._failed_attempts += bool(links)
 
     def forget_failures(self) -> None:
@@ -194,8 +200,14 @@ class Roster:
         return Counter(agent for link in self._bad_links for agent in link)
 
     def _suspect(self) -> int | None:
-        """After repeated failures, the agent on most bad links."""
-        ranked = [agent for agent, _ in self._blame().most_common() if agent in self.heartbeats]
+        """After repeated failures, the agent on most bad links.
+
+        The last one that holds the state gets as long to mend its links as a silent machine would.
+        """
+        holders = [agent for agent, each in self.heartbeats.items() if each.holds is not None]
+        is_brief = self._now - self._failing_since <= self.policy.machine_timeout_s
+        candidates = self.heartbeats.keys() - (holders if len(holders) == 1 and is_brief else ())
+        ranked = [agent for agent, _ in self._blame().most_common() if agent in candidates]
         return ranked[0] if ranked and self._failed_attempts >= 2 else None
 
     def _fill(

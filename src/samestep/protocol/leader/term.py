@@ -24,7 +24,8 @@ class Term:
         self.members: dict[int, Machine] = {}  # By agent id. There are none after a halt.
         self.deadlines = Deadlines()
         self.checkpoint_schedule = CheckpointSchedule(history)
-        self.routing_choice, self.pace = RoutingChoice(), Pace()
+        self.routing_choice, self.pace = RoutingChoice(), Pace(history.pacing)
+        self.roster.note_slow(self.pace.was_slow())
         self.stop_requested = False
         self.commit_us = 0  # How long the ledger took over the last entry.
         self.take_members()

@@ -127,7 +127,8 @@ class Assignments:
         workers = self._local_workers.all
         taken = {worker.local_rank: worker.run.slots for worker in workers if worker.run}
         closed = [x.local_rank for x in workers if x.absent or (x.run and not x.run.claiming)]
-        self._local_workers.dealer.deal(layout.own_slots, taken, closed)
+        cores = layout.view.machines[layout.place].cores
+        self._local_workers.dealer.deal(layout.own_slots, taken, closed, cores)
         free = size(layout.own_slots) - sum(map(size, taken.values()))
         owed = len(self._local_workers.present) - len(taken) if layout.all_work else 0
         return free >= owed and (not free or len(closed) < len(workers))

@@ -4,6 +4,9 @@ Each worker has an equal share, which it works through from the front, so that i
 One that runs out takes from the back of the longest share. Slots go out as whole subtrees of the
 sum, so that a worker can add them up by itself. The subtrees are large at first and shrink to
 single slots, so that all workers end at about the same time. Here a worker is just its local rank.
+
+If workers outnumber cores, some may sit a step out, so that every round fills the cores. Ten slots
+on eight workers and four cores take the time of twelve, but on five workers they take that of ten.
 """
 
 from collections import deque
@@ -23,15 +26,26 @@ class Dealer:
         self._costs: dict[int, float] = {}  # How many seconds a slot takes each worker.
         self._shares: list[deque[int]] = [deque() for _ in range(workers)]
         self._open: set[int] = set()  # Workers that will ask again.
+        self._resting: set[int] = set()  # Workers that get no slot in this step.
         self._unserved: set[int] = set()  # Workers that are owed a first slot.
         self._latest: dict[int, tuple[float, int]] = {}  # When a worker got slots, and how many.
 
-    def deal(self, slots: Spans, taken: Mapping[int, Spans], closed: Collection[int]) -> None:
-        """Shares out the slots that are not `taken`. The `closed` workers will take no more."""
+    def deal(
+        self, slots: Spans, taken: Mapping[int, Spans], closed: Collection[int], cores: int = 0
+    ) -> None:
+        """Shares out the slots that are not `taken`. The `closed` workers will take no more.
+
+        `cores` is as in `Machine`.
+        """
         gone = {slot for spans in taken.values() for span in spans for slot in range(*span)}
         free = [slot for span in slots for slot in range(*span) if slot not in gone]
         workers = range(len(self._shares))
-        self._open = set(workers).difference(closed)
+        ready = sorted(
+            set(workers).difference(closed), key=lambda x: (x not in taken, self._cost(x))
+        )
+        rounds = -(-tree.size(slots) // len(workers))
+        at_work = max(-(-tree.size(slots) // max(rounds, 1)), cores or len(workers))
+        self._open, self._resting = set(ready[:at_work]), set(ready[at_work:])
         self._unserved, self._latest = self._open - taken.keys(), {}
         self._shares = [deque() for _ in workers]
         order = sorted(self._open, key=lambda worker: (worker in taken, worker))
@@ -51,6 +65,8 @@ class Dealer:
 
         With `settle`, it takes the rest of its own share and of the closed workers' at once.
         """
+        if worker in self._resting:
+            return (), True
         if not settle:
             self._note_speed(worker, now)
         first = worker in self._unserved
