@@ -218,6 +218,19 @@ only `balance` allows that. The rest is mostly fresh memory. In one profile the 
 map those buffers while it waits for the state, if it were told their sizes. That is not built.
 Huge pages for `malloc` halved the restore's copy, to 0.15 s, and left the gap as it was in one run.
 
+### Could the template do without it?
+
+`ahead.py` patches the environment and the loader, so we tried to delete it. With
+`benchmarks/recovery.py --program adamw --workers 4`, in two alternating runs of five kills on a busy
+machine, the median time lost was 0.24 and 0.24 s with it, and 2.28 and 2.49 s without. It stays.
+
+One guess went. It had looked for "optim" in the script, and so missed every program that builds its
+optimizer in another module. Now a script that opens with torch always gets `torch._dynamo`. One with
+no optimizer pays for that once on each machine: 77 MiB, and the import's time.
+
+It still looks for the names of those variables in the script. That can only make it load less, and
+without it a script that sets `HF_HOME` after its imports would start twice in a run with no fault.
+
 ### What the proofs cost
 
 From `experiments/proof_costs.py` and the traces. The tiny model's figures are medians of three runs,

@@ -11,8 +11,8 @@ from tests.worker.test_forks import RUN, said, stand_in_for_torch, write
 
 DYNAMO = "import os\nimporter, seen = os.getpid(), os.getenv('FAST_MATH')\n"
 REPORT = """
-import torch._dynamo as for_optimizer
-print(json.dumps([for_optimizer.importer != os.getpid(), for_optimizer.seen]))
+import torch._dynamo as dynamo
+print(json.dumps([dynamo.importer != os.getpid(), dynamo.seen]))
 """
 
 

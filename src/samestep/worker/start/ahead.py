@@ -34,15 +34,13 @@ class TooEarly(BaseException):
     """What was loaded might differ from what the program would have loaded itself."""
 
 
-def groups_for(script: list[ast.stmt], libraries: Sequence[str]) -> list[Sequence[str]]:
-    """The groups of modules that the script is likely to need.
-
-    It judges by the `libraries` that the script imports first, and by the names in its code.
-    """
-    if "torch" in libraries and "transformers" in libraries:
-        return [_FOR_OPTIMIZERS, _FOR_TRANSFORMERS]
-    optimizes = any("optim" in word.lower() for word in _words(script))
-    return [_FOR_OPTIMIZERS] if "torch" in libraries and optimizes else []
+def groups_for(libraries: Sequence[str]) -> list[Sequence[str]]:
+    """The groups of modules that go with the libraries that the script imports first."""
+    if "torch" not in libraries:
+        return []
+    return (
+        [_FOR_OPTIMIZERS, _FOR_TRANSFORMERS] if "transformers" in libraries else [_FOR_OPTIMIZERS]
+    )
 
 
 def load(modules: Sequence[str], script: list[ast.stmt]) -> set[str]:
@@ -56,6 +54,7 @@ def load(modules: Sequence[str], script: list[ast.stmt]) -> set[str]:
                 importlib.import_module(module)
         except (Exception, SystemExit) as error:
             raise TooEarly from error
+    # `watch` would catch a variable that the script sets, but only by starting the worker again.
     if names & (_SET_FOR_EACH_WORKER | _words(script)):
         raise TooEarly
     return names

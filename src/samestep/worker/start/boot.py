@@ -65,7 +65,7 @@ def _run_template(program: Program, agent: int, log: int) -> None:
     libraries = imports.opening_libraries(program.statements)
     imports.load_shared(libraries)
     forkable, watched = _count_files_and_threads() == at_start, set()
-    wanted = ahead.groups_for(program.statements, libraries)[:groups] if forkable else []
+    wanted = ahead.groups_for(libraries)[:groups] if forkable else []
     for count, modules in enumerate(wanted):
         try:
             watched |= ahead.load(modules, program.statements)
