@@ -148,7 +148,10 @@ class Target:
         status = asyncio.run(self._call(Client.status, timeout_s))
         if status is None:
             assert self.folder is not None
-            status = recorded(self.folder.history())
+            # A single coordinator's folder has no checkpoints, though its job has.
+            alone = self.folder.ledgers() == [self.folder.path]
+            files = None if alone else self.folder.checkpoints().paths()
+            status = recorded(self.folder.history(), files)
             status.coordinators = [
                 CoordinatorStatus(None, dir=str(d)) for d in self.folder.ledgers()
             ]

@@ -78,7 +78,7 @@ def test_a_pass_that_fails_runs_again_or_stops_the_job(shell, failure):
     done = run(shell, workers=3)
     assert (result(done), done.out.count("sent")) == (12, 1)
     write(shell, loop=export.format("True", failure))
-    assert "at step 7, 3 times" in run(shell, workers=3, code=1, folder="other").err
+    assert " step 6, 3 times" in run(shell, workers=3, code=1, folder="other").err
 
 
 @slow

@@ -75,7 +75,7 @@ def test_a_later_format_is_refused(tmp_path):
 def test_a_job_continues_on_wholly_new_machines(shell, digest, number, code):
     shared = "--checkpoint-dir", "shared", "--checkpoint-every", 0.2
     run = shell.start("run", "--dir", "run", "--machines", 2, *shared, *shell.endless)
-    shell.status_when(lambda status: len(status.checkpoints) > 3)
+    shell.status_when(lambda status: len(status.checkpoints) > 2 and status.checkpoints[1] > 3)
     run.signal(number)
     run.ends_with(code)
     old = shell.run("status", "--dir", "run", "--json").json["committed_steps"]

@@ -39,6 +39,7 @@ def stand_in_for_torch(shell, text):
         __version__, get_num_threads, importer = "0", int, os.getpid()
         default_generator = types.SimpleNamespace(seed=int, manual_seed=int)
         backends = types.SimpleNamespace(cpu=types.SimpleNamespace(get_cpu_capability=str))
+        cuda = types.SimpleNamespace(device_count=int)
         Tensor, Generator = type("Tensor", (), {}), type("Generator", (), {})
     """
     folder = shell.folder / "site-packages"

@@ -12,6 +12,7 @@ from typer import Option
 
 from samestep.cli.options import ByCoordinators, ByFolder, Json, SecretFile, Timeout
 from samestep.client import TIMEOUT_S, NoLeader, Target
+from samestep.core.errors import Exit
 from samestep.core.messages.status import CoordinatorStatus, Fault, Status
 from samestep.launcher.progress import headline
 
@@ -83,8 +84,13 @@ def _text(news: Status | NoLeader) -> str:
 
 
 def _rows(status: Status) -> Iterator[tuple[str, str]]:
-    halt = status.last_halt if status.state in ("stopped", "failed") else None
-    yield "state", f"{status.state}: {halt.reason}" if halt else status.state
+    halt = status.last_halt if status.state in ("finished", "stopped", "failed") else None
+    if halt and status.state != "failed" and halt.code not in (Exit.FINISHED, Exit.STOPPED):
+        yield "state", f"{status.state}, and a resume changed nothing: {halt.reason}"
+    elif halt and status.state != "finished":
+        yield "state", f"{status.state}: {halt.reason}"
+    else:
+        yield "state", status.state
     if status.state == "interrupted" and not status.coordinators:
         yield "", "or still running: this is the shared folder's copy, as of the last checkpoint"
     yield "progress", headline(status)

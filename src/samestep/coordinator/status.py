@@ -1,9 +1,10 @@
 """What `samestep status` shows: the job as its ledger records it, and as its leader sees it."""
 
 from collections import Counter
+from collections.abc import Collection
 from statistics import fmean
 
-from samestep.core.entries import Halt, StateSource
+from samestep.core.entries import Halt, Policy, StateSource
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 from samestep.core.messages.status import (
@@ -15,6 +16,7 @@ from samestep.core.messages.status import (
     WorkerStatus,
 )
 from samestep.protocol.history import History
+from samestep.protocol.leader.checkpoint_schedule import kept_steps
 from samestep.protocol.leader.leader import Leader
 
 _PHASES = "read", "compute", "wait", "reduce", "commit"
@@ -22,9 +24,17 @@ _MOST_SLOW = 5
 _HALTED: dict[Exit, State] = {Exit.FINISHED: "finished", Exit.STOPPED: "stopped"}
 
 
-def recorded(history: History) -> Status:
-    """All that the ledger alone can tell, as of a job that no process is running."""
+def recorded(history: History, files: Collection[tuple[int, int]] | None = None) -> Status:
+    """All that the ledger alone can tell, as of a job that no process is running.
+
+    `files` has the step and digest of each checkpoint that exists. Without it, those are listed
+    that the job does not prune.
+    """
     view, commits = history.view, history.recent_commits
+    if files is None:
+        saved = kept_steps(history, view.policy if view and view.policy else Policy(machines=1))
+    else:
+        saved = {at for at, each in history.checkpoints.items() if (at, each.digest) in files}
     scalars = commits[-1].scalars if commits else {}
     return Status(
         state=_HALTED.get(history.halt.code, "failed") if history.halt else "interrupted",
@@ -43,8 +53,8 @@ def recorded(history: History) -> Status:
         },
         slowest_ranks=Counter(commit.timing.slowest_rank for commit in commits).most_common(3),
         scalars={history.keys[place]: value for place, value in scalars.items()},
-        checkpoints=sorted(history.checkpoints),
-        named=dict(history.named),
+        checkpoints=sorted(saved),
+        named={name: step for name, step in history.named.items() if step in saved},
         nans={nan.name: nan.step for nan in history.nans},
         job=_hex(history.job) if history.job else "",
         faults=[
@@ -58,8 +68,9 @@ def recorded(history: History) -> Status:
 
 def live(leader: Leader, *, with_workers: bool) -> Status:
     history = leader.term.history
+    files = {file for each in leader.term.roster.heartbeats.values() for file in each.files}
     status, heartbeats, directive = (
-        recorded(history),
+        recorded(history, files or None),
         leader.term.roster.heartbeats,
         leader.term.directive,
     )

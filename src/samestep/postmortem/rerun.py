@@ -5,10 +5,13 @@ job resumes from it like any other job, so the ordinary replay checks every step
 It reaches the real job's checkpoints only through symbolic links.
 """
 
+import math
 import os
+import sys
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import chdir, contextmanager
+from datetime import timedelta
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -29,6 +32,7 @@ from samestep.launcher.local import run_job
 from samestep.launcher.options import AgentOptions
 from samestep.launcher.supervisor import RunResult
 from samestep.postmortem.ledger_reader import LedgerReader
+from samestep.protocol.leader.recovery import latest_restore
 from samestep.storage.archive import Archive
 from samestep.storage.run_files import RunFiles
 
@@ -91,10 +95,12 @@ def rerun_to(
                 threads=int(threads) if threads.isdecimal() else 1,
                 deadline=_PATIENCE_S,
                 checkpoint_every=_NEVER_S,
+                recover=view.policy.recover if view.policy else AgentOptions.recover,
                 no_self_test=True,
                 until=stop,
                 replay_from=step,
             )
+            print(f"samestep: {_work(RunFiles(scratch), options, ledger)}", file=sys.stderr)
             end = run_job(options, scratch, machines=1, spares=0, coordinators=1)
         if end.code is Exit.FINISHED:
             RunResult(Exit.FAILED, f"the rerun never reached step {stop}: {end.reason}").exit()
@@ -102,6 +108,25 @@ def rerun_to(
         if end.code is not Exit.STOPPED or all(at != stop for at, _ in done.checkpoints().paths()):
             RunResult(end.code, end.reason).exit()
         yield done
+
+
+def _work(scratch: RunFiles, options: AgentOptions, ledger: LedgerReader) -> str:
+    """How much the rerun will compute, judging by the time that those steps took."""
+    assert options.until is not None
+    latest = latest_restore(scratch.history(), options.policy(1), ())
+    first = max((at for at, _ in scratch.checkpoints().paths() if at <= latest), default=0)
+    commits = [ledger.commit(step) for step in range(first, options.until)]
+    if not commits:
+        return "starting the program to rebuild its first state"
+    then = ledger.in_force(View, commits[-1].step).world_size
+    slower = math.ceil(commits[-1].slots / options.workers) / math.ceil(commits[-1].slots / then)
+    timings = [commit.timing for commit in commits]
+    time_us = sum((each.read_us + each.compute_us) * slower + each.reduce_us for each in timings)
+    lasts = timedelta(seconds=math.ceil(time_us / 1e6))
+    return (
+        f"replaying {len(commits):,} of the job's steps, {first:,} to {commits[-1].step:,}, which "
+        f"takes about {lasts} with --workers {options.workers}"
+    )
 
 
 def _last(ledger: LedgerReader, start: Start) -> int:

@@ -74,15 +74,16 @@ class Tally:
         if key := _differing(ours.state, theirs.state):
             raise MustHalt(
                 Exit.NOT_REPRODUCIBLE,
-                f"step {self.step}: the state's key {key!r} differs {between('state')}. The state "
-                "must be the same on all ranks and change only in the loop, after a commit. Is "
-                "something that the update depends on, such as an optimizer, missing from `state`?",
+                f"before step {self.step}: the state's key {key!r} differs {between('state')}. The "
+                "state must be the same on all ranks and change only in the loop, after a commit. "
+                "Is something that the update depends on, such as an optimizer, missing from "
+                "`state`?",
             )
         if key := _differing(ours.modes, theirs.modes):
             raise MustHalt(
                 Exit.NOT_REPRODUCIBLE,
-                f"step {self.step}: {key} differs {between('modes')}. If only some ranks call "
-                "eval(), call train() in the same pass of the loop.",
+                f"before step {self.step}: {key} differs {between('modes')}. If only some ranks "
+                "call eval(), call train() in the same pass of the loop.",
             )
         if None not in (ours.names, theirs.names) and ours.names != theirs.names:
             raise MustHalt(

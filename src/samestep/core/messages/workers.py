@@ -75,6 +75,7 @@ class Admit(Record, frozen=True, tag=True):
     step: int
     rank: int
     world_size: int
+    replayed: bool = False  # That step is committed already.
 
 
 class Joined(Record, frozen=True, tag=True):

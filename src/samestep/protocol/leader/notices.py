@@ -77,8 +77,8 @@ def closing_words(history: History) -> str:
     words = "finished"
     if history.broke_at is not None:
         words = (
-            f"the program left its loop at step {history.broke_at}, which ends the job for good "
-            "(`samestep fork` can go on from there)"
+            f"the program left its loop after step {history.broke_at - 1}, which ends the job for "
+            "good (`samestep fork` can go on from there)"
         )
     return f"{words}, but {_turned_nan(history.nans[0])}" if history.nans else words
 

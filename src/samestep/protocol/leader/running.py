@@ -218,6 +218,8 @@ class Running:
         # A replay lets the program skip parts of a pass that has run before. It must not if that
         # pass evaluated or left the loop, since later steps may depend on what it decided.
         decisive = step + 1 in history.evaluations or step + 1 == history.broke_at
+        # But in `samestep replay` no pass is the job's own, and none may write over its files.
+        rerun = policy.replay_from is not None
         cover, routing = self._cover, term.routing_choice.routing
         return Directive(
             term.directive.term,
@@ -233,7 +235,7 @@ class Running:
             check=policy.keeps(step)
             or term.recorded_state(step) is not None
             or (term.balances and cover.must_check(step)),
-            pass_done=step < history.checked and not decisive,
+            pass_done=rerun or (step < history.checked and not decisive),
             last=step == history.limit,
             needs_witness=witnessed,
             witness=self._witness if witnessed else None,

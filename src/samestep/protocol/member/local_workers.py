@@ -131,7 +131,7 @@ class LocalWorkers:
 
     def died(self, worker: Worker, how: str, *, killed: bool) -> str:
         """Replaces a worker and says what happened, or raises `MustHalt` if that cannot help."""
-        where = "before its first step" if worker.step is None else f"at step {worker.step}"
+        where = _where(worker)
         story = f"rank {worker.rank} {how} {where}"
         words = worker.last_words or Crashing("")
         worker.exit()
@@ -156,3 +156,13 @@ class LocalWorkers:
     def _spawn(self, local_rank: int, rank: int) -> Worker:
         self._processes.start(local_rank, rank, self._world_size)
         return Worker(local_rank, rank, first=not self._started)
+
+
+def _where(worker: Worker) -> str:
+    """Where a worker died, by the `step.number` that its program had."""
+    if worker.step is None:
+        return "before its first step"
+    if not worker.in_pass:
+        return f"at step {worker.step}"
+    # After a very short step the end of a pass is told late, unless the worker has last words.
+    return f"{'in the loop at' if worker.last_words else 'after'} step {worker.step - 1}"

@@ -49,12 +49,14 @@ class StateTransfer:
         view: View,
         step: int,
         changed: Callable[[str], None],
+        *,
+        replayed: bool,
     ) -> None:
         self.loading = False
         self._reading_since: float | None = None
         self._port, self._local_workers = port, local_workers
         self._me, self._view, self._step = me, view, step
-        self._changed = changed
+        self._changed, self._replayed = changed, replayed
         self._state: Bytes | None = None
         self._digest = 0
         self._asked = False
@@ -215,5 +217,5 @@ class StateTransfer:
     def _admit(self, worker: Worker, state: Bytes | None) -> None:
         copied = self._view.source is StateSource.LIVE and self._step > 0
         worker.admit(self._step, Evidence.COPIED if copied else Evidence.RESUMED)
-        order = Admit(self._step, worker.rank, self._view.world_size)
+        order = Admit(self._step, worker.rank, self._view.world_size, self._replayed)
         self._port.workers.send(worker.local_rank, order, state)

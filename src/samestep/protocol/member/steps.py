@@ -147,7 +147,10 @@ class Steps:
                 self.advance()
 
         workers = context.local_workers
-        context.transfer = StateTransfer(self._port, workers, context.me, view, step, changed)
+        replayed = context.directive.replayed
+        context.transfer = StateTransfer(
+            self._port, workers, context.me, view, step, changed, replayed=replayed
+        )
         return context.transfer
 
     def _run(self, view: View, place: int) -> None:
