@@ -33,9 +33,9 @@ def broken(shell):
     """Runs the program until it breaks in the pass for step `last`."""
     (shell.folder / "job.py").write_text(PROGRAM)
 
-    def run(folder, last):
+    def run(folder, last, *options):
         return shell.run(
-            "run", "--dir", folder, "--coordinators", 1, "--workers", 2, "job.py", last
+            "run", "--dir", folder, "--coordinators", 1, "--workers", 2, *options, "job.py", last
         )
 
     return run
@@ -64,7 +64,7 @@ def test_a_fork_goes_on_past_its_parents_break(shell, broken, at):
 
 
 def test_a_named_checkpoint_is_loaded_drawn_and_missed(shell, broken):
-    broken("run", 6)
+    broken("run", 6, "--self-test")
     run = shell.folder / "run"
     assert [samestep.load_state(run, which)["count"] for which in ("best", None)] == [16, 28]
     with pytest.raises(samestep.DataError, match=r"named 'worst'.*\['best'\]"):
