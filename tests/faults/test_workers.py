@@ -11,14 +11,14 @@ slow = pytest.mark.slow
 
 
 @slow
-def test_survivors_keep_running_and_only_the_witness_computes_twice(make, fault_free):
+def test_survivors_keep_running_and_compute_nothing_twice(make, fault_free):
     job = make(machines=2, workers=2)
     trap = job.hold("between", 5, 3)
     job.kill(trap.pid)
     assert "rank 3 was killed" in job.recovers_from("at step 5").faults[0].reason
     assert job.result() == fault_free(job)
-    for rank, bodies in enumerate([14, 12, 12]):
-        assert job.passed("computing", who=rank) == [job.passed("starting", who=rank)[0]] * bodies
+    for rank in range(3):
+        assert job.passed("computing", who=rank) == [job.passed("starting", who=rank)[0]] * 12
     assert job.passed("computing-for-another") == job.passed("starting", who=3)[1:]
     assert len(job.passed("computing", 5, 3)) == 2
     assert len(job.passed("committed")) == 4 * 12
