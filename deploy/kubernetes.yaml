@@ -24,7 +24,10 @@ spec:
   completionMode: Indexed
   completions: 8
   parallelism: 8
-  backoffLimit: 20
+  # Kubernetes waits twice as long after each failed pod, even one that a rule below ignores. With
+  # these two it counts for each index, and not for the whole Job. They need Kubernetes 1.29.
+  backoffLimitPerIndex: 20
+  maxFailedIndexes: 0
   podReplacementPolicy: Failed # A pod's name is reused only after the old pod has gone.
   podFailurePolicy:
     rules:
@@ -32,7 +35,7 @@ spec:
         onPodConditions:
           - type: DisruptionTarget
             status: "True"
-      - action: Ignore # Stopped with a checkpoint, so new pods resume.
+      - action: Ignore # A deleted pod has stopped the job with a checkpoint.
         onExitCodes:
           operator: In
           values: [75]
@@ -52,7 +55,22 @@ spec:
       containers:
         - name: train
           image: your-image-with-samestep-and-train.py
-          command: [samestep, launch]
+          # When one pod is ended, the job stops on all of them with code 75. The others start again
+          # in place, so that Kubernetes sees one failed pod and not eight.
+          command:
+            - bash
+            - -c
+            - |
+              ending= job=
+              trap 'ending=1; [[ -z $job ]] || kill $job' TERM
+              while true; do
+                samestep launch "$@" & job=$!
+                [[ -z $ending ]] || kill $job
+                while wait $job; code=$?; [[ -e /proc/$job ]]; do :; done
+                [[ -z $ending ]] || { wait $job; exit; }
+                [[ $code = 75 ]] || exit $code
+              done
+            - launch
           args:
             - --hosts=train-[0-7].train
             - --workers=8
