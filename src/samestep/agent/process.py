@@ -17,6 +17,7 @@ from contextlib import suppress
 from importlib.resources import files
 
 from samestep.agent.output import Relay
+from samestep.device import visible
 from samestep.storage import sources
 from samestep.system.cores import THREAD_VARIABLES
 from samestep.system.linux import adopt_orphans, pidfd_open, tie_group
@@ -101,6 +102,7 @@ class Template(Process):
             # Each step frees and allocates the same arrays. Keep their memory mapped.
             "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
             "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
+            **visible.DEFAULTS,
             **os.environ,
             **dict.fromkeys(THREAD_VARIABLES, str(threads)),
             sources.VARIABLE: str(source_log),

@@ -15,6 +15,7 @@ from samestep.agent.worker_link import WorkerLink
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder
 from samestep.core.messages.workers import Crashing, FromWorker, ToWorker
+from samestep.device import visible
 from samestep.protocol.member.member import Member
 from samestep.storage.sources import inherited_log
 from samestep.system.cores import confine
@@ -68,8 +69,9 @@ class WorkerProcesses:
         process.label = lambda: f"rank {self._rank(local_rank, process, rank)}"
         process.on_exit = partial(self._exited, local_rank)
         places = {"RANK": rank, "LOCAL_RANK": local_rank, "WORLD_SIZE": world_size}
+        gpus = visible.variables_for(local_rank, self._count)
         process.begin(
-            {name: str(value) for name, value in places.items()},
+            {name: str(value) for name, value in places.items()} | gpus,
             lambda pid: confine(pid, local_rank, self._count, threads=self._threads),
         )
 

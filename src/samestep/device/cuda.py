@@ -3,12 +3,15 @@
 Nothing here starts CUDA for a program that does not use it.
 """
 
+import os
 import sys
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import cache, partial
 from pathlib import Path
 from typing import Any, Protocol
+
+from samestep.device import visible
 
 PLACE = "cuda"
 """What torch calls this worker's device."""
@@ -39,6 +42,8 @@ def is_started() -> bool:
 def make_deterministic() -> None:
     """Makes torch choose kernels that give the same bits in every run, once CUDA has started."""
     if is_present():
+        for name, value in visible.DEFAULTS.items():  # For a program that has no launcher.
+            os.environ.setdefault(name, value)
         _torch().cuda._lazy_call(_choose_deterministic_kernels)
 
 

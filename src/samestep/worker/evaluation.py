@@ -29,7 +29,7 @@ from samestep.data.manifest import Manifest
 from samestep.data.reader import Reader
 from samestep.state.digest import changed_names, digests
 from samestep.state.state import State
-from samestep.state.tensors import as_array, is_tensor, tensor_copy
+from samestep.state.tensors import as_array, tensor_copy, tensor_kind
 from samestep.system.own_code import is_own
 from samestep.worker.body.run import dtype_name
 from samestep.worker.seeding import generators_kept, part_seed, seed_generators
@@ -212,11 +212,13 @@ def _leaf(values: Mapping[str, Any]) -> Sums:
             )
         wide = np.empty(array.size, arithmetic.partial_dtype(array.dtype))
         arithmetic.fold(wide, [array.ravel()], b"\0", "sum")
-        sums[key] = Value(dtype, array.shape, is_tensor(value), wide.tobytes())
+        sums[key] = Value(dtype, array.shape, tensor_kind(value), wide.tobytes())
     return sums
 
 
 def _final(value: Value, leaves: int) -> Any:
     out = np.empty(value.shape, arithmetic.result_dtype(arithmetic.DTYPES[value.dtype], "sum"))
     arithmetic.fold(out.reshape(-1), [value.array], b"\0", "sum", leaves=leaves)
-    return tensor_copy(out) if value.tensor else out if out.shape else out[()]
+    if value.tensor:
+        return tensor_copy(out, device=value.tensor == "cuda")
+    return out if out.shape else out[()]

@@ -14,6 +14,7 @@ from samestep.core.order.steps import GlobalBatch, whole_number
 from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
 from samestep.data.phases import PhaseList, Phases, as_manifest, as_phases
+from samestep.device import cuda
 from samestep.state.digest import plain_values
 from samestep.state.state import State
 from samestep.transport.memory import check_mappings
@@ -66,6 +67,7 @@ def join(
     )
     limit = min(*limits, 2**63)
     check_mappings()
+    cuda.make_deterministic()
     link, kept = session(), State(state)
     start = Start(
         settings,

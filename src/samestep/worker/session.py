@@ -111,9 +111,15 @@ class Session:
             raise Abandoned
         return message, data
 
-    @property
     def has_message(self) -> bool:
-        return self._channel.has_message
+        """Whether `receive` would return at once. Like that, it serves requests for the state."""
+        while self._deferred or self._channel.has_message:
+            message, data = self._deferred.popleft() if self._deferred else self._read()
+            if not isinstance(message, Donate):
+                self._deferred.appendleft((message, data))
+                return True
+            self._donate(message.step)
+        return False
 
     def receive_reply(self, key: int) -> Grant | Answer:
         """The next task or the answer of an evaluation.

@@ -18,10 +18,10 @@ import numpy as np
 
 from samestep.core.entries import Record, digest_of, encode
 from samestep.core.reduce import arithmetic
-from samestep.core.reduce.spec import Name, Op, Spec
+from samestep.core.reduce.spec import Name, Op, Spec, TensorKind
 from samestep.core.reduce.tree import Span, Spans
 
-Field = tuple[str, tuple[int, ...], bool]
+Field = tuple[str, tuple[int, ...], TensorKind]
 """A key, its shape, and whether it is a tensor."""
 
 Series = tuple[str, Spans, int]

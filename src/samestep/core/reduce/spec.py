@@ -32,7 +32,7 @@ class Spec(Record, frozen=True, cache_hash=True, dict=True):
     op: Op
     dtype: str
     shape: tuple[int, ...]
-    tensor: bool  # Whether it came from torch, and so goes back as a tensor on every rank.
+    tensor: TensorKind  # What it came as, and so goes back as on every rank.
     members: tuple[tuple[int, int], ...]  # The group's slots as half-open runs. Empty: all ranks.
     first: int  # The group's slots from this one on contribute,
     leaves: int  # and this many do. The others only receive.

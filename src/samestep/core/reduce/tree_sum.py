@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from samestep.core.entries import Record
 from samestep.core.errors import UsageError
 from samestep.core.reduce import arithmetic, tree
+from samestep.core.reduce.spec import TensorKind, describe_kind
 from samestep.core.reduce.tree import Span
 
 
@@ -16,7 +17,7 @@ class Value(Record, frozen=True):
 
     dtype: str  # As the function returned it. `data` has the partial dtype.
     shape: tuple[int, ...]
-    tensor: bool
+    tensor: TensorKind
     data: bytes
 
     @property
@@ -65,4 +66,5 @@ def _added(left: Sums, right: Sums) -> Sums:
 def _kind(value: Value | None) -> str:
     if value is None:
         return "absent"
-    return f"{value.dtype}{list(value.shape)}" + (" (a tensor)" if value.tensor else "")
+    kind = f" ({describe_kind(value.tensor)})" if value.tensor else ""
+    return f"{value.dtype}{list(value.shape)}{kind}"

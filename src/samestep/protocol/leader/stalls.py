@@ -11,7 +11,7 @@ from collections.abc import Collection, Sequence
 
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Stall
-from samestep.core.reduce.spec import KEY_LIST, Name, Spec, label, spell
+from samestep.core.reduce.spec import KEY_LIST, Name, Spec, describe_kind, label, spell
 from samestep.protocol.halt import MustHalt
 
 _MAX_NAMED = 5
@@ -83,7 +83,7 @@ def _aspects(spec: Spec) -> dict[str, str]:
         "op": spec.op,
         "dtype": spec.dtype,
         "shape": str(spec.shape),
-        "type": "a tensor" if spec.tensor else "an array",
+        "type": describe_kind(spec.tensor),
         "membership": f"slots [{members}]",
         "contributors": f"the group's slots [{spell(range(spec.first, spec.first + spec.leaves))}]",
     }

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from samestep.core.reduce import arithmetic, packing
 from samestep.core.reduce.packing import Field, Kind, Pack, Series
-from samestep.core.reduce.spec import Name
+from samestep.core.reduce.spec import Name, TensorKind
 from samestep.transport.memory import Bytes, Pool
 
 _PACK_BYTES = 4 << 20  # With this limit, one pack is being summed while the next is filled.
@@ -89,7 +89,7 @@ class Packer:
         self.ended.append((slot, pack, ended.data))
 
 
-def unpack(pack: Pack, data: Bytes, step: int) -> dict[Name, tuple[NDArray[Any], bool]]:
+def unpack(pack: Pack, data: Bytes, step: int) -> dict[Name, tuple[NDArray[Any], TensorKind]]:
     """Each key's result, and whether it is to be a tensor.
 
     A result that is a view keeps its whole pack in memory. So once the program is seen to keep such

@@ -29,12 +29,13 @@ from samestep.core.reduce import packing
 from samestep.core.reduce.arithmetic import DTYPES
 from samestep.core.reduce.pack_comparison import PackComparison
 from samestep.core.reduce.packing import SMALL_BYTES
-from samestep.core.reduce.spec import Name, Op, Spec, label
+from samestep.core.reduce.spec import Name, Op, Spec, TensorKind, label
 from samestep.core.reduce.tree import Span
 from samestep.core.reduce.work import Work
-from samestep.state.tensors import as_array, is_tensor, tensor_copy
+from samestep.state.tensors import as_array, tensor_copy, tensor_kind, view_of
 from samestep.transport import memory
 from samestep.transport.memory import Bytes
+from samestep.worker.body.crossing import Crossing, DeviceSubtrees, crosses
 from samestep.worker.body.holding import Holding
 from samestep.worker.body.packer import unpack
 from samestep.worker.body.rows import Rows
@@ -52,7 +53,7 @@ _DTYPE_NAMES = {dtype: name for name, dtype in DTYPES.items()}
 
 class _Sum(NamedTuple):
     spec: Spec
-    parts: Subtrees | Rows
+    parts: Subtrees | DeviceSubtrees | Rows
 
 
 def dtype_name(name: Name, array: NDArray[Any]) -> str:
@@ -75,6 +76,7 @@ class BodyRun:
         self._lock = threading.RLock()
         self._abandoned = self._more_results = False
         self._sorter = Sorter(go.assignment.step, session.pool)
+        self._crossing = Crossing(session.pool)
         self._comparison = PackComparison()  # Between the slots of this worker.
         # A key has several only if this worker's slots disagree on its shape, dtype or operation.
         self._sums: dict[Name, list[_Sum]] = {}
@@ -85,7 +87,7 @@ class BodyRun:
         self._given: defaultdict[Name, set[int]] = defaultdict(set)
         self._buffers: dict[tuple[int, int], Bytes] = {}  # By address and size.
         # Each result, and whether the program gets it as a tensor.
-        self._results: dict[Name, tuple[NDArray[Any], bool]] = {}
+        self._results: dict[Name, tuple[NDArray[Any], TensorKind]] = {}
         packing.enter_step(go.assignment.step)
 
     def has_slot(self, index: int) -> bool:
@@ -141,14 +143,17 @@ class BodyRun:
                 )
             if slot in given:
                 raise UsageError(f"slot {slot} contributed key {label(name)!r} twice in one step")
-            array = as_array(value)
+            array = view_of(value)
             dtype, size = dtype_name(name, array), array.nbytes
             if size * (len(leaves) if op == "gather" else 1) > MAX_BYTES:
                 raise UsageError(f"key {label(name)!r} is over the limit of {MAX_BYTES} bytes")
             given.add(slot)
+            tensor = array is not value and tensor_kind(value)
+            if tensor == "cuda":
+                self._crossing.places[name] = value.device
+                array = array if crosses(tensor, size) else as_array(array)
             if self.work is not None and not slot:
-                self.work.add(name, array.ravel().view(np.uint8))
-            tensor = array is not value and is_tensor(value)
+                self.work.add(name, as_array(array).ravel().view(np.uint8))
             if packing.is_small(op, size):
                 series, field = (name[0], members, len(leaves)), (name[1], array.shape, tensor)
                 self._sorter.add(slot, (series, op, dtype), field, array)
@@ -159,6 +164,7 @@ class BodyRun:
             spec = Spec(*name, op, dtype, array.shape, tensor, members, leaves.start, len(leaves))
             spec, parts = self._sum(spec)
             parts.add(spec.members_below(slot) - leaves.start, array, self._frozen(array))
+            self._crossing.pass_on()
             self._session.flush()  # Others may be waiting for it.
 
     def draft(self, slot: int, key: str, length: int) -> PartialSum | None:
@@ -193,6 +199,9 @@ class BodyRun:
             if name not in self._results:
                 self.end_packs()
                 self._give_up([name, *self._unmatched])
+                while self._crossing.leaving and name not in self._results:
+                    self._cross()
+            if name not in self._results:
                 self._session.queue(Waiting(self._number, name))
             while name not in self._results:
                 self._receive()
@@ -203,6 +212,9 @@ class BodyRun:
 
     def result(self, name: Name) -> Any:
         array, tensor = self._results[name]
+        if tensor == "cuda":
+            with self._lock:
+                return self._crossing.take(name, array)
         return tensor_copy(array) if tensor else array[()] if not array.shape else array
 
     def finish(self, findings: Findings, busy_s: float) -> None:
@@ -212,6 +224,8 @@ class BodyRun:
             self.open = False
             self.end_packs()
             self._give_up(self._sums)
+            while self._crossing.leaving:
+                self._cross()
             self._sums.clear()
             self._buffers.clear()
             read_us, compute_us = round(self.read_s * 1e6), round((busy_s - self.read_s) * 1e6)
@@ -224,6 +238,15 @@ class BodyRun:
         self.open = False
         self._sums, self._buffers, self._results = {}, {}, {}
         self._sorter = Sorter(self.assignment.step, self._session.pool)
+        self._crossing.close()
+
+    def _cross(self) -> None:
+        """Waits for one vector to come from the device, and takes the results that have arrived."""
+        self._session.flush()
+        self._crossing.pass_on(wait=True)
+        self._session.flush()
+        while self._session.has_message():
+            self._receive()
 
     def _claim(self, *, settle: bool) -> None:
         with self._lock:
@@ -264,9 +287,12 @@ class BodyRun:
         for known in variants:  # Hashing a spec would take a pass over its group's members.
             if known.spec == spec:
                 return known
-        joiner = Rows if spec.copies and spec.leaf_bytes < SMALL_BYTES else Subtrees
         own, send = spec.leaves_of(self.held.spans), self._sender(spec, listing)
-        variants.append(_Sum(spec, joiner(spec, own, self._session.pool, send)))
+        if crosses(spec.tensor, spec.leaf_bytes):
+            variants.append(_Sum(spec, DeviceSubtrees(spec, own, self._crossing, send)))
+        else:
+            joiner = Rows if spec.copies and spec.leaf_bytes < SMALL_BYTES else Subtrees
+            variants.append(_Sum(spec, joiner(spec, own, self._session.pool, send)))
         return variants[-1]
 
     def _sender(self, spec: Spec, listing: bytes) -> Callable[[Span, Bytes], None]:
@@ -306,6 +332,8 @@ class BodyRun:
             return
         array = data.view(spec.result_dtype).reshape(spec.result_shape)
         self._results[spec.name] = array, spec.tensor
+        if crosses(spec.tensor, len(data)):
+            self._crossing.fetch(spec, data)
         # A small key comes alone only if the ranks' packs differed.
         if packing.is_small(spec.op, spec.leaf_bytes):
             self._sorter.sort_from_next_step()

@@ -54,6 +54,11 @@ class StandIn(BodyRun):
             self._reachable.add(name[0])
         super().contribute(slot, name, value, op, members, leaves)
 
+    def end_packs(self) -> None:
+        super().end_packs()
+        while self._crossing.leaving:
+            self._crossing.pass_on(wait=True)
+
     def wait_for(self, name: Name) -> None:
         if name[0] not in self._reachable:
             raise OutOfReach
