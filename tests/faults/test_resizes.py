@@ -92,6 +92,23 @@ def test_a_fault_during_a_resize(make, fault_free, machines, point, step, rank, 
     assert job.status().world_size == machines
 
 
+@pytest.mark.parametrize("balance", [None, True])
+def test_the_job_goes_on_while_a_machine_that_a_resize_adds_starts(make, balance):
+    job = make(machines=2, program={"slots": 6, "steps": 10**6, "balance": balance})
+    job.start().status(lambda status: status.committed_steps > 5)
+    trap = job.trap("starting", 0, 2)
+    job.resize(3)
+    job.start("agent-2").caught(trap)
+    then = job.status()
+    assert (
+        job.status(lambda status: status.committed_steps > then.committed_steps + 20).machines == 2
+    )
+    pid = trap.pid
+    trap.release()
+    job.until(lambda: job.passed("committed", who=2))
+    assert job.passed("starting", who=2) == [pid] == job.passed("committed", who=2)[:1]
+
+
 def test_the_example_gives_one_model_at_any_size_and_through_resizes(make, tmp_path):
     corpus, manifest = tmp_path / "corpus", tmp_path / "corpus.json"
     subprocess.run([sys.executable, EXAMPLES / "prepare_corpus.py", corpus], check=True)

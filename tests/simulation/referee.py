@@ -79,6 +79,11 @@ class Referee:
                     exact and entry.start < history.cursor
                 )
                 self._world.events["late machine covered"] += "others cover" in entry.reason
+                for agent in self._job.agents():
+                    is_new = agent.machine in entry.machines and agent.member.context.place is None
+                    self._world.events["start on invitation"] += is_new and bool(
+                        agent.local_workers
+                    )
                 if entry.unproven:
                     self._world.events["unproven view"] += 1
                     self.excused.update([_OTHER_BITS] * bool(self._job.habits.forgets))

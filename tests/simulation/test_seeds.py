@@ -25,7 +25,7 @@ MUST_HAPPEN = {
         *("trial of LAST_RANK", "replay from the origin", "proof before a witness"),
         *("packed keys of a group", "keys taken out of a group's packs", "a pack for an idle rank"),
         *("probe of a schedule", "trial of a schedule"),
-        *("claim", "uneven counts", "slow machine swapped", "shared update"),
+        *("claim", "uneven counts", "slow machine swapped", "start on invitation", "shared update"),
     },
     "followers": {
         *("commit without every rank", "followed by a worker", "state for a follower"),

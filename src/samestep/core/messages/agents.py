@@ -74,6 +74,8 @@ class HeartbeatReply(Record, frozen=True, tag=True):
     directive: Directive
     view: View | None = None
     discard: tuple[tuple[int, int], ...] = ()  # Those of the agent's `files` to delete.
+    # For a spare that is to start the program now: its first rank to be, and the world size.
+    invitation: tuple[int, int] | None = None
 
 
 class Evict(Record, frozen=True, tag=True):

@@ -81,7 +81,9 @@ class Leader:
 
     def tick(self) -> None:
         """Call every few tens of milliseconds. All work that grows with the job is done here."""
-        self.term.roster.expire(self._port.now())
+        term, now = self.term, self._port.now()
+        term.roster.expire(now)
+        term.invitations.expire(term.members, term.roster.policy, now)
         self._decide(review=True)
 
     def request_stop(self) -> None:

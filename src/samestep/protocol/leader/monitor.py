@@ -24,7 +24,8 @@ class Monitor:
         """Takes a heartbeat of this view."""
         if heartbeat.exited and heartbeat.machine.id in self._term.members:
             self._exited.add(heartbeat.machine.id)
-        self.fault = self.fault or heartbeat.trouble
+        if heartbeat.machine.id in self._term.members or heartbeat.machine in self._view.donors:
+            self.fault = self.fault or heartbeat.trouble
         if heartbeat.rewind and heartbeat.machine.id in self._view.behind:
             self.fault = self.fault or "a follower's pass failed, and must run again"
 

@@ -73,6 +73,7 @@ class Running:
             return self._admit()
         if review:
             self._resizing = term.roster.should_resize(self._view.machines, term.wanted_machines)
+            self._resizing = self._resizing and term.prepare_next_view(resize=True)
             if entry := monitor.review(self._opened_serial, all_voted=self._all_voted):
                 return entry
         if self._all_voted and self._agreement.has_heard(self._cover.contributors):

@@ -7,6 +7,7 @@ from samestep.core.messages.agents import Action, Directive, Heartbeat, Heartbea
 from samestep.protocol.history import History
 from samestep.protocol.leader.checkpoint_schedule import CheckpointSchedule
 from samestep.protocol.leader.deadlines import Deadlines
+from samestep.protocol.leader.invitations import Invitations
 from samestep.protocol.leader.pace import Pace
 from samestep.protocol.leader.roster import Roster
 from samestep.protocol.leader.routing.choice import RoutingChoice
@@ -26,6 +27,7 @@ class Term:
         self.checkpoint_schedule = CheckpointSchedule(history)
         self.routing_choice, self.pace = RoutingChoice(), Pace(history.pacing)
         self.roster.note_slow(self.pace.was_slow())
+        self.invitations = Invitations()
         self.stop_requested = False
         self.commit_us = 0  # How long the ledger took over the last entry.
         self.take_members()
@@ -53,6 +55,15 @@ class Term:
     def balances(self) -> bool:
         """Whether the program passed `balance=True` to `join`."""
         return self.history.start is not None and self.history.start.balance
+
+    def prepare_next_view(self, *, resize: bool) -> bool:
+        """Invites the spares that a view made now would have. Returns whether they are ready."""
+        members, roster = tuple(self.members.values()), self.roster
+        machines = roster.choose_machines(members, self.wanted_machines, resize=resize)
+        if isinstance(machines, str):
+            return False
+        self.invitations.invite(machines, self.members, self.port.now())
+        return self.invitations.are_ready(roster.heartbeats, roster.policy)
 
     # What the ledger holds about a step.
 
@@ -88,7 +99,9 @@ class Term:
         unwanted = self.checkpoint_schedule.unwanted(
             heartbeat, self.directive.step, self.roster.policy
         )
-        self.port.send(heartbeat.machine.id, HeartbeatReply(self.directive, view, unwanted))
+        agent = heartbeat.machine.id
+        invitation = self.invitations.open.get(agent)
+        self.port.send(agent, HeartbeatReply(self.directive, view, unwanted, invitation))
 
     def send_away(self, agents: tuple[int, ...]) -> None:
         for agent in agents:

@@ -35,6 +35,10 @@ class Directives:
                 self._hear(message.directive, message.view, relay=False)
                 if message.discard and message.directive == context.directive:
                     self._port.disk.discard(message.discard)
+                if context.place is None and message.directive == context.directive:
+                    first, world_size = message.invitation or (0, 0)
+                    ranks = range(first, first + context.me.workers if world_size else 0)
+                    context.local_workers.prepare(ranks, world_size)
             case Evict() if context.view and message.view == context.view.number:
                 self._evict(message.ranks)
             case Grant() | Answer():
@@ -98,7 +102,8 @@ class Directives:
         self._port.network.enter(view)
         self._steps.begin_view(view, step, continuous=continuous)
         if place is None:
-            context.local_workers.dismiss()
+            if last is not None:  # Otherwise it keeps those that it has started on invitation.
+                context.local_workers.dismiss()
             self._heartbeats.failure = None
         elif self._heartbeats.failure is None:
             self._port.disk.claim(view.job)

@@ -71,9 +71,7 @@ class LocalWorkers:
         self._world_size = view.world_size
         self.rewind &= view.source is StateSource.LIVE
         if not self.all or not ranks:
-            self.dismiss()
-            self.all = [self._spawn(local_rank, rank) for local_rank, rank in enumerate(ranks)]
-            self._started, self.dealer = True, Dealer(len(ranks))
+            self._start_all(ranks)
             return
         keeps = continuous and view.source is not StateSource.FRESH
         for local_rank, rank in enumerate(ranks):
@@ -91,6 +89,12 @@ class LocalWorkers:
             elif worker.step is not None and view.source is not StateSource.LIVE:
                 worker.weigh(Evidence.RESUMED)
         self.cut_short.clear()
+
+    def prepare(self, ranks: range, world_size: int) -> None:
+        """On a spare, starts the workers that it is about to need, or ends those that it has."""
+        if [worker.rank for worker in self.all] != [*ranks] or world_size != self._world_size:
+            self._world_size = world_size
+            self._start_all(ranks)
 
     def excuse(self, *, starting: bool, joining: bool) -> None:
         """Says which new workers the step does not wait for, if others here have the state."""
@@ -152,6 +156,11 @@ class LocalWorkers:
         """Forgets earlier deaths. A new step is committed, so they have not stopped the job."""
         if self._deaths and not any(worker.absent for worker in self.all):
             self._deaths.clear()
+
+    def _start_all(self, ranks: range) -> None:
+        self.dismiss()
+        self.all = [self._spawn(local_rank, rank) for local_rank, rank in enumerate(ranks)]
+        self._started, self.dealer = self._started or bool(ranks), Dealer(len(ranks))
 
     def _spawn(self, local_rank: int, rank: int) -> Worker:
         self._processes.start(local_rank, rank, self._world_size)

@@ -85,7 +85,7 @@ class StateTransfer:
         newcomers = [
             worker
             for worker in self._local_workers.present
-            if worker.step is None and not worker.exited
+            if worker.step is None and not worker.exited and self._me in self._view.machines
         ]
         if self._state is None:
             if (newcomers or self._takers) and not self._asked:
