@@ -15,6 +15,7 @@ from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.roster import Roster
 from samestep.protocol.leader.running import Running
 from samestep.protocol.leader.term import Term
+from samestep.protocol.member import assignments
 from samestep.protocol.member.attempt import Attempt
 from samestep.protocol.member.directives import Directives
 from samestep.protocol.member.following.supplier import Supplier
@@ -98,7 +99,12 @@ FOLLOWER_BUGS = {
     "a follower's slots go to nobody": (Running._directive_for, "following=cover.following,", ""),
     "results are kept under another step": (Steps._move_on, "keep(step,", "keep(step - 1,"),
     "a state is taken for another step's": (Supplier.donated, "me.id, step,", "me.id, step - 1,"),
-    "a follower comes back unchecked": (Cover.must_check, "is not None and", "is None and"),
+    "a follower comes back unchecked": (Cover.must_check, "step <= self._check_until", "False"),
+    "a run is kept with slots that moved": (
+        assignments._within,
+        "any(start <=",
+        "True or any(start <=",
+    ),
     "the loop ends while a machine follows": (Running._needs_all, "step != history.limit and", ""),
 }
 

@@ -220,13 +220,18 @@ class Worker(Process):
         if go.first is None:
             yield tree.cut(task.slots, task.world_size, task.rank)
             return
+        lingers = False
         while True:
             more, self._more = self._more, None
+            self.world.events["slots added by a worker that lingered"] += lingers and bool(
+                more.spans
+            )
+            lingers = more.lingers
             yield [slot for span in more.spans for slot in range(*span)]
             if more.last:
                 return
             self.world.events["claim"] += 1
-            self._say(SlotClaim(go.run, settle=self.world.random.random() < 0.1))
+            self._say(SlotClaim(go.run, self.world.random.random() < 0.1, more.lingers))
             while self._more is None:
                 yield None
 

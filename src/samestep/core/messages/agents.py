@@ -65,6 +65,7 @@ class Directive(Record, frozen=True, tag=True):
     # The rest is for `balance` too. See `protocol.leader.cover`.
     following: tuple[int, ...] = ()  # The ids of the machines that hold no slot and have no vote.
     covers: bool = False  # The step does not wait for a new worker that has yet to be admitted.
+    lingers: bool = False  # Workers stay in their loop over the parts, in case they must cover.
     keep_from: int = 0  # Followers may still need the results of the steps from this one on.
 
 
@@ -133,7 +134,7 @@ class Stall(Record, frozen=True):
     awaited: tuple[tuple[Name, tuple[int, ...]], ...]  # Each key, with the ranks that wait for it.
     returned: tuple[int, ...]  # Ranks whose body has returned.
     exited: tuple[int, ...]  # Ranks that have left the loop.
-    awaiting_state: bool
+    awaiting_state: bool  # Or more slots. Either way, a rank may yet contribute more.
     held: dict[int, Spans]  # Each rank's slots.
 
 
@@ -186,6 +187,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     step: int = 0  # The step that its workers are at. A follower's may be below the directive's.
     joining: bool = False  # Its new workers have all called `join`, and wait for the state.
     passing: bool = False  # A worker is in the loop's pass, or is loading the state.
+    followed: bool = False  # It has followed, and has not had a vote committed since.
     caught_up: bool = False  # It follows, and all its workers wait for the results of `step`.
 
 

@@ -36,6 +36,9 @@ class Slots(Record, frozen=True, tag=True):
     run: int
     spans: Spans
     last: bool  # No more slots will follow, so the worker need not ask again.
+    # More will follow only if another machine is late. The worker sends all that it has held back
+    # before it asks again, and is then left to linger until the others have contributed too.
+    lingers: bool = False
 
 
 class Go(Record, frozen=True, tag=True):
@@ -110,6 +113,7 @@ class SlotClaim(Record, frozen=True, tag=True):
 
     run: int
     settle: bool  # It must know all of its slots now, so it takes the rest of its own share.
+    lingers: bool = False  # It has sent everything, as `Slots.lingers` asked.
 
 
 class Waiting(Record, frozen=True, tag=True):

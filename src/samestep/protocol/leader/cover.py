@@ -24,6 +24,7 @@ KEPT_BYTES, LEAST_KEPT_STEPS, MOST_KEPT_STEPS = 1 << 30, 4, 10_000
 _CATCH_UP_S = 0.05  # A follower that is no further behind, or by one step, has caught up.
 _SOON_STEPS = 3  # A late machine that is back within this many steps was hardly worth covering.
 _SILENT_HEARTBEATS = 3
+_LINGER_S = 0.02  # A shorter step costs little to compute again, and would feel the extra message.
 
 
 def may_cover(history: History, policy: Policy) -> bool:
@@ -41,29 +42,39 @@ class Cover:
         self._history, self._roster = history, roster
         self._needs_all_at: int | None = None
         self._late_at: dict[int, int] = {}  # The step at which each follower was found late.
-        self._check_until: int | None = None
+        self._check_until = -1
+        self._lingers_from, self._rest_steps = 0, 100
 
     def enter_view(self, view: View, *, needs_all: bool) -> None:
         self._view, step = view, view.start
         self._unusual_until, self._known_from = step, (0, 0)
-        if self._check_until is None or (set(self.following) - set(view.behind)):
-            self._check_until = step + 1  # A follower may have been taken back just now.
+        stay = [each.id for each in view.machines if each.id in self.following]
         self.following = ()
         self.keep_from = min(self.keep_from, step - 1) if view.behind else step - 1
         if needs_all:
             self.need_all(step)
         if self.is_on(step):
-            self._relieve([*view.behind, *self._short_of_workers()])
+            self._relieve([*view.behind, *stay, *self._short_of_workers()])
             if not set(view.behind) <= set(self.following):
                 self.following = ()
                 self.need_all(step)
-        if view.behind and not self.following:
+        if any(
+            x.followed or x.machine.id in view.behind for x in self._heartbeats(self.contributors)
+        ):
             self._check_until = step + 1
 
     def is_on(self, step: int) -> bool:
         """Whether this step may pass without a machine that is late or a worker that is new."""
         is_new = step == self._history.cursor != self._needs_all_at
         return is_new and may_cover(self._history, self._roster.policy)
+
+    def lingers(self, step: int) -> bool:
+        """Whether workers wait for slots to cover. See `protocol.member.assignments`."""
+        return step >= self._lingers_from and self.is_on(step) and self.lateness.usual_s > _LINGER_S
+
+    def stop_lingering(self, step: int) -> None:
+        """Every rank waits. Some slots may contribute a key only after the loop over the parts."""
+        self._lingers_from, self._rest_steps = step + self._rest_steps, 4 * self._rest_steps
 
     def need_all(self, step: int) -> None:
         self._needs_all_at = step
@@ -105,7 +116,7 @@ class Cover:
 
     def must_check(self, step: int) -> bool:
         """Whether all states are compared at this step, since a rank is new or back."""
-        return self._check_until is not None and step <= self._check_until
+        return step <= self._check_until
 
     def must_prove(self, step: int) -> bool:
         """Whether a contributor has a worker that is to prove itself at this step."""
@@ -115,7 +126,7 @@ class Cover:
         if must := is_ready or (Trust.NO_STATE in trusts and not self.is_on(step)):
             self._check_until, self._unusual_until = step + 1, step
         elif Trust.UPDATE_UNTESTED in trusts:
-            self._check_until = max(step, self._check_until or 0)
+            self._check_until = max(step, self._check_until)
         return must
 
     def proved(self, directive: tuple[int, int]) -> None:

@@ -169,6 +169,11 @@ class Running:
         if (left and cover.following) or (saves and cover.owes_passes):
             cover.need_all(directive.step)
             return EndOfView("the step needs every rank", planned=True)
+        opened = directive.term, self._opened_serial
+        if directive.lingers and all(each.idle and each.heard >= opened for each in heartbeats):
+            cover.stop_lingering(directive.step)
+            self.refresh()
+            return None
         if left or self._all_voted or not cover.is_on(directive.step):
             return None
         now, lateness = term.port.now(), cover.lateness

@@ -2,6 +2,10 @@
 
 A worker whose assignment has not changed gets no new order. So when an attempt is aborted and the
 step is tried again, only the workers that were replaced or given other slots run the body again.
+
+With `balance`, a worker that has run out of slots *lingers*: its last claim is not answered until
+the other machines have contributed too. If one of them is covered meanwhile, the worker is still in
+its loop over the parts, and adds that machine's slots to what it has computed.
 """
 
 from msgspec.structs import replace
@@ -9,7 +13,7 @@ from msgspec.structs import replace
 from samestep.core.entries import Start
 from samestep.core.messages.agents import Action, Directive
 from samestep.core.messages.workers import Assignment, Go, SlotClaim, Slots
-from samestep.core.reduce.tree import cut, size
+from samestep.core.reduce.tree import Span, Spans, cut, size
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.worker import Worker
@@ -21,6 +25,7 @@ class Assignments:
     def __init__(self, port: MemberPort, local_workers: LocalWorkers) -> None:
         self._port, self._local_workers = port, local_workers
         self._runs = 0
+        self._lingers = False
 
     def can_prove(self, directive: Directive, *, witness: bool) -> bool:
         """Whether the directive lets each restored worker prove itself. If not, none may run.
@@ -57,6 +62,7 @@ class Assignments:
         own_slots = not claims and _has_records(directive, layout, self._local_workers.start)
         proof = directive.witness if own_slots or directive.witness is None else 0
         world_size = layout.world_size
+        self._lingers, must_check = directive.lingers, claims and fresh and directive.check
         due: list[tuple[Worker, Assignment]] = []
         kept: list[tuple[Worker, Assignment]] = []
         for worker in workers:
@@ -76,11 +82,13 @@ class Assignments:
                 claims and layout.all_work,
                 hashes=claims and worker is chosen and proof is not None,
             )
-            if worker.run is None or not _serves(worker.run.assignment, assignment):
+            unchecked = must_check and worker.run and not worker.run.checks
+            if worker.run is None or unchecked or not _serves(worker.run.assignment, assignment):
                 fresh |= worker.run is not None
                 worker.set_run(None)
                 due.append((worker, assignment))
             else:
+                worker.run.assignment = replace(worker.run.assignment, shared=assignment.shared)
                 kept.append((worker, assignment))
         if claims and fresh and not self._deal(layout):
             for worker, _ in kept:  # The runs that are kept stand in the way.
@@ -90,7 +98,7 @@ class Assignments:
         for worker, assignment in due:
             self._runs += 1
             slots = () if claims else layout.slots_by_local_rank[worker.local_rank]
-            worker.set_run(WorkerRun(self._runs, assignment, slots))
+            worker.set_run(WorkerRun(self._runs, assignment, slots, checks=directive.check))
             is_new = thorough or not worker.trusted
             go = Go(self._runs, assignment, directive.check, is_new, save=directive.save)
             if donors and worker is donors[0]:
@@ -99,6 +107,10 @@ class Assignments:
                 likely = dealer.likely(worker.local_rank)
                 go = replace(go, first=self._grant(worker, now, settle=False), likely=likely)
             self._port.workers.send(worker.local_rank, go)
+        for worker, _ in kept:
+            if worker.run and worker.run.lingering and (fresh or not self._lingers):
+                worker.run.stop_lingering()
+                self.claim(worker, SlotClaim(worker.run.number, settle=False, lingers=True))
         if own_slots and chosen and chosen.run and not chosen.run.witnesses:
             chosen.run.be_witness()
         return [worker for worker, _ in due]
@@ -117,7 +129,10 @@ class Assignments:
         """With `balance`, answers a worker that is ready for more slots."""
         if worker.run is not None and worker.run.number == claim.run:
             slots = self._grant(worker, self._port.now(), settle=claim.settle)
-            self._port.workers.send(worker.local_rank, slots)
+            if claim.lingers and slots.lingers and not slots.spans:
+                worker.run.linger()
+            else:
+                self._port.workers.send(worker.local_rank, slots)
 
     def _deal(self, layout: MachineLayout) -> bool:
         """Shares out the slots that no run has.
@@ -126,7 +141,7 @@ class Assignments:
         """
         workers = self._local_workers.all
         taken = {worker.local_rank: worker.run.slots for worker in workers if worker.run}
-        closed = [x.local_rank for x in workers if x.absent or (x.run and not x.run.claiming)]
+        closed = [x.local_rank for x in workers if x.absent or (x.run and not x.run.takes_slots)]
         cores = layout.view.machines[layout.place].cores
         self._local_workers.dealer.deal(layout.own_slots, taken, closed, cores)
         free = size(layout.own_slots) - sum(map(size, taken.values()))
@@ -136,8 +151,9 @@ class Assignments:
     def _grant(self, worker: Worker, now: float, *, settle: bool) -> Slots:
         assert worker.run is not None
         spans, last = self._local_workers.dealer.claim(worker.local_rank, now, settle=settle)
-        worker.run.add_slots(spans, last=last)
-        return Slots(worker.run.number, spans, last)
+        lingers = last and self._lingers and not settle
+        worker.run.add_slots(spans, last=last and not lingers)
+        return Slots(worker.run.number, spans, last and not lingers, lingers)
 
 
 def _has_records(directive: Directive, layout: MachineLayout, start: Start | None) -> bool:
@@ -149,5 +165,14 @@ def _has_records(directive: Directive, layout: MachineLayout, start: Start | Non
 
 
 def _serves(old: Assignment, new: Assignment) -> bool:
-    """Whether a run of `old` will do for `new`. It will even if its proof is no longer wanted."""
+    """Whether a run of `old` will do for `new`.
+
+    It will even if its proof is no longer wanted, or its machine has been given further slots.
+    """
+    if old.shared and new.shared and all(_within(span, new.shared) for span in old.shared):
+        old = replace(old, shared=new.shared)
     return new in (old, replace(old, proof=None, hashes=False))
+
+
+def _within(span: Span, spans: Spans) -> bool:
+    return any(start <= span[0] and span[1] <= stop for start, stop in spans)

@@ -6,7 +6,7 @@ The earlier ones must come out the same again, because a worker may already have
 """
 
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from samestep.core.entries import Timing
@@ -24,6 +24,7 @@ from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.packs import Packs
 from samestep.protocol.member.plans import Plans
 from samestep.protocol.member.worker import Worker
+from samestep.protocol.member.worker_run import specs_of
 from samestep.protocol.ports import MemberPort
 from samestep.protocol.tally import Tally
 
@@ -75,7 +76,7 @@ class Attempt:
             self._pending.update(spec for spec in specs if spec.reaches(self.layout.own_slots))
         runs = [worker.run for worker in self._local_workers.all if worker.run is not None]
         kept = [each for run in runs for each in run.contributions]
-        self._pending.update(*(_specs(contribution) for contribution, _ in kept))
+        self._pending.update(*(specs_of(contribution) for contribution, _ in kept))
         for contribution, data in kept:
             self._contribute(contribution, data)
         self.try_vote()
@@ -97,24 +98,26 @@ class Attempt:
             case Contribution():
                 self._contribute(message, data)
             case Waiting():
-                self._deliver_if_awaited(worker)
+                self.deliver_if_awaited(worker)
             case Done():
                 self.try_vote()
 
     def _contribute(self, contribution: Contribution, data: Bytes) -> None:
         self._contributed_at = self._port.now()
-        self._pending.update(_specs(contribution))
+        self._pending.update(specs_of(contribution))
         if contribution.listing:
             self.packs.add(packing.described(contribution.listing), contribution.span, data)
         else:
             self.exchange.contribute(contribution.spec, contribution.span, data)
 
-    def _deliver_if_awaited(self, worker: Worker) -> None:
+    def deliver_if_awaited(self, worker: Worker) -> None:
         run = worker.run
         if run is not None and run.waiting is not None:
             if run.waiting in self._complete:
                 self.deliver(worker)
             run.end_wait_if_delivered()
+        if run is not None and run.lingering and run.waiting is None:
+            self._port.workers.send(worker.local_rank, run.close())
 
     def deliver(self, worker: Worker) -> None:
         """Sends the worker its results. They are held back until now so as to wake it less."""
@@ -176,7 +179,7 @@ class Attempt:
             slots = held[rank]
             sent: Counter[Spec] = Counter()
             for contribution, _ in run.contributions:
-                sent.update(dict.fromkeys(_specs(contribution), len(range(*contribution.span))))
+                sent.update(dict.fromkeys(specs_of(contribution), len(range(*contribution.span))))
             for spec, leaves in sent.items():
                 contributed.setdefault(spec, {})[rank] = leaves == tree.size(spec.leaves_of(slots))
             if run.waiting is not None:
@@ -186,7 +189,7 @@ class Attempt:
             tuple((name, tuple(ranks)) for name, ranks in awaited.items()),
             returned=tuple(worker.rank for worker in workers if worker.run and worker.run.done),
             exited=tuple(worker.rank for worker in workers if worker.exited or worker.left),
-            awaiting_state=any(worker.run is None and not worker.exited for worker in workers),
+            awaiting_state=any(x.run.lingering if x.run else not x.exited for x in workers),
             held=held,
         )
 
@@ -222,7 +225,7 @@ class Attempt:
         ):
             if spec.reaches(slots):
                 self._undelivered[worker.local_rank].append(result)
-                self._deliver_if_awaited(worker)
+                self.deliver_if_awaited(worker)
         self.try_vote()
 
     def _not_reproducible(self, name: Name) -> MustHalt:
@@ -235,11 +238,6 @@ class Attempt:
             "program's compute is not deterministic, or depends on something that is missing from "
             f"`state`, such as a random generator of its own.{where}",
         )
-
-
-def _specs(contribution: Contribution) -> Collection[Spec]:
-    listing = contribution.listing
-    return packing.described(listing).specs if listing else (contribution.spec,)
 
 
 def _outcomes(pack: packing.Pack, data: Bytes) -> list[ResultDigest]:

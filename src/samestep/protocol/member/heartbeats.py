@@ -19,6 +19,7 @@ class Heartbeats:
         self.own_policy = own_policy  # The options that this agent was started with.
         self.trouble = ""  # Why this view cannot go on.
         self.failure: ExitOrder | None = None  # Why the job cannot go on.
+        self.followed = False
         self.enlisted = False  # Whether this agent has seen the job commit a step.
         self.learned: Learned | None = None
         self._context, self._port = context, context.port
@@ -132,6 +133,7 @@ class Heartbeats:
             step=context.step,
             joining=local_workers.joining,
             passing=any(x.busy and (x.in_pass or x.phase is Phase.READY) for x in present),
+            followed=self.followed,
             caught_up=context.caught_up,
         )
 

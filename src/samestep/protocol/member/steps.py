@@ -57,6 +57,7 @@ class Steps:
         self._move_on(done, attempt.for_followers, voted=True)
         if not replayed:
             local_workers.progressed()
+        self._heartbeats.followed = False
         if on_trial:
             self._heartbeats.send()
 
@@ -89,6 +90,7 @@ class Steps:
     def _follow(self, view: View) -> None:
         context, follower = self._context, self.follower
         follower.require_loop()
+        self._heartbeats.followed = True
         if context.local_workers.have_state:
             self._transfer(view).advance(admit=context.directive.admit)
             if (results := follower.run()) is None:

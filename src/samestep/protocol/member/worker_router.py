@@ -45,6 +45,8 @@ class WorkerRouter:
                 self._from_body(worker, message, data)
             case SlotClaim():
                 context.assignments.claim(worker, message)
+                if context.attempt is not None:
+                    context.attempt.deliver_if_awaited(worker)
             case Meet():
                 context.meetings.arrive(worker, message, data)
             case Began():

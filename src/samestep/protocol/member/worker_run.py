@@ -4,13 +4,15 @@ A run can outlive the attempt in which it began. The agent keeps what the run co
 another attempt at the same step can use it without running the body again.
 """
 
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from samestep.core.messages.workers import Assignment, Contribution, Done, Waiting
+from samestep.core.messages.workers import Assignment, Contribution, Done, Slots, Waiting
+from samestep.core.reduce import packing
 from samestep.core.reduce.combine import Bytes
-from samestep.core.reduce.spec import Name
+from samestep.core.reduce.spec import Name, Spec
 from samestep.core.reduce.tree import Spans, joined
 from samestep.core.reduce.work import Work
 
@@ -20,7 +22,9 @@ class WorkerRun:
     number: int
     assignment: Assignment
     slots: Spans  # With `balance`, these are the slots that it has claimed so far.
+    checks: bool = False  # Whether it was told to digest the state.
     claiming: bool = False  # Whether it will ask for more slots.
+    lingering: bool = False  # It has asked, and gets its answer when `waiting` is delivered.
     contributions: list[tuple[Contribution, Bytes]] = field(default_factory=list)
     delivered: set[Name] = field(default_factory=set)  # The results that it has been sent.
     waiting: Name | None = None  # The result that it is waiting for.
@@ -62,9 +66,33 @@ class WorkerRun:
     def add_slots(self, slots: Spans, *, last: bool) -> None:
         self.slots, self.claiming = joined((*self.slots, *slots)), not last
 
+    def linger(self) -> None:
+        """The result of its last contribution will show that no machine has slots to cover."""
+        self.lingering = True
+        if self.contributions:
+            self.waiting = next(iter(specs_of(self.contributions[-1][0]))).name
+
+    def stop_lingering(self) -> None:
+        self.lingering, self.waiting = False, None
+
+    def close(self) -> Slots:
+        """Returns the answer that ends its claims."""
+        self.stop_lingering()
+        self.claiming = False
+        return Slots(self.number, (), last=True)
+
+    @property
+    def takes_slots(self) -> bool:
+        return self.lingering or (self.claiming and not (self.waiting or self.done))
+
     def note_delivery(self, names: set[Name]) -> None:
         self.delivered |= names
 
     def end_wait_if_delivered(self) -> None:
         if self.waiting in self.delivered:
             self.waiting = None
+
+
+def specs_of(contribution: Contribution) -> Collection[Spec]:
+    listing = contribution.listing
+    return packing.described(listing).specs if listing else (contribution.spec,)

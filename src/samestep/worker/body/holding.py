@@ -15,7 +15,7 @@ class Holding:
         self._last_rank: range | None = None
         self.slots: Sequence[int] = []  # In the order in which they are computed.
         self.spans: Spans = ()
-        self.complete = True
+        self.complete, self.lingers = True, False
         if go.first is None:
             self.slots = self.likely = tree.cut(
                 assignment.slots, assignment.world_size, assignment.rank
@@ -31,6 +31,7 @@ class Holding:
     def add(self, more: Slots) -> None:
         self.slots = [*self.slots, *(slot for span in more.spans for slot in range(*span))]
         self.spans, self.complete = tree.joined((*self.spans, *more.spans)), more.last
+        self.lingers = more.lingers
 
     def all_ranks_in(self, slots: range) -> bool:
         """Whether every rank holds one of `slots`, which must begin at 0. All ranks agree on it."""
