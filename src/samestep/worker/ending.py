@@ -11,6 +11,7 @@ from samestep.core.messages.workers import Crashing
 from samestep.worker.self_check import StateChanged
 from samestep.worker.session import is_success, session
 from samestep.worker.start.environment import started_as
+from samestep.worker.start.unported import explained
 
 _LONGEST_TEXT = 20_000
 
@@ -29,7 +30,7 @@ def end_program(error: BaseException | None) -> None:
     if is_success(error) or not isinstance(error, Exception | SystemExit):
         raise error
     if link.open:
-        _fail(_crash_report(error))
+        _fail(_crash_report(explained(error) if link.state is None else error))
     if isinstance(error, SystemExit) or link.forked:
         raise error
     _fail(None)  # The job has ended, and the agent prints why, once.

@@ -25,6 +25,7 @@ from samestep.worker.map_reduce import map_slots
 from samestep.worker.one_loop import one_loop
 from samestep.worker.session import Session, is_success, session
 from samestep.worker.start.environment import describe, own_code, started_as
+from samestep.worker.start.program import Program
 from samestep.worker.step import BEFORE_PARTS, Part, Step
 
 Value = TypeVar("Value")
@@ -66,6 +67,8 @@ def join(
         first.manifest, order.seed, order.batches, order.slots, ORDER_VERSION, state is None
     )
     limit = min(*limits, 2**63)
+    if Program.running:
+        Program.running.unported.note_ported()
     check_mappings()
     cuda.make_deterministic()
     link, kept = session(), State(state)

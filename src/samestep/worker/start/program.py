@@ -19,6 +19,7 @@ from typing import ClassVar
 
 from samestep.storage.sources import Sources
 from samestep.system.own_code import is_own_file, name_script
+from samestep.worker.start.unported import Unported
 
 
 class Program:
@@ -28,6 +29,7 @@ class Program:
         """Prepares this process for the program, and runs none of it."""
         self.command, self.directory, script = tuple(command), os.getcwd(), command[0]
         self.digests: dict[str, int] = {}  # A digest of each own file that has been run so far.
+        self.unported = Unported()
         self._script, self._sources = script, sources
         self._path = os.path.abspath(script)
         self._loaded: set[tuple[str, str]] = set()
@@ -47,7 +49,9 @@ class Program:
         )
         if self._package:  # `multiprocessing` imports it by this name in the processes it spawns.
             main.__spec__ = ModuleSpec(f"{self._package}.{Path(self._path).stem}", None)
-        exec(self._compile("__main__", self._script), vars(main))
+        code = self._compile("__main__", self._script)
+        self.unported.note_loaded("__main__", code)
+        exec(code, vars(main))
 
     def find_spec(
         self, name: str, folders: Sequence[str] | None, target: ModuleType | None = None
@@ -72,7 +76,9 @@ class Program:
 
         def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
             path = os.fspath(loader.path)
-            return self._compile(name, path) if is_own_file(path) else from_disk(loader, name)
+            code = self._compile(name, path) if is_own_file(path) else from_disk(loader, name)
+            self.unported.note_loaded(name, code)
+            return code
 
         SourceFileLoader.get_code = get_code  # type: ignore[method-assign, assignment]
         sys.meta_path.insert(sys.meta_path.index(PathFinder), self)

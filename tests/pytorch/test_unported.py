@@ -1,0 +1,58 @@
+"""A script that would train without samestep is stopped before it does, with advice."""
+
+import pytest
+
+pytestmark = pytest.mark.slow
+pytest.importorskip("torch")
+
+TRAINS = """
+import torch
+model = torch.nn.Linear(1, 1)
+optimizer = torch.optim.SGD(model.parameters())
+model(torch.ones(1)).backward()
+optimizer.step()
+open("trained", "w")
+"""
+JOINS = """
+import samestep
+def main():
+    data = samestep.Manifest.from_counts([4])
+    with samestep.join(data, seed=0, global_batch=2, state=None) as job:
+        list(job.map_reduce(lambda part: {"n": len(part.ids)}))
+"""
+
+
+def run(shell, script, code):
+    (shell.folder / "train.py").write_text(script)
+    return shell.run("run", "--workers", 2, "--dir", "run", "train.py", code=code)
+
+
+@pytest.mark.parametrize(
+    "opening",
+    [
+        "# Run it with samestep.",  # Lightning trains each process alone.
+        "import sys",  # The template then does not load torch.
+        # What Trainer and Accelerate do when they find LOCAL_RANK.
+        "import torch\ntorch.distributed.init_process_group('gloo')",
+    ],
+)
+def test_an_unchanged_script_fails_before_it_trains(shell, opening):
+    job = run(shell, opening + TRAINS, code=2)
+    assert "samestep.torch.train(job, model, optimizer, mean_loss)" in job.err
+    assert not (shell.folder / "trained").exists()
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"import joins{TRAINS}joins.main()",
+        "import runpy\nrunpy.run_path('both.py')",
+        f"{TRAINS}{JOINS}main()",
+    ],
+    ids=["in a module", "by runpy", "imported late"],
+)
+def test_a_program_may_train_something_else_before_it_joins(shell, script):
+    (shell.folder / "joins.py").write_text(JOINS)
+    (shell.folder / "both.py").write_text(f"{TRAINS}{JOINS}main()")
+    run(shell, script, code=0)
+    assert (shell.folder / "trained").exists()
