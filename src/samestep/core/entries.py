@@ -13,6 +13,7 @@ from samestep.core.errors import DataError, Exit
 
 MAX_SHORT_DIGESTS = 256
 MAX_SCALARS = 16
+MAX_METRICS = 256
 
 
 class Record(msgspec.Struct, array_like=True, frozen=True):
@@ -192,6 +193,7 @@ class Commit(Record, frozen=True, tag=3):
     time: float
     state: StateCheck | None = None  # A large state is not checked at every step.
     pacing: Pacing | None = None  # None: as at the step before.
+    metrics: dict[str, float] = {}  # What the loop's pass left in the step before's `metrics`.
 
 
 class Checkpoint(Record, frozen=True, tag=4):
@@ -203,6 +205,7 @@ class Checkpoint(Record, frozen=True, tag=4):
     state: StateCheck | None = None
     names: tuple[str, ...] = ()  # Given by `job.checkpoint`.
     lasting: bool = False  # `--keep-every` asked for it.
+    metrics: dict[str, float] = {}  # As in `Commit`, since no commit may follow.
 
 
 class Finish(Record, frozen=True, tag=5):

@@ -14,6 +14,7 @@ from torch import Tensor, nn
 
 from samestep.core.errors import UsageError
 from samestep.device import cuda
+from samestep.torch import sums
 from samestep.torch.buckets import Sender, plan_buckets
 from samestep.torch.buffers import Buffers, Values
 from samestep.torch.extras import SlotExtras, StepExtras, exchange_extras
@@ -23,7 +24,11 @@ from samestep.torch.outcome import PendingUpdate
 from samestep.torch.unshared import UnsharedLeaves
 from samestep.worker.step import Part, Step
 
-LossFunction = Callable[[Part], Tensor | tuple[Tensor, float | Tensor]]
+Sums = dict[str, Any]
+LossFunction = Callable[
+    [Part],
+    Tensor | tuple[Tensor, float | Tensor | Sums] | tuple[Tensor, float | Tensor, Sums],
+]
 
 # These keys follow a prefix, which tells a step's second pass from its first.
 _TOTALS = "tally"  # A slot's weight, and its loss times that weight.
@@ -32,7 +37,8 @@ _BUFFERS = "buffers"
 # A slot that has extras (see `samestep.torch.extras`) adds this to its first flag of `_USED`. It is
 # more than any number of slots, so the two sums can be told apart.
 _HAS_EXTRAS = 1 << 32
-_LOSS = "loss"  # The mean itself, so that the ledger keeps it for `status` and `show`.
+# And this, if it has further sums. There is room for the first slots to say so, which is enough.
+_HAS_SUMS, _SLOTS_THAT_TELL = 1 << 21, 2047
 
 
 class Body:
@@ -70,6 +76,7 @@ class _Pass:
         self._buckets = plan_buckets(self._inventory.inside, prefix + "grad.")
         self._parameters = [each for bucket in self._buckets for each in bucket.offsets]
         self._extras: dict[int, SlotExtras] = {}
+        self._sums: dict[int, bytes] = {}
 
     def contribute(self) -> None:
         self._clear_gradients()
@@ -92,10 +99,13 @@ class _Pass:
         total_weight, total_loss = self._result(_TOTALS).tolist()
         mean_loss = total_loss / total_weight if total_weight else float("nan")
         for part in step.parts:
-            part.broadcast(_LOSS, mean_loss, root=0)
+            part.broadcast(sums.LOSS, mean_loss, root=0)
+        has_extras, flags = np.divmod(self._result(_USED), _HAS_EXTRAS)
+        has_sums, counts = np.divmod(flags, _HAS_SUMS)
+        further = sums.add_up(step, self._prefix + "sums.", self._sums) if has_sums[0] else {}
+        step.metrics = {sums.LOSS: mean_loss} | further
         means = Means(total_weight or 1.0, ahead=self._body.whole_gradients)
         means.receive(step, self._buckets)
-        has_extras, counts = np.divmod(self._result(_USED), _HAS_EXTRAS)
         extras = StepExtras()
         if has_extras[0]:
             prefix = self._prefix + "extra."
@@ -119,7 +129,7 @@ class _Pass:
 
     def _run_slot(self, part: Part) -> None:
         """Runs one slot, and contributes all but its extras."""
-        mean, weight = _weighted_loss(self._body.loss, part)
+        mean, weight, further = _weighted_loss(self._body.loss, part)
         loss = None if mean is None else cuda.read_later(mean.detach())
         vector = file = None
         is_second_pass_due = False
@@ -145,6 +155,8 @@ class _Pass:
         extras = self._extras[part.slot] = SlotExtras.after_backward(self._inventory, sender, file)
         flags = np.array([each in sender.used for each in self._parameters] or [False], np.int64)
         flags[0] += _HAS_EXTRAS if extras else 0
+        flags[0] += _HAS_SUMS if further is not None and part.slot < _SLOTS_THAT_TELL else 0
+        self._sums[part.slot] = sums.encoded(further or {})
         part.contribute(self._prefix + _USED, flags)
 
     def _result(self, key: str) -> Any:
@@ -155,18 +167,23 @@ class _Pass:
         self._body.unshared.clear_gradients()
 
 
-def _weighted_loss(loss: LossFunction, part: Part) -> tuple[Tensor | None, float]:
+def _weighted_loss(loss: LossFunction, part: Part) -> tuple[Tensor | None, float, Sums | None]:
     if not len(part.ids):
-        return None, 0.0
-    returned = loss(part)
+        return None, 0.0, None
+    returned: Any = loss(part)
+    further = None
+    if isinstance(returned, tuple) and len(returned) > 1 and isinstance(returned[-1], dict):
+        returned, further = returned[:-1] if len(returned) > 2 else returned[0], returned[-1]
     is_pair = isinstance(returned, tuple) and len(returned) == 2
     mean, count = returned if is_pair else (returned, len(part.ids))
     if not isinstance(mean, Tensor) or mean.numel() != 1:
         got = f"shape {list(mean.shape)}" if isinstance(mean, Tensor) else type(mean).__name__
         raise UsageError(
-            f"the loss function must return a one-element tensor, or (tensor, count); got {got}"
+            "the loss function must return a one-element tensor, or (tensor, count), and may add "
+            f"a dict of sums; got {got}"
         )
     weight = float(count)
     if not 0 <= weight < float("inf"):
         raise UsageError(f"the loss function returned a count of {weight}; it must be 0 or more")
-    return (mean if weight else None), weight  # A mean over nothing is NaN, and must not spread.
+    # A mean over nothing is NaN, and must not spread.
+    return (mean if weight else None), weight, further

@@ -17,6 +17,7 @@ from samestep.torch.outcome import PendingUpdate
 from samestep.torch.placeholders import AppliedGradients
 from samestep.torch.shared.sharing import Sharing
 from samestep.torch.shared.update import Update
+from samestep.torch.sums import GRAD_NORM
 from samestep.worker.job import Job
 from samestep.worker.one_loop import one_loop
 from samestep.worker.session import session
@@ -35,6 +36,7 @@ def train(
     `clip_grad_norm_(model.parameters(), clip)`, if `clip` is given, and `optimizer.step()`. But a
     machine's workers hold one copy of them and of the optimizer's state, and share the update.
     Their gradients are gone by then, and a loop that uses one is stopped.
+    `step.metrics["grad_norm"]` is their norm before clipping.
     """
     body = _body(model, loss, whole_gradients=False)
     if not isinstance(optimizer, Optimizer):
@@ -50,7 +52,8 @@ def train(
 
     def update(step: Step, outcome: PendingUpdate) -> AbstractContextManager[None]:
         nonlocal is_first
-        Update(sharing, outcome, optimizer, limit).run(step.number, is_first=is_first)
+        norm = Update(sharing, outcome, optimizer, limit).run(step.number, is_first=is_first)
+        step.metrics[GRAD_NORM] = norm
         is_first, own = False, set(parameters_of(optimizer))
         return applied.hidden({each: x for each, x in outcome.trained.items() if each in own})
 
@@ -64,7 +67,8 @@ def backward(job: Job, model: nn.Module, loss: LossFunction) -> _Steps:
     Those are the parameters of `model` and of the optimizers in the job's state.
 
     `loss(part)` runs the model on `part.records` and returns their mean loss. If that is a mean
-    over something else, such as unpadded tokens, it returns `(mean, how many)`. It is never
+    over something else, such as unpadded tokens, it returns `(mean, how many)`. It may also
+    return a dict of numbers last, whose sums over the step are in `step.metrics`. It is never
     given an empty part, and it may run more than once for a step.
     """
     lost_gradients = LostGradientCheck()

@@ -38,6 +38,8 @@ class Step:
         In a body, that means that the step is committed. In the loop, it means that the pass is
         known to have run to its end, and that it made no evaluation.
         """
+        self.metrics: dict[str, Any] = {}
+        """Numbers by name. The ledger records those that are here when the loop's pass ends."""
         self.parts = Parts(run, order.seed, feed)
         self._run, self._order = run, order
 

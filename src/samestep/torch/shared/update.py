@@ -13,7 +13,7 @@ from torch.optim import Optimizer
 
 from samestep.device import cuda
 from samestep.torch.outcome import PendingUpdate
-from samestep.torch.shared.clipping import clip_factor, norm_of, total_norm
+from samestep.torch.shared.clipping import clip_factor, norm_of, total_norm, unclipped_norm
 from samestep.torch.shared.entries import WEIGHT, Entry, list_entries
 from samestep.torch.shared.one_copy import OneCopy
 from samestep.torch.shared.pieces import cut_share, whole_share
@@ -34,11 +34,12 @@ class Update:
         self._sharing, self._outcome, self._optimizer = sharing, outcome, optimizer
         self._clip = clip
         self._parameters = outcome.inventory.model_parameters
-        self._clipped = [x for x in self._parameters if x in outcome.used and clip is not None]
+        self._trained = [each for each in self._parameters if each in outcome.used]
+        self._norm: Tensor | float = 0.0
         self._factors: dict[Tensor, Tensor] = {}  # What clipping multiplies by, unless that is 1.
 
-    def run(self, step: int, *, is_first: bool) -> None:
-        """Pass `is_first` in this worker's first step."""
+    def run(self, step: int, *, is_first: bool) -> float:
+        """Returns the norm of the model's gradient. Pass `is_first` in the worker's first step."""
         outcome, optimizer, parameters = self._outcome, self._optimizer, self._parameters
         is_large = sum(each.numel() for each in parameters) >= _LEAST_ELEMENTS
         shared: set[Tensor] | None = None
@@ -52,13 +53,16 @@ class Update:
                 pass  # No update is shared. But frozen weights are, and the others wait here.
         outcome.set_gradients(leaving_out=shared or ())
         if shared is None and self._clip is not None:
-            nn.utils.clip_grad_norm_(parameters, self._clip)
+            self._norm = nn.utils.clip_grad_norm_(parameters, self._clip)
+        elif shared is None:
+            self._norm = unclipped_norm([x.grad for x in self._trained if x.grad is not None])
         for parameter, factor in self._factors.items():
             if parameter.grad is not None:
                 parameter.grad.mul_(factor)
         # A scheduler warns unless `step` has been called once.
         if is_first or shared != outcome.used:
             optimizer.step()
+        return float(self._norm)
 
     @torch.no_grad()
     def _update_shared(self, step: int) -> set[Tensor]:
@@ -67,7 +71,7 @@ class Update:
         groups = [Group(optimizer, group) for group in optimizer.param_groups]
         entries = list_entries(self._parameters, groups, optimizer.state)
         due = {i: each for i, each in enumerate(entries) if each.group and each.parameter in used}
-        sizes = {index: each.numel() for index, each in enumerate(self._clipped)}
+        sizes = {index: each.numel() for index, each in enumerate(self._trained)}
         norms = self._norms(whole_share(sizes, sharing.index, sharing.count))
         with sharing.together(step, entries, due, self._plan(due), norms) as (shared, norms):
             # Some norms are missing if a worker has died, or if its plan was different.
@@ -87,18 +91,18 @@ class Update:
             for index, x in due.items()
         ]
         settings = type(self._optimizer).__name__, [group.settings for group in groups if group]
-        clipped = [names[parameter] for parameter in self._clipped]
-        return each, settings, self._clip, clipped, torch.get_num_threads()
+        trained = [names[parameter] for parameter in self._trained]
+        return each, settings, self._clip, trained, torch.get_num_threads()
 
     def _norms(self, indices: list[int]) -> dict[int, float]:
-        gradients = self._outcome.means.in_turn([self._clipped[index] for index in indices])
+        gradients = self._outcome.means.in_turn([self._trained[index] for index in indices])
         return dict(zip(indices, map(norm_of, gradients), strict=True))
 
     def _find_factor(self, norms: list[float]) -> None:
-        if self._clip is not None and norms:
-            factor = clip_factor(total_norm(self._clipped, norms), self._clip)
-            if factor != 1:
-                self._factors = dict.fromkeys(self._clipped, factor)
+        if norms:
+            self._norm = total = total_norm(self._trained, norms)
+            if self._clip is not None and (factor := clip_factor(total, self._clip)) != 1:
+                self._factors = dict.fromkeys(self._trained, factor)
 
     def _write_share(self, copy: OneCopy, shared: dict[int, Entry]) -> None:
         sizes = {index: entry.parameter.numel() for index, entry in shared.items()}

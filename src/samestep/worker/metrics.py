@@ -1,0 +1,29 @@
+"""Checks the numbers that a program names: those in `step.metrics`, and a loss function's sums."""
+
+from contextlib import suppress
+from typing import Any
+
+from samestep.core.entries import MAX_METRICS
+from samestep.core.errors import UsageError
+
+_MAX_NAME_LENGTH = 100
+
+
+def as_metrics(values: Any, what: str) -> dict[str, float]:
+    """Each value as a float. `what` says where the program put them."""
+    if not isinstance(values, dict) or len(values) > MAX_METRICS:
+        raise UsageError(f"{what} must be a dict of at most {MAX_METRICS} numbers")
+    for name in values:
+        if not (isinstance(name, str) and name.isprintable() and 0 < len(name) <= _MAX_NAME_LENGTH):
+            raise UsageError(
+                f"a name in {what} is 1 to {_MAX_NAME_LENGTH} printable characters, "
+                f"not {name!r:.120}"
+            )
+    return {str(name): _number(value, f"{name!r} in {what}") for name, value in values.items()}
+
+
+def _number(value: Any, what: str) -> float:
+    if not isinstance(value, str | bytes):
+        with suppress(TypeError, ValueError, RuntimeError, OverflowError):
+            return float(value.item() if hasattr(value, "item") else value)
+    raise UsageError(f"{what} must be one real number, not {value!r:.80}")
