@@ -1,0 +1,36 @@
+"""Each step's scalar results and metrics, as the ledger has them."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from samestep.core.entries import Checkpoint, Commit, Entry
+
+Rows = dict[int, dict[str, int | float]]
+"""By step, then by name."""
+
+
+def rows_of(ledger: Iterable[Entry]) -> Rows:
+    rows: Rows = {}
+    keys: tuple[str, ...] = ()
+    for entry in ledger:
+        if isinstance(entry, Commit):
+            keys = keys if entry.keys is None else entry.keys
+            rows[entry.step] = {keys[place]: value for place, value in entry.scalars.items()}
+        if isinstance(entry, Commit | Checkpoint) and entry.step - 1 in rows:
+            rows[entry.step - 1] |= entry.metrics
+    return rows
+
+
+def means_of(rows: Rows, steps: int) -> Rows:
+    """The mean of each name over each run of this many steps, by the run's last step."""
+    runs: defaultdict[int, Rows] = defaultdict(dict)
+    for step, row in rows.items():
+        runs[step // steps][step] = row
+    means: Rows = {}
+    for run in runs.values():
+        values = defaultdict(list)
+        for row in run.values():
+            for name, value in row.items():
+                values[name].append(value)
+        means[max(run)] = {name: sum(each) / len(each) for name, each in values.items()}
+    return means
