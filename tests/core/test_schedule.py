@@ -99,3 +99,9 @@ def test_the_safe_schedule_crosses_no_link_often():
 def test_named_zones_add_up_first_whatever_their_sizes():
     sent = traffic(all_routes(Schedule(32), "a" * 12 + "b" * 20))
     assert crossings(sent, 12) < 1.6  # Each zone's leaves make up two subtrees.
+
+
+def test_teams_are_described_for_the_status():
+    assert str(form(Schedule(8), ("",) * 5)) == "one team of 5"
+    assert str(form(Schedule(8), tuple("aaabb"))) == "2 teams of 2 to 3"
+    assert str(form(Schedule(8), ("",) * 32)) == "4 teams of 8, nested"

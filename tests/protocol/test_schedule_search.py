@@ -51,7 +51,7 @@ def run(search, seconds, steps, *, noise=0.0, compute_s=0.0, seed=0):
 def test_a_flat_network_gets_the_direct_exchange_at_once():
     search = started()
     assert search.best == candidates.safe(64)
-    assert run(search, network(), 6)[-1] == 0.5
+    assert run(search, network(), 10)[-1] == 0.5
     assert mean(run(search, network(), 3000)) < 1.01 * 0.5
     assert search.best == DIRECT
 
@@ -110,7 +110,7 @@ def test_a_rival_during_whose_trials_views_keep_ending_is_given_up():
             search.learn(Times(1.0, 1.0))
         tried.append(search.trial.schedule)
         search.enter_view(ZONES, None, same_machines=True)
-    assert tried == [DIRECT, DIRECT, HALVES]
+    assert tried == [HALVES, HALVES, DIRECT]
 
 
 def test_a_job_that_grows_keeps_to_narrow_teams_until_it_has_probed():
@@ -118,3 +118,10 @@ def test_a_job_that_grows_keeps_to_narrow_teams_until_it_has_probed():
     run(search, network(), 100)
     search.enter_view(ZONES, None, same_machines=False)
     assert max(run(search, network(1.0), 50)) < 5
+
+
+def test_a_new_machine_behind_a_narrow_link_is_noticed():
+    search = started()
+    run(search, network(), 1000)
+    search.enter_view((*ZONES[1:], "far"), None, same_machines=False)
+    assert run(search, network(1.0), 14)[-1] == 1.0

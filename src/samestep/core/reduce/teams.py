@@ -64,6 +64,14 @@ class Team:
         """The most machines that meet at once, anywhere in it."""
         return max([len(self.parts or self.members), *(part.width for part in self.parts)])
 
+    def __str__(self) -> str:
+        sizes = [len(team.members) for team in self.smallest()]
+        if not self.parts:
+            return f"one team of {sizes[0]}"
+        least, most = min(sizes), max(sizes)
+        size = f"{least} to {most}" if least < most else most
+        return f"{len(sizes)} teams of {size}" + ", nested" * (len(sizes) > len(self.parts))
+
 
 @lru_cache(maxsize=256)
 def form(schedule: Schedule, zones: tuple[str, ...]) -> Team:

@@ -23,6 +23,7 @@ _FAILED_PROBE = 0.3
 _CHANGED = 0.3
 _BUDGET = 0.02  # What trials may cost in the long run.
 
+_CONNECTING_S = 1.0  # Opening connections should not explain a longer delay.
 _BOUTS = 3
 _ADVANCE_STEPS = 10  # Urgent trials may run this far ahead of the budget.
 _WINDOW_STEPS = 6  # The best schedule's time is the median of these.
@@ -50,7 +51,7 @@ class Search:
         self._interrupted: Schedule | None = None  # A view ended during this rival's trial.
         self._debt_s = 0.0  # What trials have cost, beyond the budget.
         self._pause_steps = _FIRST_PAUSE_STEPS
-        self._usual: Times | None = None  # The best schedule's, when it last won.
+        self._usual: Times | None = None  # The best schedule's, when it won or last changed.
         self._steps = self._run()
 
     def enter_view(
@@ -58,14 +59,14 @@ class Search:
     ) -> None:
         """`remembered` is the best schedule of an earlier leader, if the machines know it."""
         if self.trial is not None:
-            if self.trial.schedule == self._interrupted:
-                self._rivals.remove(self.trial.schedule)  # It may be what ends the views.
+            if self.trial.schedule == self._interrupted:  # It may be what ends the views.
+                self._rivals = [each for each in self._rivals if each != self._interrupted]
             self._interrupted = self.trial.schedule
         known, self._zones = self._zones, zones
         if not known:
             self.best = remembered or candidates.safe(len(zones))
         if zones != known:
-            self._look_again(urgent=bool(known) or remembered is None)
+            self._look_again(urgent=len(zones) > len(known) if known else remembered is None)
         elif not same_machines and not self._rivals:
             self._look_again(urgent=False)
         self._steps = self._run()
@@ -78,7 +79,7 @@ class Search:
 
     def _look_again(self, *, urgent: bool) -> None:
         self._rivals = candidates.rivals(self.best, self._zones)
-        self._urgent, self._usual = urgent, None
+        self._urgent = urgent
 
     def _run(self) -> _Steps[None]:
         yield None  # A view's first step also starts workers and opens connections.
@@ -109,7 +110,7 @@ class Search:
     def _is_due(self, now: Times, rested: int) -> bool:
         if not self._rivals or now.wait_s <= _WORTH_TRYING * now.step_s:
             return False
-        rival = self._rivals[0]
+        rival = self._rivals[0]  # Once the wider rivals have had their turn, nothing is urgent.
         self._urgent &= rival.team >= self.best.team or rival == candidates.safe(len(self._zones))
         if self._urgent and self._debt_s < _ADVANCE_STEPS * now.step_s:
             return True
@@ -123,7 +124,7 @@ class Search:
         # A link may have become narrow, and then the safe schedule is the likeliest cure.
         stricken = change_s > usual.step_s
         self._look_again(urgent=stricken)
-        self._pause_steps = _FIRST_PAUSE_STEPS
+        self._usual, self._pause_steps = now, _FIRST_PAUSE_STEPS
         safe = candidates.safe(len(self._zones))
         if stricken and safe in self._rivals:
             self._rivals.remove(safe)
@@ -159,6 +160,8 @@ class Search:
             self._debt_s += max(lost_s, 0)
             if lost_s <= _FAILED_PROBE * usual.step_s:
                 return True
+            if lost_s > max(usual.step_s, _CONNECTING_S):
+                break
         return False
 
 
