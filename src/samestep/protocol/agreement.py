@@ -50,10 +50,10 @@ class Agreement:
 
     def to_record(self) -> Start | None:
         """The program to record, if the ledger lacks it. Call this once all members have agreed."""
-        view, recorded = self._history.view, self._history.start
+        history, view = self._history, self._history.view
         assert view is not None
         start = None if view.source is StateSource.LIVE else self._starts[view.machines[0].id]
-        return start if start != recorded else None
+        return None if start == history.start == history.last_recorded else start
 
 
 def require_same(first: Start, one: str, second: Start, other: str) -> None:

@@ -63,6 +63,7 @@ class History:
         self.start: Start | None = None
         self.first_start: Start | None = None
         self.previous_start: Start | None = None
+        self.last_recorded: Start | None = None  # It differs from `start` after a refused resume.
         self.edited = False  # The code or the command has changed, and has yet to prove itself.
         self.view: View | None = None
         self.step_in_view = 0  # How far the ledger shows the current view to have come.
@@ -88,14 +89,20 @@ class History:
         self.nans: list[TurnedNan] = []
         self.broke_at: int | None = None
         self.finished = False
-        self.halt: Halt | None = None  # It is set until the job is resumed.
-        self.last_halt: Halt | None = None
+        self.halt: Halt | None = None  # How the job stands. It is set until the job is resumed.
+        self.last_halt: Halt | None = None  # How the last run ended, even if it was refused.
         self.resize: Resize | None = None
         self.pacing = Pacing()
         self.forks: list[Fork] = []
         self.exit_orders: dict[int, ExitOrder] = {}  # By agent id.
         self.recent_commits: deque[Commit] = deque(maxlen=100)
         self.recent_views: deque[View] = deque(maxlen=10)
+        # What a refused resume leaves the job with: the program that last took it further, and the
+        # halt that came after that, if it was no failure.
+        self._proven: Start | None = None
+        self._clean_halt: Halt | None = None
+        self._finished_at: int | None = None
+        self._change_refuted = False  # Like `refuted`, but of any program other than `_proven`.
         self._nan_names: set[str] | None = None  # Every key of the state that has held a NaN.
         self._served: set[int] = set()  # The agents of every view since the last halt.
         self._keys_since = 0  # The last step whose commit lists its keys.
@@ -127,7 +134,7 @@ class History:
         The data plan may change after the cursor. The limit may rise, and it may fall as far as the
         cursor if the plan changes or the run has just been forked.
         """
-        if (was := self.start) is None:
+        if (was := self._proven or self.start) is None:
             return ""
         forked = bool(self.forks) and self.forks[-1].step == self.cursor
         lowest = self.cursor if forked or plan_of(was) != plan_of(start) else was.limit
@@ -177,7 +184,8 @@ class History:
                 busy_us = timing.read_us + timing.compute_us
                 self.run_s += (busy_us + timing.reduce_us + timing.commit_us) / 1e6
                 self._note_state(entry.step, entry.state)
-                self.trial, self.edited, self.refuted = None, False, False
+                self.trial, self.finished = None, False
+                self._note_progress()
                 if not self.skips(entry.step):
                     self.last_run = entry.step
                 # Only version 0.2 set this. It recorded no whole state, so a replay of its steps
@@ -203,9 +211,11 @@ class History:
                     self.checkpoints.clear()  # Nothing yet depends on the old initial state.
                     self.last_check = None
             case Start():
-                if old := self.start:
+                if old := self._proven or self.start:
+                    self.edited &= self._proven is None
                     self.edited |= old.command != entry.command or bool(edited_files(old, entry))
-                self.start, self.previous_start = entry, old
+                self.refuted |= self._change_refuted and entry != self._proven
+                self.start, self.last_recorded, self.previous_start = entry, entry, old
                 self.first_start = self.first_start or entry
                 self.finished &= self.limit == self.cursor
                 if not self.slots and self.view is not None:
@@ -219,14 +229,19 @@ class History:
                 self._note_state(entry.commit.step, entry.commit.state)
             case Break():
                 self.broke_at = entry.step
+                self._note_progress()
             case Evaluation():
                 self.evaluations.setdefault(entry.step, {})[entry.key] = index
             case Finish():
-                self.finished, self.edited, self.refuted = True, False, False
+                self.finished, self._finished_at = True, entry.step
+                self._note_progress()
             case Halt():
                 self.halt, self.last_halt, self.resize = entry, entry, None
                 self.trial = None
-                self.refuted |= entry.code is Exit.NOT_REPRODUCIBLE
+                if entry.code in (Exit.FINISHED, Exit.STOPPED):
+                    self._clean_halt = entry
+                else:
+                    self._note_failure(entry.code)
                 exit_order = ExitOrder(entry.code, entry.reason)
                 # A machine that was replaced may wake later, and must not resume the job.
                 told = (self._served - self.exit_orders.keys()).union(entry.agents)
@@ -236,9 +251,28 @@ class History:
                 self.resize = entry
             case Fork():
                 self.forks.append(entry)
+                self._clean_halt = self._finished_at = None
                 self.job = digest_of((self.job, entry.step, entry.time)) >> 1
                 self.finished, self.broke_at, self.trial = False, None, None
                 self.nans, self.unsaved, self.run_s = [], [], 0.0
+
+    def _note_progress(self) -> None:
+        self.start = self._proven = self.last_recorded
+        self.edited = self.refuted = self._change_refuted = False
+        self._clean_halt = None
+
+    def _note_failure(self, code: Exit) -> None:
+        """A run that failed before it took the job any further leaves the job as it found it."""
+        changed = self._proven is not None and self.start != self._proven
+        if changed:
+            self.start, self.edited = self._proven, False
+            self._change_refuted |= code is Exit.NOT_REPRODUCIBLE
+        else:
+            self.refuted |= code is Exit.NOT_REPRODUCIBLE
+        if self._clean_halt:
+            self.finished = self._finished_at == self.cursor == self.limit
+            refused = code is Exit.USAGE or (changed and code is Exit.NOT_REPRODUCIBLE)
+            self.halt = self._clean_halt if refused or self.finished else self.halt
 
     def _note_state(self, step: int, state: StateCheck | None) -> None:
         if state is None or step < self.cursor - 1:  # A checkpoint may be recorded steps later.

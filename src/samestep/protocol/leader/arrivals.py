@@ -40,7 +40,8 @@ class Arrivals:
 
         Such an agent belongs to the run that halted, so it is not asking to resume the job.
         """
-        if self._halted is None or self._halted[0] is not self._history.halt:
+        history = self._history
+        if not (history.halt and self._halted and self._halted[0] is history.last_halt):
             return None
         halt, halted_at = self._halted
         # `now` does not count the time for which this process was paused, and the date may jump. So
