@@ -24,7 +24,7 @@ def diagnose(stalls: Sequence[Stall], *, step: int) -> None:
     if exited := [rank for stall in stalls for rank in stall.exited]:
         raise MustHalt(
             Exit.MISMATCH,
-            f"step {step}: {_ranks(exited)} left the loop, while the others went on. "
+            f"before step {step}: {_ranks(exited)} left the loop, while the others went on. "
             "To end a job early, all ranks must leave at the same step.",
         )
     specs: defaultdict[Name, dict[Spec, dict[int, bool]]] = defaultdict(dict)
