@@ -55,6 +55,16 @@ def test_a_hung_worker_is_covered_and_catches_up(make, fault_free, point):
 
 
 @slow
+def test_the_others_add_a_late_machines_slots_to_what_they_have_computed(make, fault_free):
+    job = balancing(make, program={"slot_ms": 30, "steps": 25})
+    trap = job.hold("computing", STRUCK, 3)
+    goes_on_to(job, STRUCK + 3)
+    assert [len(job.passed("computing", STRUCK, rank)) for rank in (0, 1, 4, 5)] == [1] * 4
+    trap.release()
+    assert ends_as_without_faults(job, fault_free)
+
+
+@slow
 def test_a_follower_takes_slots_again_with_no_new_view(make):
     job = balancing(make, program={"steps": 100_000})
     trap = job.hold("computing", STRUCK, 3)

@@ -108,6 +108,8 @@ class Findings(Record, frozen=True):
     # The modes of torch's modules. They are compared like `state`, but not recorded.
     modes: dict[str, int] = field(default_factory=dict)
     unsaved: tuple[str, ...] = ()  # See `StateCheck`. Here ranks may differ.
+    # What the last pass left in `step.metrics`. Ranks may differ in this too.
+    metrics: dict[str, float] = field(default_factory=dict)
 
 
 class Vote(Record, frozen=True, tag=True):

@@ -121,7 +121,11 @@ def _swap_slow_machines(term: Term, view: View) -> EndOfView | None:
     machines that stay lose no work.
     """
     slow = term.pace.to_swap(term.port.now() - term.roster.policy.machine_timeout_s)
+    if term.directive.following:
+        return None  # A follower may be in a pass.
     if not slow or not (leaving := term.roster.replace_slow(slow, view.machines)):
+        return None
+    if not term.prepare_next_view(resize=False):
         return None
     term.pace.swapped(leaving)
     addresses = ", ".join(machine.address for machine in leaving)

@@ -10,13 +10,12 @@ from samestep.protocol.layout import among_contributors, vote_heads
 from samestep.protocol.leader import proofs
 from samestep.protocol.leader.closing import REPLAYED, close_step
 from samestep.protocol.leader.cover import Cover
+from samestep.protocol.leader.cover_review import CoverReview
 from samestep.protocol.leader.monitor import Monitor
 from samestep.protocol.leader.recovery import reason_to_go_back
 from samestep.protocol.leader.roll_call import EndOfView
 from samestep.protocol.leader.term import Term
 from samestep.protocol.tally import Tally
-
-_CHECKPOINT_STEPS = 3  # Copying the state for a checkpoint may take as long as this many steps.
 
 
 class Running:
@@ -25,7 +24,6 @@ class Running:
         self._monitor = Monitor(term, view)
         self._admitting = self._stopping = self._resizing = False
         self._witness: int | None = None
-        self._poll: tuple[int, float] | None = None  # The last call for reports: serial and time.
         self._put_off_at: float | None = None  # Since when a checkpoint has waited for a follower.
         self._untested = bool(view.needy) or (
             proofs.least_trust(term.member_heartbeats) <= Trust.COMPUTE_UNTESTED
@@ -72,6 +70,8 @@ class Running:
         if self._may_admit and not monitor.fault:
             return self._admit()
         if review:
+            if not monitor.fault and (end := self._review.follower_needed()):
+                return end
             self._resizing = term.roster.should_resize(self._view.machines, term.wanted_machines)
             self._resizing = self._resizing and term.prepare_next_view(resize=True)
             if entry := monitor.review(self._opened_serial, all_voted=self._all_voted):
@@ -86,7 +86,12 @@ class Running:
                 return decision
         if monitor.fault:
             return EndOfView(monitor.fault)
-        return self._review_cover() if review and term.balances else None
+        if not (review and term.balances) or self._all_voted:
+            return None
+        if term.directive.lingers and self._review.all_idle:
+            self._cover.stop_lingering(term.directive.step)
+            self.refresh()
+        return self._review.contributor_late()
 
     def pass_step(self) -> EndOfView | None:
         """The step is committed, or its replay matched.
@@ -160,49 +165,13 @@ class Running:
         is_plain = step != history.limit and step != self._self_test_step
         return ends or not is_plain or history.skips(step) or policy.keeps(step)
 
-    def _review_cover(self) -> EndOfView | None:
-        """Ends the view if a follower is needed after all, or a contributor is late."""
-        term, cover, directive = self._term, self._cover, self._term.directive
-        heartbeats = [x for x in term.member_heartbeats if x.machine.id not in cover.following]
-        left = any(each.left and each.view == self._view.number for each in heartbeats)
-        saves = term.checkpoint_schedule.step is not None
-        if (left and cover.following) or (saves and cover.owes_passes):
-            cover.need_all(directive.step)
-            return EndOfView("the step needs every rank", planned=True)
-        opened = directive.term, self._opened_serial
-        if directive.lingers and all(each.idle and each.heard >= opened for each in heartbeats):
-            cover.stop_lingering(directive.step)
-            self.refresh()
-            return None
-        if left or self._all_voted or not cover.is_on(directive.step):
-            return None
-        now, lateness = term.port.now(), cover.lateness
-        work = cover.work(directive.step) + _CHECKPOINT_STEPS * saves
-        if len(cover.contributors) < 2 or not lateness.is_overdue(now - self._opened_at, work=work):
-            return None
-        if self._poll is not None:
-            serial, asked_at = self._poll
-            answers = [each for each in heartbeats if each.heard >= (directive.term, serial)]
-            if len(answers) < len(cover.contributors) and now - asked_at < lateness.answer_s:
-                return None
-            agents = [machine.id for machine in cover.contributors]
-            if (late := lateness.late(agents, answers, directive.step)) and cover.may_lose(late):
-                cover.found_late(late, directive.step)
-                addresses = ", ".join(term.members[agent].address for agent in late[:3])
-                return EndOfView(f"the others cover for {addresses}", planned=True, late=(*late,))
-            if now - asked_at < (now - self._opened_at) / 8:
-                return None
-        term.tell_all(replace(directive, inquire=True))
-        self._poll = term.directive.serial, now
-        return None
-
     def _open(self, step: int) -> Directive:
         """Begins an attempt at the step, and returns the directive that must be announced next."""
         term, until = self._term, self._term.roster.policy.until
         self._stopping = term.stop_requested or (until is not None and step >= until)
         self._tally = Tally(self._view.number, step)
         self._opened_serial, self._opened_at = term.directive.serial + 1, term.port.now()
-        self._poll = self._witness = None
+        self._review, self._witness = CoverReview(term, self._cover), None
         if self._cover.must_prove(step) if term.balances else self._untested:
             working = [
                 x for x in term.member_heartbeats if x.machine.id not in self._cover.following
@@ -248,6 +217,7 @@ class Running:
             counts=term.pace.counts if term.balances else None,
             following=cover.following,
             covers=cover.is_on(step) and self._view.source is StateSource.LIVE,
+            lingers=cover.lingers(step),
             keep_from=cover.keep_from,
         )
 

@@ -225,6 +225,8 @@ class Attempt:
         ):
             if spec.reaches(slots):
                 self._undelivered[worker.local_rank].append(result)
+                if spec.tensor == "cuda" and worker.run is not None:
+                    self.deliver(worker)  # It can cross to the device while that still computes.
                 self.deliver_if_awaited(worker)
         self.try_vote()
 

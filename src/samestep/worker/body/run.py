@@ -253,7 +253,10 @@ class BodyRun:
             if self.held.complete:
                 return  # Another thread has had the last answer meanwhile.
             self._check_open()
-            self._session.queue(SlotClaim(self._number, settle))
+            if lingers := self.held.lingers and not settle:
+                self.end_packs()
+                self._give_up([*self._unmatched])
+            self._session.queue(SlotClaim(self._number, settle, lingers))
             while not (isinstance(more := self._receive(), Slots) and more.run == self._number):
                 pass
             self.held.add(more)
