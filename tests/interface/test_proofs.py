@@ -108,20 +108,19 @@ def test_the_self_test_restarts_one_worker_and_is_no_fault(shell):
 
 
 COPIES = {
-    "average": ("kept = np.zeros(2)", "kept += state['w']"),
-    "best": ("kept = None", "if n < 5: kept = {'w': state['w'].copy()}"),
-    "attribute": ("class Holder: w = None\nkept = Holder()", "kept.w = state['w'].copy()"),
+    "average": ("kept = np.zeros(2)", "kept += state['w']", "[78. 78.]"),
+    "first set in the loop": ("", "if n < 5: kept = state['w'].copy()", "[5. 5.]"),
+    "attribute": ("class A: pass\nkept = A()", "if n < 5: kept.w = state['w'].copy()", "[5. 5.]"),
 }
 
 
 @slow
 @pytest.mark.parametrize("copy", COPIES)
-def test_a_copy_of_the_model_outside_the_state_is_stopped_only_if_it_is_used(shell, copy):
-    before, loop = COPIES[copy]
-    write(shell, before=before, loop=loop, after="print(kept or kept.w)")
-    assert "keeps a copy of the model in `kept" in run(shell, code=2).err
-    write(shell, before=before, loop=loop, after="kept = 1; print(kept)")
-    assert result(run(shell, folder="unused")) == 12
+def test_a_copy_of_the_model_outside_the_state_is_named_and_rebuilt(shell, copy):
+    before, loop, expected = COPIES[copy]
+    write(shell, before=before, loop=loop, after="print('kept', getattr(kept, 'w', kept))")
+    assert "the program carries `kept" in run(shell, "--until", 8, code=75).err
+    assert run(shell).out.count(f"kept {expected}") == 2
 
 
 @slow
@@ -133,20 +132,19 @@ def test_a_record_of_training_or_an_alias_is_no_copy_of_the_model(shell):
 
 
 @slow
-@pytest.mark.parametrize(("rate", "code"), [("0.5**n", 0), ("group['lr'] / (1 + (n == 3))", 4)])
-def test_plain_sgd_outside_the_state_needs_its_rate_set_at_each_step(shell, rate, code):
+@pytest.mark.parametrize(("mark", "code"), [("", 2), ("sgd.samestep_scratch = True", 0)])
+def test_plain_sgd_whose_rate_changes_is_in_the_state_or_marked(shell, mark, code):
     pytest.importorskip("torch")
-    before = """
+    before = f"""
         import torch
         weight = state["weight"] = torch.zeros(1, requires_grad=True)
         sgd = torch.optim.SGD([weight], lr=1.0)
         group = sgd.param_groups[0]
+        {mark}
     """
-    write(
-        shell, before=before, loop=f"group['lr'] = {rate}; weight.grad = torch.ones(1); sgd.step()"
-    )
-    run(shell, "--until", 8, code=75)
-    assert ("such as an optimizer" in run(shell, code=code).err) == bool(code)
+    loop = "group['lr'] = 0.5**n; weight.grad = torch.ones(1); sgd.step()"
+    write(shell, before=before, loop=loop)
+    assert ("the SGD optimizer is not in" in run(shell, code=code).err) == bool(code)
 
 
 LATENT = {"before": "held = 0", "loop": "held += 1\nif n % 4 == 3: state['w'] += held; held = 0"}
@@ -250,16 +248,16 @@ def test_a_variable_that_acts_later_is_named_and_rebuilt(shell, variable):
 
 
 @slow
-def test_variables_that_are_saved_or_only_logged_are_not_named(shell):
-    before = "import time; began, running, losses, best, limit = time.time(), 0, [], 0, 99"
+def test_temporaries_and_threads_are_not_named_and_cause_no_replay(shell):
     loop = """
-        running += total["g"][0]; losses.append(running); size = total["g"].sum()
-        if n % 4 == 3: print(running, time.time() - began); running, began = 0, time.time()
-        if size > best: best = size; state["best"] = best
-        if n == limit: break
+        size = total["g"].sum(); print("pass", n, size)
+        if saver: saver.join()
+        saver = threading.Thread(target=np.save, args=(f"{job.rank}", state["w"].copy()))
+        saver.start()
     """
-    write(shell, before=before, loop=loop)
-    assert "the program carries" not in run(shell).err
+    write(shell, before="import threading; saver = None", loop=loop, after="print(size)")
+    assert "the program carries" not in run(shell, "--until", 9, workers=1, code=75).err
+    assert run(shell, workers=1).out.count("pass") == 4
 
 
 def test_a_resume_after_a_stop_replays_one_step(shell):

@@ -10,6 +10,7 @@ import samestep
 torch.manual_seed(0)
 model = trial.mlp()
 optimizer = torch.optim.SGD(model.parameters(), 0.1)
+optimizer.samestep_scratch = True
 
 
 def loss(part):

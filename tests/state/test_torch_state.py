@@ -1,3 +1,4 @@
+import gc
 from contextlib import contextmanager
 
 import numpy as np
@@ -136,7 +137,8 @@ def guarded(values):
 def test_training_what_is_not_in_the_state_is_refused(missing):
     values = build()
     kept = {key: value for key, value in values.items() if key != missing}
-    with pytest.raises(UsageError, match=f'"{missing}": {missing}'), guarded(kept):
+    name = type(values[missing]).__name__
+    with pytest.raises(UsageError, match=f"the {name} (optimizer )?is not in"), guarded(kept):
         train(values, range(1))
 
 
@@ -205,22 +207,20 @@ def test_a_second_module_under_one_optimizer_is_missed():
 
 
 @pytest.mark.parametrize("scheduler", SCHEDULERS)
-def test_schedulers_may_be_nested_copied_by_hand_or_made_anew(scheduler):
+def test_schedulers_may_be_nested_or_made_anew(scheduler):
     values = build(scheduler=scheduler)
-    plateau = schedules.ReduceLROnPlateau(values["optimizer"])
-    values["copy"] = plateau.state_dict()
     with guarded(values):
         train(values, range(3))
-        plateau.step(1.0)
-        values["copy"] = plateau.state_dict()
         torch.amp.GradScaler("cpu", enabled=False).step(values["optimizer"])
         values["scheduler"] = SCHEDULERS[scheduler](values["optimizer"])
         train(values, range(3))
-    assert (plateau.last_epoch, values["scheduler"].last_epoch) == (1, 3)
+    assert values["scheduler"].last_epoch == 3
 
 
 def test_wrapped_stateless_and_scratch_optimizers_are_allowed():
     values, probe, plain = build(), build(), nn.Linear(1, 1)
+    for each in probe.values():
+        each.samestep_scratch = True
 
     class Trainer:
         load_state_dict = None
@@ -257,19 +257,24 @@ def test_an_optimizer_that_first_changes_late_stops_the_next_snapshot():
         snapshot(state)
 
 
-def test_the_only_scheduler_is_missed_before_its_first_step():
+def test_a_scheduler_is_missed_at_its_first_step_even_in_a_frozen_heap():
     values = build()
-    kept = {"model": values["model"], "optimizer": values["optimizer"]}
-    with pytest.raises(UsageError, match="the LambdaLR is not in"), guarded(kept):
-        pass
+    gc.freeze()
+    try:
+        with guarded({"model": values["model"], "optimizer": values["optimizer"]}) as state:
+            values["optimizer"].step()
+        values["scheduler"].step()
+        with pytest.raises(UsageError, match="the LambdaLR is not in"):
+            snapshot(state)
+    finally:
+        gc.unfreeze()
 
 
-def test_a_rate_that_the_program_keeps_by_hand_is_allowed():
+def test_a_copy_by_hand_is_no_excuse():
     model = nn.Linear(1, 1)
     plain, values = optim.SGD(model.parameters(), lr=0.1), {"model": model, "rate": 0.1}
-    with guarded(values) as state:
+    with pytest.raises(UsageError, match='"plain": plain'), guarded(values):
         plain.param_groups[0]["lr"] = values["rate"] = 0.01
-    assert decode(snapshot(state))["rate"] == 0.01
 
 
 def test_a_bare_parameter_is_missed_by_its_shape():
@@ -287,22 +292,16 @@ def test_an_object_of_the_program_s_own_is_missed_by_name():
         patience.count += 1
 
 
-def test_metrics_probes_and_marked_objects_may_change():
+def test_only_the_mark_exempts_a_metric_or_a_loader():
     class Accuracy(Counting):
-        def compute(self):
-            return self.count
+        compute = update = reset = __iter__ = None
 
-    class LossMeter(Counting):
-        pass
-
-    values, probe = build(), build()
-    others = [Accuracy(), LossMeter(), Counting()]
-    others[-1].samestep_scratch = True
-    with guarded(values) as state:
-        train(probe, range(2))
-        for each in others:
-            each.count += 1
-    assert decode(snapshot(state)).keys() == values.keys()
+    accuracy, meter, marked = Accuracy(), type("LossMeter", (Counting,), {})(), Counting()
+    marked.samestep_scratch = True
+    with pytest.raises(UsageError) as refusal, guarded({}):
+        accuracy.count = meter.count = marked.count = 1
+    assert str(refusal.value).startswith("the Accuracy is not in")
+    assert str(refusal.value).endswith("The same goes for the LossMeter")
 
 
 def test_a_model_whose_tensors_are_in_the_state_is_reached():

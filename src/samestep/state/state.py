@@ -24,7 +24,7 @@ from samestep.state import safetensors_file
 from samestep.state.aliasing import Aliasing, Arrays, Kinds, views_of
 from samestep.state.bulk import copy_all, scan_all
 from samestep.state.contents import Content, parts
-from samestep.state.guard import Guard
+from samestep.state.outside.guard import Guard
 from samestep.state.restore import Restorer
 from samestep.state.tensors import is_module, is_optimizer
 from samestep.state.torch import modules
@@ -64,10 +64,6 @@ class State:
         """Call once, when the program's own preparations are over."""
         self._modes.begin()
         self._guard, self._is_checked = Guard(self.values), False
-
-    def end_first_body(self) -> None:
-        if self._guard is not None:
-            self._guard.exempt_scratch_models()
 
     def end_pass(self) -> None:
         """Call after each pass of the loop, before any snapshot of the step that follows."""

@@ -49,7 +49,7 @@ class Loop:
         self.in_pass = False
         self._session, self._order, self._feed, self._state = session, order, feed, state
         self._evaluator, self._step = evaluator, admit.step
-        self._begun = self._computed = self._over = False
+        self._begun = self._over = False
         self._failure: Exception | None = None
         # The digests of the state at the moment when the program left the loop early.
         self._final_findings: Findings | None = None
@@ -185,15 +185,13 @@ class Loop:
             self_check.look_once()
         if go.assignment.action is Action.RUN:
             value = self._run_body(body, step, run)
-            if not self._computed:
-                self._computed = True
-                self._state.end_first_body()
             work = run.work
             if go.assignment.proof is not None and (work is None or 0 not in run.held.slots):
                 work = self._stand_in(body, run, go.assignment.proof)
         now = None
         if thorough or go.save or go.check or self_check.due(step.number):
             session.flush()
+            self_check.look_outside(surely=thorough or go.save)
             why = "A body may run twice"
             now = self_check.require_unchanged("the body", why) if thorough else self_check.look()
         busy_s = time.perf_counter() - self._resumed_at - session.waited_s

@@ -3,7 +3,7 @@
 from samestep.core.errors import UsageError
 from samestep.core.messages.agents import Findings
 from samestep.state.digest import StateDigests, changed_names, survey
-from samestep.state.loop_variables import LoopVariables
+from samestep.state.outside.carried import Carried
 from samestep.state.state import State
 
 _MAX_NAME_LENGTH = 200
@@ -24,10 +24,15 @@ class SelfCheck:
         # The names that this pass has given to `job.checkpoint`, each with the state's digests at
         # that call. It is None if this worker did not run the pass.
         self._names: dict[str, StateDigests] | None = None
-        self._variables: LoopVariables | None = None
+        self._carried: Carried | None = None
 
     def begin_loop(self) -> None:
-        self._variables = LoopVariables(self._values)
+        self._carried = Carried(self._values)
+
+    def look_outside(self, *, surely: bool) -> None:
+        """Looks for data that the program carries outside the state."""
+        assert self._carried is not None
+        self._carried.look(surely=surely)
 
     def look(self) -> StateDigests:
         """Digests the state as it is now."""
@@ -103,8 +108,5 @@ class SelfCheck:
                     "saves the state as the loop's pass leaves it, so call it after the update"
                 )
         modes = self._state.mode_digests() if computed else {}
-        unsaved: tuple[str, ...] = ()
-        if self._variables is not None:
-            self._variables.refuse_copy_of_model()
-            unsaved = self._variables.unsaved()
+        unsaved = self._carried.names if self._carried else ()
         return Findings(now.digests, now.nans, names, work or {}, modes, unsaved)

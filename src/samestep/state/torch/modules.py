@@ -186,6 +186,18 @@ def apply_masks(module: Any) -> None:
         hook(module, ())
 
 
+def unsaved_attributes(module: Any) -> dict[str, Any]:
+    """Its attributes and caches that no snapshot holds, less the last pass's activations."""
+    if type(module).get_extra_state is not imported_torch().nn.Module.get_extra_state:
+        return {}  # It may save any of them.
+    settings, tensor = getattr(type(module), "__constants__", ()), imported_torch().Tensor
+    return {
+        key: value
+        for key, value in _attributes(module).items()
+        if key not in settings and (type(value) is not tensor or value.grad_fn is None)
+    }
+
+
 def _utils(name: str) -> Any:
     return importlib.import_module(f"torch.nn.utils.{name}")
 

@@ -1,0 +1,51 @@
+"""What kind of thing a value of the program's is. Finding out runs none of the program's code."""
+
+import sys
+from collections.abc import Callable
+from contextlib import suppress
+from functools import lru_cache
+from inspect import getattr_static
+from types import FunctionType, MemberDescriptorType, ModuleType
+from typing import Any
+
+from samestep.system.own_code import is_own, is_own_file
+
+
+def is_a(value: Any, kinds: Any) -> bool:
+    """Like `isinstance`, which would ask a proxy for its `__class__`."""
+    return issubclass(type(value), kinds)
+
+
+def is_scratch(value: Any) -> bool:
+    mark = getattr_static(value, "samestep_scratch", None)
+    return mark is not None and mark is not False
+
+
+def _has_state_dict(kind: type) -> bool:
+    names = ("state_dict", "load_state_dict")
+    return all(any(name in vars(base) for base in kind.__mro__) for name in names)
+
+
+has_state_dict: Callable[[type], bool] = lru_cache(4096)(_has_state_dict)
+
+
+def is_own_code(value: Any) -> bool:
+    """Whether this function, class or module is the program's own, and not a library's."""
+    if type(value) is FunctionType:
+        return is_own(value.__code__)
+    module = value if is_a(value, ModuleType) else sys.modules.get(vars(value).get("__module__"))
+    file = attributes_of(module).get("__file__")
+    return type(file) is str and is_own_file(file)
+
+
+def attributes_of(value: Any) -> dict[str, Any]:
+    """What the object itself holds, in its `__dict__` or its slots."""
+    found: dict[str, Any] = {}
+    with suppress(AttributeError):
+        found = object.__getattribute__(value, "__dict__")
+    for base in type(value).__mro__:
+        for name, slot in vars(base).items() if "__slots__" in vars(base) else ():
+            with suppress(AttributeError):
+                if type(slot) is MemberDescriptorType:
+                    found = found | {name: slot.__get__(value)}
+    return found

@@ -1,0 +1,228 @@
+"""Enough of a value to tell that its data has changed, at a bounded cost.
+
+Data is numbers, text, arrays and generators, and the containers and plain objects that hold them.
+Any other object of a library, such as a thread, a file or a progress bar, is not data. Sampling
+calls none of the program's properties, iterators or operators.
+"""
+
+import gc
+import random
+from argparse import Namespace
+from collections import UserDict, deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from datetime import date, timedelta
+from decimal import Decimal
+from fractions import Fraction
+from functools import lru_cache, partial
+from io import IOBase
+from itertools import count, islice
+from logging import Handler
+from mmap import mmap
+from pathlib import PurePath
+from threading import Thread
+from types import FunctionType, GeneratorType, MethodType, ModuleType, SimpleNamespace
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from samestep.state import generators
+from samestep.state.outside.kinds import (
+    attributes_of,
+    has_state_dict,
+    is_a,
+    is_own_code,
+    is_scratch,
+)
+from samestep.state.outside.saved import Saved
+from samestep.state.tensors import as_array, imported_torch
+from samestep.state.torch.modules import unsaved_attributes
+from samestep.system.own_code import is_own
+
+_PLAIN = int, float, complex, str, bytes, np.number, np.bool_, date, timedelta, Decimal, Fraction
+_CONTAINERS = dict, list, tuple, deque, set, frozenset, bytearray
+_POSITIONS: tuple[type, ...] = count, type(iter([])), type(iter(())), type(iter(range(1)))
+_END_ITEMS = 32  # From each end of a container.
+_MOST_VALUES = 256  # Under one name.
+_RUNS, _RUN_LENGTH = 16, 1024  # The elements of a large array that are read.
+
+
+class Scope(NamedTuple):
+    id: int
+    prefix: str
+    read: Callable[[], dict[str, Any]]
+    temporary: frozenset[str] = frozenset()
+
+
+@dataclass
+class Sample:
+    """Hashes of the pieces of data in a value, each with its place."""
+
+    outside: set[int]
+    saved: set[int]  # Those that the state holds too. A piece may move between the two unchanged.
+
+    def differs_from(self, old: "Sample") -> bool:
+        gained = self.outside - old.outside - old.saved
+        return bool(gained or (old.outside - self.outside and not self.saved))
+
+
+class Sampler:
+    """Samples values, and appends the scopes that it meets in them to `scopes`."""
+
+    def __init__(self, saved: Saved, scopes: deque[Scope]) -> None:
+        self.count = 0
+        self._saved, self._scopes, self._limit = saved, scopes, 0
+        self._variables = {name for scope in scopes for name in (*scope.read(), *scope.temporary)}
+
+    def sample(self, value: Any, name: str) -> Sample:
+        self._sample, self._limit = Sample(set(), set()), self.count + _MOST_VALUES
+        self._root = name
+        self._visit(value, name)
+        return self._sample
+
+    def _visit(self, value: Any, name: str) -> None:
+        self.count += 1
+        kind: Any = type(value)
+        if self.count <= self._limit and (visit := _visitor(kind)):
+            visit(self, value, name)
+
+    def _note(self, name: str, piece: Any, *, saved: bool = False) -> None:
+        pieces = self._sample.saved if saved else self._sample.outside
+        pieces.add(hash((name.removeprefix(self._root), piece)))
+
+    def plain(self, value: Any, name: str) -> None:
+        kind: Any = type(value)
+        base = kind if kind in _PLAIN else next(x for x in kind.__mro__ if not is_own_code(x))
+        self._note(name, base.__hash__(value))
+
+    def position(self, value: Any, name: str) -> None:
+        self._note(name, repr(value) if type(value) is count else value.__length_hint__())
+
+    def generator(self, value: Any, name: str) -> None:
+        torch = imported_torch()
+        seeded = vars(random)["_inst"], np.random.mtrand._rand, torch and torch.default_generator
+        if not self._saved.has(value) and all(value is not each for each in seeded):
+            self._visit(generators.get_state(value), name)
+
+    def container(self, value: Any, name: str) -> None:
+        if self._saved.has(value):
+            return
+        base: Any = next(kind for kind in _CONTAINERS if is_a(value, kind))
+        items, length = dict.values(value) if base is dict else value, base.__len__(value)
+        kind, before = type(items) if base is dict else base, len(self._sample.outside)
+        sampled = list(islice(kind.__iter__(items), _END_ITEMS))
+        if hasattr(kind, "__reversed__"):
+            sampled += islice(kind.__reversed__(items), min(length - len(sampled), _END_ITEMS))
+        keys = dict(enumerate(islice(dict.keys(value), _END_ITEMS))) if base is dict else {}
+        for place, item in enumerate(sampled):
+            key = keys[place][:40] if type(keys.get(place)) is str else place
+            self._visit(item, f"{name}[{key!r}]")
+        if len(self._sample.outside) > before:  # A list of threads is no more data than one thread.
+            self._note(name, length)
+
+    def array(self, value: Any, name: str) -> None:
+        owner = array = np.ndarray.view(value, np.ndarray)
+        while is_a(owner, np.ndarray):
+            owner = np.ndarray.base.__get__(owner)
+        # Reading a mapping may wait for a disk, or crash if the program has closed it.
+        readable = not is_a(owner, (mmap, memoryview))
+        self._note_array(name, array.ctypes.data, array if readable else None)
+
+    def tensor(self, value: Any, name: str) -> None:
+        if value.layout is imported_torch().strided:
+            readable = value.is_cpu and value.untyped_storage().resizable()
+            version = 0 if readable or value.is_inference() else value._version
+            self._note_array(name, value.data_ptr(), as_array(value) if readable else None, version)
+
+    def _note_array(self, name: str, address: int, array: Any, version: int = 0) -> None:
+        self.count += 8
+        if array is None:
+            piece: Any = address, version
+        elif array.size <= _RUNS * _RUN_LENGTH:
+            piece = array.tobytes()
+        else:
+            flat = array.reshape(-1) if array.flags.c_contiguous else array.flat
+            starts = ((array.size - _RUN_LENGTH) * run // (_RUNS - 1) for run in range(_RUNS))
+            piece = b"".join(flat[start : start + _RUN_LENGTH].tobytes() for start in starts)
+        self._note(name, piece, saved=self._saved.has_address(address))
+
+    def holder(self, value: Any, name: str) -> None:
+        """A method, a partial or a paused generator function. It has no names for what it holds."""
+        paused = type(value) is not GeneratorType or not value.gi_running
+        if paused and (type(value) is not GeneratorType or is_own(value.gi_code)):
+            for item in gc.get_referents(value):
+                self._visit(item, name)
+
+    def code(self, value: Any, name: str) -> None:
+        if not is_own_code(value):
+            return
+        if type(value) is not FunctionType:
+            names = vars(value).copy if is_a(value, type) else attributes_of(value).copy
+            key = value if is_a(value, type) else attributes_of(value)
+            self._scopes.append(Scope(id(key), f"{name}.", names))
+            return
+        cells = zip(value.__code__.co_freevars, value.__closure__ or (), strict=True)
+        closed = {key: gc.get_referents(x) for key, x in cells if key not in self._variables}
+        held = closed | vars(value) | {"(defaults)": value.__defaults__}
+        module = f"{value.__module__}."
+        self._scopes.append(Scope(id(value), f"{name}.", held.copy))
+        self._scopes.append(Scope(id(value.__globals__), module, value.__globals__.copy))
+
+    def instance(self, value: Any, name: str) -> None:
+        if not is_scratch(value):
+            self._note(name, id(value), saved=self._saved.has(value))
+            self._enter(value, name)
+
+    def _enter(self, value: Any, name: str) -> None:
+        self._scopes.append(Scope(id(value), f"{name}.", partial(self._attributes, value, name)))
+
+    def _attributes(self, value: Any, name: str) -> dict[str, Any]:
+        """What the object holds, less what its `state_dict` saves. The guard watches that."""
+        attributes, torch = attributes_of(value), imported_torch()
+        own = list(filter(is_own_code, type(value).__mro__))
+        for base in own:
+            self.code(base, base.__name__)
+        if torch and is_a(value, torch.nn.Module):
+            for key, layer in attributes["_modules"].items():
+                if layer is not None and not is_scratch(layer):
+                    self._enter(layer, f"{name}.{key}")
+            return unsaved_attributes(value)
+        if not has_state_dict(type(value)):
+            return attributes
+        if not any("state_dict" in vars(base) for base in own):
+            return {}
+        listed = value.state_dict()
+        inner = (x for key, x in listed.items() if type(x) is dict and key not in attributes)
+        pairs = [pair for each in (listed, *inner) for pair in each.items()]
+        keys, ids = {key for key, _ in pairs}, {id(item) for _, item in pairs}
+        for key, item in attributes.items():
+            if has_state_dict(type(item)) and not is_scratch(item):
+                self._enter(item, f"{name}.{key}")
+        return {
+            key: item
+            for key, item in attributes.items()
+            if key.strip("_") not in keys and id(item) not in ids
+        }
+
+
+@lru_cache(4096)
+def _visitor(kind: type) -> Callable[[Sampler, Any, str], None] | None:
+    torch = imported_torch()
+    randoms = random.Random, np.random.Generator, np.random.RandomState, torch and torch.Generator
+    is_plain_object = (
+        issubclass(kind, SimpleNamespace | Namespace | UserDict)
+        or any(is_own_code(x) or "__dataclass_fields__" in vars(x) for x in kind.__mro__)
+    ) and not issubclass(kind, Thread | Handler | IOBase)
+    choices = [
+        (kind.__module__.startswith("samestep."), None),
+        (issubclass(kind, (*_PLAIN, PurePath)), Sampler.plain),
+        (issubclass(kind, _CONTAINERS), Sampler.container),
+        (issubclass(kind, np.ndarray), Sampler.array),
+        (torch and kind in (torch.Tensor, torch.nn.Parameter), Sampler.tensor),
+        (kind in randoms, Sampler.generator),
+        (kind in _POSITIONS, Sampler.position),
+        (kind in (MethodType, partial, GeneratorType), Sampler.holder),
+        (issubclass(kind, type | ModuleType | FunctionType), Sampler.code),
+        (is_plain_object or has_state_dict(kind), Sampler.instance),
+    ]
+    return next((visit for fits, visit in choices if fits), None)

@@ -1,0 +1,50 @@
+"""What a snapshot of the state would reach, as things stand."""
+
+from bisect import bisect_right
+from collections.abc import Iterable
+from contextlib import ExitStack
+from typing import Any
+
+from numpy.lib.array_utils import byte_bounds
+
+from samestep.state.tree import Flattener, Node
+
+
+class Saved(Flattener):
+    def __init__(self, values: dict[Any, Any], objects: Iterable[Any] = ()) -> None:
+        """Any of `objects` also counts as saved if another object's `state_dict` calls its own."""
+        super().__init__()
+        self._met: dict[int, Any] = {}  # It holds the values, so that no id is reused.
+        with ExitStack() as undo:
+            for each in objects:
+                self._note_next_call(each, undo)
+            self.flatten(values, "")
+        self._ends: list[int] = []  # Where saved memory begins and ends, in turns.
+        for low, high in sorted(map(byte_bounds, self.arrays.values())):
+            if self._ends and low <= self._ends[-1]:
+                self._ends[-1] = max(self._ends[-1], high)
+            else:
+                self._ends += low, high
+
+    def flatten(self, value: Any, name: str) -> Node:
+        self._met[id(value)] = value
+        return super().flatten(value, name)
+
+    def has(self, value: Any) -> bool:
+        return id(value) in self._met
+
+    def has_address(self, address: int) -> bool:
+        return bisect_right(self._ends, address) % 2 == 1
+
+    def _note_next_call(self, watched: Any, undo: ExitStack) -> None:
+        own = getattr(watched, "__dict__", {})
+
+        def state_dict(*arguments: Any, **keywords: Any) -> Any:
+            self._met[id(watched)] = watched
+            # Remove the wrapper first, or a scheduler's `state_dict` would include it.
+            own.pop("state_dict", None)
+            return watched.state_dict(*arguments, **keywords)
+
+        if "state_dict" not in own:
+            own["state_dict"] = state_dict
+            undo.callback(own.pop, "state_dict", None)

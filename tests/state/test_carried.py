@@ -1,0 +1,220 @@
+"""Data that a program carries from pass to pass is named, and nothing else is, or is disturbed."""
+
+import os
+import runpy
+import textwrap
+
+import pytest
+
+from samestep.state.outside.carried import Carried
+
+HEAD = """
+import argparse, collections, copy, dataclasses, functools, itertools, logging, pathlib, random
+import threading, time, types, weakref
+from concurrent.futures import ThreadPoolExecutor
+import numpy as np
+"""
+BODY = """
+state = {{"w": np.zeros(3), "log": []}}
+{before}
+for {loop}:
+    state["w"] += 1
+{inside}
+{after}
+"""
+
+
+def names(tmp_path, before, inside, after="", loop="n, total in steps(state)", *, in_function):
+    found = []
+
+    def steps(values):
+        carried = Carried(values)
+        for number in range(7):
+            carried.look(surely=True)
+            found[:] = carried.names
+            yield number, {"loss": 1 / (number + 1)}
+
+    # The same code under a name that is not the program's own, as samestep's loop is not.
+    steps.__code__ = steps.__code__.replace(co_filename="<loop>")
+    inside = textwrap.indent(textwrap.dedent(inside), "    ")
+    text = BODY.format(before=textwrap.dedent(before), loop=loop, inside=inside, after=after)
+    if in_function:
+        text = f"def main():{textwrap.indent(text, '    ')}\nmain()"
+    (path := tmp_path / "program.py").write_text(HEAD + text)
+    runpy.run_path(os.fspath(path), {"steps": steps}, "the_program")
+    return [name for name in found if name != "found"]
+
+
+STOPPER = """
+class Stopper:
+    def __init__(self): self.calls = 0
+    def __call__(self): self.calls += 1
+"""
+SAVES = """
+class Trainer:
+    def __init__(self): self.seen, self._best, self.history, self.misses = 0, 9.0, [], 0
+    def state_dict(self):
+        return {"count": self.seen, "best": self._best + 0, "more": {"a": self.history}}
+    def load_state_dict(self, saved): pass
+state["trainer"] = Trainer()
+"""
+CARRIED = {
+    "a count": ("misses = 0", "misses += 1", "", ["misses"]),
+    "a list": ("recent = []", "recent.append(total['loss'])", "", ["recent"]),
+    "a long list": ("todo = list(range(10**5))", "todo.pop()", "", ["todo"]),
+    "a dict": ("c = collections.Counter()", "c[n % 2] += 1", "", ["c"]),
+    "a window": ("q = collections.deque([0] * 3, 3)", "q.append(n)", "", ["q"]),
+    "an array": ("seen = np.zeros(3)", "seen += 1", "", ["seen"]),
+    "a large array": ("seen = np.zeros((999, 999)).T", "seen += 1", "", ["seen"]),
+    "first set in the loop": ("", "if n == 2: best = state['w'].copy()", "print(best)", ["best"]),
+    "set in every pass": ("", "mean = n if n == 0 else mean + n", "", ["mean"]),
+    "an alias that parts": ("best = state['w']", "if n == 2: best = best + 1", "best", ["best"]),
+    "set to None": ("warm = 3", "if warm and n == 2: warm = None", "", ["warm"]),
+    "a path": ("last = None", "print(last); last = pathlib.Path(str(n))", "", ["last"]),
+    "an object": (STOPPER + "stop = Stopper()", "stop()", "", ["stop.calls"]),
+    "a method": (STOPPER + "stop = Stopper().__call__", "stop()", "", ["stop.calls"]),
+    "in a list": (STOPPER + "hooks = [Stopper()]", "hooks[0]()", "", ["hooks[0].calls"]),
+    "slots": ("class A: __slots__ = ('x',)\na = A()", "a.x = n", "", ["a.x"]),
+    "a class": ("class A: x = 0", "A.x += 1", "", ["A.x"]),
+    "options": ("args = argparse.Namespace(lr=1.0)", "args.lr /= 2", "", ["args.lr"]),
+    "a default": ("def f(seen=[]): seen.append(1)", "f()", "", ["f.(defaults)"]),
+    "a closure": (
+        "def make():\n  k = 0\n  def f(): nonlocal k; k += 1\n  return f\nf = make()",
+        "f()",
+        "",
+        ["f.k"],
+    ),
+    "a global": ("def f():\n  global top; top = time.time()", "f()", "", ["top"]),
+    "read by the body": ("rate = 1\ndef body(): return rate", "rate = n", "", ["rate"]),
+    "a generator": ("rng = np.random.default_rng(0)", "rng.random()", "", ["rng"]),
+    "Python's generator": ("rng = random.Random(0)", "rng.random()", "", ["rng"]),
+    "an iterator": ("rates = iter(range(99))", "next(rates)", "", ["rates"]),
+    "a schedule": (
+        "def f():\n  for k in range(99): yield k\ng = f()",
+        "next(g)",
+        "",
+        ["g"],
+    ),
+    "missing from a state_dict": (
+        SAVES,
+        "t = state['trainer']; t.seen += 1000; t._best /= 2; t.history.append(n); t.misses += 1",
+        "",
+        ["trainer.misses"],
+    ),
+    "temporaries": (
+        "loss = x = None",
+        """
+        loss = total["loss"]
+        if n % 2: x = [loss * k for k in range(n)]; print(sorted(x, key=lambda y: y - loss))
+        for key, value in total.items(): print(key, value)
+        with threading.Lock(): y = n
+        unread = y
+        """,
+        "print(loss, n, total)",
+        [],
+    ),
+    "targets read by a function": ("def log(): print(n, total)", "log()", "", []),
+    "parts of the state": (
+        "w, head, log = state['w'], state['w'][:2], state['log']\n"
+        "rng = state['r'] = random.Random()",
+        "log.append(w.sum() + head.sum() + rng.random())",
+        "",
+        [],
+    ),
+    "moves with the state": ("w = state['w']", "state['w'] = w = w + 1", "", []),
+    "the first weights": ("w = state['w']", "state['w'] = w + n; w[:] = w * 0", "", []),
+    "threads": (
+        "class Saver(threading.Thread): pass\nsaver, savers = None, []",
+        "saver and saver.join(); saver = Saver(); saver.start(); savers.append(saver)",
+        "",
+        [],
+    ),
+    "pools, files and loggers": (
+        "pool, jobs, log = ThreadPoolExecutor(1), {}, logging.getLogger()\n"
+        "out = open('/dev/null', 'w')",
+        "jobs[n] = pool.submit(int); print(n, file=out); log.info(n)",
+        "pool.shutdown(); out.close()",
+        [],
+    ),
+    "the seeded generators": ("from random import choice", "choice([1, 2])", "", []),
+    "marked": (STOPPER + "stop = Stopper(); stop.samestep_scratch = True", "stop()", "", []),
+}
+places = pytest.mark.parametrize("in_function", [False, True])
+
+
+@places
+@pytest.mark.parametrize("case", CARRIED)
+def test_what_is_carried_is_named(tmp_path, case, in_function):
+    *program, expected = CARRIED[case]
+    assert names(tmp_path, *program, in_function=in_function) == expected
+
+
+@pytest.mark.parametrize(
+    ("loop", "counter"),
+    [
+        ("i, _ in enumerate(steps(state))", "enumerate"),
+        ("_ in itertools.islice(steps(state), 5)", "islice"),
+        ("_ in zip(range(5), steps(state))", "zip"),
+    ],
+)
+def test_a_count_around_the_loop_is_named(tmp_path, loop, counter):
+    assert names(tmp_path, "", "", loop=loop, in_function=True) == [f"the count in {counter}()"]
+
+
+def test_a_torch_program_s_copies_and_caches_are_named(tmp_path):
+    pytest.importorskip("torch")
+    before = """
+        import torch
+        model = state["model"] = torch.nn.Sequential(torch.nn.Linear(1, 1), torch.nn.Dropout())
+        model[0].register_buffer("most", torch.zeros(1), persistent=False)
+        optimizer = state["optimizer"] = torch.optim.Adam(model.parameters())
+        average, weights = [p.detach().clone() for p in model.parameters()], model.state_dict()
+    """
+    inside = """
+        model.features = model(torch.ones(1)); model.features.backward(); optimizer.step()
+        model[0].most += 1; model[1].p = n / 10; model.train(n % 2 == 0)
+        for group in optimizer.param_groups: group["lr"] /= 2
+        for mean, p in zip(average, model.parameters()): mean.data.lerp_(p.data, 0.5)
+        if n == 3: model.features = None; best = copy.deepcopy(model)
+    """
+    found = names(tmp_path, before, inside, "best, weights", in_function=True)
+    assert found == ["average", "best", "model.0.most"]
+
+
+UNDISTURBED = {
+    "properties and iterators": (
+        """
+        calls = []
+        def note(*_): calls.append(1); return 0
+        hooks = "__iter__ __len__ __eq__ __hash__ __repr__ __bool__ __getattr__ __reversed__ items"
+        methods = dict.fromkeys(hooks.split(), note) | {"__class__": property(note)}
+        bases = object, list, dict, set, str, int, float, tuple
+        things = [type("Odd", (base,), methods | {"__module__": __name__})() for base in bases]
+        """,
+        "",
+        "assert not calls",
+    ),
+    "the life of a value": (
+        "class Big: pass\nbig = Big()",
+        "old = weakref.ref(big); big = Big(); assert old() is None",
+        "",
+    ),
+    "the dict of locals()": (
+        "config = locals(); keys = set(config)",
+        "",
+        "assert set(config) == keys or config is globals()",
+    ),
+    "a closed mapping": (
+        "import mmap; memory = mmap.mmap(-1, 8000); view = np.ndarray(1000, buffer=memory)",
+        "if n == 1: memory.close()",
+        "",
+    ),
+    "a list that holds itself": ("knot = []; knot.append(knot)", "", ""),
+}
+
+
+@places
+@pytest.mark.parametrize("case", UNDISTURBED)
+def test_looking_disturbs_nothing(tmp_path, case, in_function):
+    found = names(tmp_path, *UNDISTURBED[case], in_function=in_function)
+    assert set(found) <= {"big", "config"}
