@@ -37,14 +37,12 @@ class Lookups:
         """Puts the entries that were filled since the last call in the order of the parameters."""
         for optimizer in filter(is_optimizer, (part.get() for part in self._parts)):
             state, placed = optimizer.state, self._placed_in(optimizer)
-            if len(placed) != len(state):
-                order = [id(key) for key in _filled(state) if is_tensor(key)]
-                fresh = set(order) - placed
-                new = [each for each in parameters_of(optimizer) if id(each) in fresh]
-                placed |= fresh
-                if order[len(order) - len(new) :] != list(map(id, new)):
-                    for parameter in new:
-                        state[parameter] = state.pop(parameter)
+            order = [id(key) for key in _filled(state) if is_tensor(key)]
+            fresh, self._placed[optimizer] = set(order) - placed, set(order)
+            new = [each for each in parameters_of(optimizer) if id(each) in fresh] if fresh else []
+            if order[len(order) - len(new) :] != list(map(id, new)):
+                for parameter in new:
+                    state[parameter] = state.pop(parameter)
 
     def _placed_in(self, optimizer: Any) -> set[int]:
         if optimizer not in self._placed and not self._keeps_empty:
