@@ -11,6 +11,7 @@ import os
 import time
 import traceback
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 from traps import passing
@@ -92,11 +93,12 @@ def misbehave(step):
         np.empty(1 << 50, np.uint8)
 
 
-committed_earlier = {}  # By step. Only a body's `replayed` says exactly that.
+# By step, whether it was committed earlier. Only a body's `replayed` says exactly that.
+notes = SimpleNamespace(replayed={}, samestep_scratch=True)
 
 
 def body(step):
-    committed_earlier[step.number] = step.replayed
+    notes.replayed[step.number] = step.replayed
     own = step.rank == int(os.environ["RANK"])
 
     def reach(point):
@@ -143,7 +145,7 @@ with samestep.join(
     state=None if args.stateless else state,
 ) as job:
     for step, total in job.map_reduce(gradient) if args.map_reduce else job.steps(body):
-        replayed = committed_earlier.get(step.number, step.replayed)
+        replayed = notes.replayed.get(step.number, step.replayed)
         at("replayed" if replayed else "committed", step.number)
         if not args.stateless:
             optimizer.update(weights, total["grad"] / step.slots)

@@ -5,18 +5,21 @@ import pytest
 from .small_jobs import result, run, status, write
 
 slow = pytest.mark.slow
-HIDDEN = {  # In places where reading the loop's source cannot find it.
+WRONGLY_MARKED = "import types; hidden = types.SimpleNamespace(samestep_scratch=True)"
+HIDDEN = {  # In places where a worker does not look, so that only the proofs can find it.
     "in the compute": {
-        "before": """
-            draw = np.random.default_rng(0).random
-            gradient = lambda part: {"g": np.ones(2) * draw()}
+        "before": f"""
+            {WRONGLY_MARKED}
+            hidden.draw = np.random.default_rng(0).random
+            gradient = lambda part: {{"g": np.ones(2) * hidden.draw()}}
         """,
         "loop": "",
     },
     "in each slot": {
-        "before": """
-            rngs = [np.random.default_rng(slot) for slot in range(4)]
-            gradient = lambda part: {"g": np.ones(2) * rngs[part.slot].random()}
+        "before": f"""
+            {WRONGLY_MARKED}
+            hidden.rngs = [np.random.default_rng(slot) for slot in range(4)]
+            gradient = lambda part: {{"g": np.ones(2) * hidden.rngs[part.slot].random()}}
         """,
         "loop": "",
     },

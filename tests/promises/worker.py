@@ -27,6 +27,8 @@ ENDS = "limit", "break", "guarded-break"
 
 
 class Program:
+    samestep_scratch = True  # Its whims and kept results need no replay from the first step.
+
     def __init__(self, spec, record):
         self.spec, self.record = spec, record
         self.state = workload.initial_state(spec)
