@@ -13,11 +13,12 @@ import pytest
 from samestep.core.errors import DataError
 from samestep.core.order.order import Order
 from samestep.core.reduce.tree import cut
-from samestep.data import blocks, reader, retry
+from samestep.data import blocks, reader
 from samestep.data.feed import Feed
 from samestep.data.index import build
 from samestep.data.manifest import Manifest
 from samestep.data.table import record_offset
+from samestep.system import patience
 
 
 def write_lines(folder, counts):
@@ -29,7 +30,7 @@ def write_lines(folder, counts):
 
 @pytest.fixture(autouse=True)
 def no_patience(monkeypatch):
-    monkeypatch.setattr(retry, "PATIENCE_S", 0)
+    monkeypatch.setattr(patience, "PATIENCE_S", 0)
 
 
 @pytest.fixture

@@ -11,9 +11,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from samestep.core.errors import DataError, UsageError
-from samestep.data import retry
 from samestep.data.formats import base, columnar
 from samestep.data.reader import Reader
+from samestep.system import patience
 
 WRITTEN = Path(__file__).parent / "written"
 ROWS = [{"text": f"row {n} é", "tokens": [n] * (n % 4)} for n in range(25)]
@@ -22,7 +22,7 @@ TOKENS = np.arange(60_000, 60_103)
 
 @pytest.fixture(autouse=True)
 def no_patience(monkeypatch):
-    monkeypatch.setattr(retry, "PATIENCE_S", 0)
+    monkeypatch.setattr(patience, "PATIENCE_S", 0)
 
 
 def llmc(path, tokens):

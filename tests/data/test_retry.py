@@ -13,10 +13,11 @@ import pytest
 
 from samestep.core.errors import DataError
 from samestep.core.order.order import Order
-from samestep.data import ranges, retry
+from samestep.data import ranges
 from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
 from samestep.data.reader import Reader
+from samestep.system import patience
 
 IDS = np.arange(40)
 
@@ -39,7 +40,7 @@ class Clock:
 
 @pytest.fixture
 def clock(monkeypatch):
-    monkeypatch.setattr(retry, "time", clock := Clock())
+    monkeypatch.setattr(patience, "time", clock := Clock())
     return clock
 
 
@@ -75,7 +76,7 @@ def test_a_lasting_error_is_waited_for_once_and_names_the_file(lines, clock, mon
         feed.expect(0, range(1), 1)
         with pytest.raises(DataError, match=r"a\.txt: Input/output error"):
             feed.records(0, 0, 1)
-    assert retry.PATIENCE_S <= clock.now <= retry.PATIENCE_S + retry.LONGEST_PAUSE_S
+    assert patience.PATIENCE_S <= clock.now <= patience.PATIENCE_S + patience.LONGEST_PAUSE_S
 
 
 @pytest.mark.usefixtures("either_table")
@@ -89,7 +90,7 @@ def test_a_descriptor_that_stays_broken_is_opened_again(lines, clock, tmp_path):
                 os.dup2(useless, int(name))
         os.close(useless)
         assert reader.read(IDS) == right
-    assert clock.now == retry.FIRST_PAUSE_S
+    assert clock.now == patience.FIRST_PAUSE_S
 
 
 @pytest.mark.parametrize("folder", ["corpus", "corpus.json.samestep"])
@@ -128,7 +129,8 @@ import errno, sys, time
 import samestep
 from samestep.data import ranges, retry
 
-retry.PATIENCE_S, outage_s = map(float, sys.argv[1:])
+from samestep.system import patience
+patience.PATIENCE_S, outage_s = map(float, sys.argv[1:])
 read, state = ranges.read_ranges, {"sum": 0}
 with samestep.join("corpus.json", seed=1, global_batch=4, state=state) as job:
     end = time.monotonic() + outage_s

@@ -52,8 +52,14 @@ def index(
     ] = None,
     lanes: Annotated[
         int | None,
-        typer.Option(min=1, max=65536, help="The most workers that Parquet or Arrow should suit."),
+        typer.Option(min=1, max=65536, help="The most workers that the block order should suit."),
     ] = None,
+    in_blocks: Annotated[
+        bool,
+        typer.Option(
+            "--in-blocks", help="Shuffle by blocks, as reading from an object store needs."
+        ),
+    ] = False,
     mix: Annotated[
         list[str] | None,
         typer.Option(metavar="MANIFEST=WEIGHT", help="Mix manifests. Give it once for each."),
@@ -65,7 +71,7 @@ def index(
     """Index a corpus where it lies, and write its manifest. If interrupted, run it again."""
     if mix:
         options = (format, include, exclude, dtype, window, stride, header_bytes, columns, lanes)
-        if paths or any(options):
+        if paths or any(options) or in_blocks:
             raise UsageError("--mix joins manifests and takes only -o. Index each source first")
         manifest, left_out = _mix(mix, output), []
     else:
@@ -82,6 +88,7 @@ def index(
                 header_bytes=header_bytes,
                 columns=[name.strip() for names in columns or () for name in names.split(",")],
                 lanes=lanes,
+                in_blocks=in_blocks,
                 jobs=jobs,
                 watcher=display,
             )

@@ -5,16 +5,16 @@ few blocks. The cache is sized to hold every lane's window.
 """
 
 import math
-import os
 from bisect import bisect_right
 from collections import OrderedDict
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import lru_cache
 from typing import Any, cast
 
 from samestep.core.order.shuffle import Blocks, Ids
-from samestep.data import formats, table
+from samestep.data import formats, objects, table
 from samestep.data.formats.base import Unsound
 from samestep.data.formats.columnar import Columnar, Columns, Row
 from samestep.data.manifest import Files, holding, starts
@@ -54,7 +54,9 @@ class BlockStore:
         self._capacity = max(lanes, 1) * self._per_lane
         files = holding(self._first_ids, ids)
         rows = ids - self._first_ids[files]
-        return [self._row(*pair) for pair in zip(files.tolist(), rows.tolist(), strict=True)]
+        places = [self._place(*pair) for pair in zip(files.tolist(), rows.tolist(), strict=True)]
+        ready = self._decode_together(places) if self._files.in_store else {}
+        return [self._row(*place, ready) for place in places]
 
     def close(self) -> None:
         self._kept.clear()
@@ -68,23 +70,34 @@ class BlockStore:
             raise table.bad_table(self._files, "it is damaged")
         return first, rows.data
 
-    def _row(self, file: int, row: int) -> Row:
+    def _place(self, file: int, row: int) -> tuple[int, int, int]:
+        """The file, the number of the row's block, and the row's place in that block."""
         first, bounds = self._bounds(file)
         index = bisect_right(bounds, row) - 1
-        number = first + index
-        kept = self._kept.get(number) or self._keep(file, number)
+        return file, first + index, row - bounds[index]
+
+    def _decode_together(self, places: list[tuple[int, int, int]]) -> dict[int, Any]:
+        """Decodes the missing blocks on threads, so that their requests overlap."""
+        missing = {number: file for file, number, _ in places if number not in self._kept}
+        numbers = list(missing)[: self._capacity]
+        with ThreadPoolExecutor(objects.REQUESTS_AT_ONCE, "samestep-blocks") as threads:
+            blocks = threads.map(lambda number: self._decode(missing[number], number), numbers)
+            return dict(zip(numbers, blocks, strict=True))
+
+    def _row(self, file: int, number: int, row: int, ready: dict[int, Any]) -> Row:
+        kept = self._kept.get(number) or self._keep(file, number, ready)
         self._kept.move_to_end(number)
         kept.unread -= 1
         if not kept.unread and self._kept_bytes > SPARE_BYTES:
             self._kept_bytes -= self._kept.pop(number).size
-        return kept.columns, kept.partitions, row - bounds[index]
+        return kept.columns, kept.partitions, row
 
-    def _keep(self, file: int, number: int) -> _Kept:
+    def _keep(self, file: int, number: int, ready: dict[int, Any]) -> _Kept:
         # A block is normally dropped once all its rows are read. That never happens if another rank
         # reads some of them, or if the job jumps to another step, so the oldest are dropped here.
         while len(self._kept) >= self._capacity and self._kept_bytes > SPARE_BYTES:
             self._kept_bytes -= self._kept.popitem(last=False)[1].size
-        block = self._decode(file, number)
+        block = ready.pop(number) if number in ready else self._decode(file, number)
         columns, decoded = self._columnar.columns(block), block.get_total_buffer_size()
         given = self._files.partitions[file] if self._files.partitions else {}
         partitions = {name: parsed(given[name]) for name in given if name not in block.column_names}
@@ -98,14 +111,14 @@ class BlockStore:
         files, columnar = self._files, self._columnar
         offset, rows, checksum = table.read_entries(files, number, 1).item()
         try:
-            if os.path.getsize(path := files.stored(file)) != files.sizes[file]:
+            if objects.size_of(path := files.stored(file)) != files.sizes[file]:
                 raise table.resized(files, file)
             with columnar.blaming_the_file():
                 opened = self._open(path)
                 block = opened.read(offset, columnar.held_by(opened))
                 intact = block.num_rows == rows and columnar.intact(opened, offset, block, checksum)
         except OSError as error:
-            raise table.unreadable(files, file, error.errno or 0) from None
+            raise table.unreadable(files.stored(file), error) from None
         except (Unsound, LookupError, ValueError) as error:
             raise table.changed(files, file, str(error)) from None
         if not intact:

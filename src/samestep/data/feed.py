@@ -131,7 +131,8 @@ class Feed:
                 most = min(
                     most, STRETCH_BYTES * sum(source.counts) // (sum(source.files.sizes) + 1)
                 )
-            if source.blocks:  # A row keeps its whole block in memory.
+            # A row keeps its whole block in memory.
+            if source.blocks and source.files and source.files.columnar:
                 most = min(most, source.blocks.rows)
         return most
 

@@ -17,7 +17,7 @@ import xxhash
 
 from samestep.core.errors import DataError, UsageError
 from samestep.data import compression, formats, pool
-from samestep.data.block_plan import choose_blocks
+from samestep.data.block_plan import choose_blocks, choose_ranges
 from samestep.data.discovery import Found, discover
 from samestep.data.discovery.selection import INDEX_SUFFIX
 from samestep.data.draft import Draft
@@ -73,6 +73,7 @@ def build(
     header_bytes: int | None = None,
     columns: Sequence[str] = (),
     lanes: int | None = None,
+    in_blocks: bool = False,
     jobs: int | None = None,
     watcher: Watcher | None = None,
 ) -> Manifest:
@@ -90,7 +91,7 @@ def build(
         header_bytes=header_bytes,
         columns=chosen,
     )
-    surveyor = _checked(asked, lanes)
+    surveyor = _checked(asked, None if in_blocks else lanes)
     if found.format in formats.COLUMNAR and (keys := found.partitions[0]):
         surveyor = formats.load(msgspec.structs.replace(asked, partitions=tuple(keys)))
     inputs = survey_all(found.paths, surveyor, jobs)
@@ -101,7 +102,7 @@ def build(
         with closing(Draft(folder)) as draft:
             _announce_copies(inputs, folder, watcher)
             _scan_all(inputs, scanner, folder, draft, jobs, watcher)
-            manifest = Manifest([_source(target.stem, found, inputs, draft, lanes)])
+            manifest = Manifest([_source(target.stem, found, inputs, draft, lanes, in_blocks)])
             manifest.save(target)
             _tidy(folder, manifest)
     except OSError as error:
@@ -204,7 +205,12 @@ def _copied(path: str, copy: Path, format: Format) -> str:
 
 
 def _source(
-    name: str, found: Found, inputs: Sequence[Input], draft: Draft, lanes: int | None
+    name: str,
+    found: Found,
+    inputs: Sequence[Input],
+    draft: Draft,
+    lanes: int | None,
+    in_blocks: bool,
 ) -> Source:
     pieces = iter(draft.pieces)
     entries = [sum(next(pieces).entries for _ in range(file.survey.pieces)) for file in inputs]
@@ -233,8 +239,9 @@ def _source(
         headers=[f.survey.header_bytes for f in inputs if f.survey.header_bytes is not None],
         partitions=[{key: each[key] for key in layout.partitions or ()} for each in partitions],
     )
-    if layout.columns is None:
-        return Source(name=name, counts=entries, files=files)
+    if not files.columnar:
+        ranges = choose_ranges(sum(entries), sum(files.sizes), lanes) if in_blocks else None
+        return Source(name=name, counts=entries, files=files, blocks=ranges)
     rows = read_entries(files, 0, sum(entries))["length"]
     counts, blocks = choose_blocks(rows, entries, files.record_bytes or 0, lanes)
     return Source(name=name, counts=counts, files=files, blocks=blocks)

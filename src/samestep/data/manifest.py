@@ -25,6 +25,8 @@ from samestep.core.order.steps import whole_number
 from samestep.data.partitions import Values
 from samestep.data.retry import ReadFailed, retrying
 from samestep.system.atomic import replacing
+from samestep.system.paths import Location, is_url, locate, refuse_url
+from samestep.system.stores import Url
 
 MANIFEST_VERSION = 2
 """Version 1 is read too. Its tables are not sealed (seal.py), and no token window spans files."""
@@ -72,6 +74,15 @@ class Files(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """For each file, the values of the layout's partition columns. Empty if there are none."""
     record_bytes: Count | None = None
     """The size of all records together, as decoded. A manifest of version 1 does not say."""
+
+    @property
+    def columnar(self) -> bool:
+        """Whether the table's entries are blocks of rows, and not records."""
+        return self.layout.columns is not None
+
+    @property
+    def in_store(self) -> bool:
+        return is_url(self.root) or is_url(self.table)
 
     def original(self, file: int) -> str:
         return os.path.join(self.root, self.paths[file])
@@ -147,31 +158,35 @@ class Manifest:
     @classmethod
     def load(cls, path: StrPath, *, root: StrPath | None = None) -> "Manifest":
         """Read a manifest. `root`, or $SAMESTEP_DATA_ROOT, says where its corpus is now."""
-        stored = retrying(lambda: _read(Path(path)))
-        here = os.path.dirname(os.path.realpath(path))
+        place = locate(path)
+        stored = retrying(lambda: _read(place if is_url(path) else Path(path)))
+        here = os.path.dirname(str(place) if is_url(path) else os.path.realpath(path))
         root = root or os.environ.get(ROOT_VARIABLE)
         roots = [_join(stored.folder, s.files.root) for s in stored.sources if s.files]
 
         def resolve(files: Files) -> Files:
             if root:
                 old = _join(stored.folder, files.root)
-                found = _join(
-                    os.path.abspath(root), os.path.relpath(old, os.path.commonpath(roots))
-                )
+                shared = os.path.commonpath([os.path.abspath(each) for each in roots])
+                found = _join(str(locate(root)), os.path.relpath(old, shared))
             else:
                 found = _follow(files.root, files.paths[0], here, stored.folder)
             return replace(files, root=found, table=_follow(files.table, "", here, stored.folder))
 
         manifest = cls(replace(s, files=s.files and resolve(s.files)) for s in stored.sources)
-        manifest.path = os.path.abspath(path)
+        manifest.path = str(place) if is_url(path) else os.path.abspath(path)
         return manifest
 
     def save(self, path: StrPath) -> None:
         """Write the manifest whole or not at all."""
+        refuse_url(Path(path))
         target = Path(os.path.realpath(path))
 
         def relative(files: Files) -> Files:
-            root, table = (os.path.relpath(p, target.parent) for p in (files.root, files.table))
+            root, table = (
+                each if is_url(each) else os.path.relpath(each, target.parent)
+                for each in (files.root, files.table)
+            )
             return replace(files, root=root, table=table)
 
         sources = [replace(s, files=s.files and relative(s.files)) for s in self.sources]
@@ -248,7 +263,7 @@ def check_replaceable(path: StrPath) -> None:
         raise UsageError(f"{path} exists and is not a manifest; choose another name with -o")
 
 
-def _read(path: Path) -> _Stored:
+def _read(path: Location) -> _Stored:
     remedy = "`samestep index PATH -o corpus.json` makes one"
     try:
         text = path.read_bytes()
@@ -268,22 +283,27 @@ def _read(path: Path) -> _Stored:
         if (files := source.files) and not (
             0 < len(source.counts) == len(files.paths) == len(files.sizes) == len(files.entries)
             and {len(files.headers), len(files.partitions)} <= {0, len(files.paths)}
-            and (source.blocks or source.counts == files.entries)
+            and (source.blocks if files.columnar else source.counts == files.entries)
         ):
             raise DataError(f"{path} is not a sound manifest (its lists disagree); {remedy}")
     return stored
 
 
 def _join(folder: str, relative: str) -> str:
+    if "://" in relative:
+        return relative
+    if is_url(folder):
+        return str(Url(folder) / relative)
     return os.path.normpath(os.path.join(folder, relative))
 
 
 def _follow(relative: str, inside: str, here: str, saved_in: str) -> str:
     """Resolves a relative path from the manifest's folder, or else from where it was saved.
 
-    The first of the two is taken in which the path exists and holds the file `inside`.
+    The first of the two is taken in which the path exists and holds the file `inside`. From a
+    manifest in an object store, paths lead only to that store.
     """
-    for folder in (here, saved_in):
+    for folder in () if is_url(here) else (here, saved_in):
         if os.path.exists(_join(_join(folder, relative), inside)):
             return _join(folder, relative)
     return _join(here, relative)

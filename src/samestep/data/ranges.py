@@ -11,10 +11,11 @@ from functools import cached_property
 import numpy as np
 
 from samestep.core.order.shuffle import Ids
-from samestep.data import table
+from samestep.data import objects, table
 from samestep.data._records import checksum, read_ranges
 from samestep.data.manifest import Files, holding, starts
 from samestep.data.windows import JoinedFiles
+from samestep.system.paths import is_url
 
 # These match _records.c. A file that is not open has KEEP or BORROW in place of a descriptor, which
 # says whether it stays open after its next read. OTHER_SIZE and OTHER_BYTES are the faults of a
@@ -22,6 +23,7 @@ from samestep.data.windows import JoinedFiles
 FILE = np.dtype([("descriptor", "i8"), ("size", "i8"), ("name", "i8")])
 KEEP, BORROW = -1, -2
 OTHER_SIZE, OTHER_BYTES = -1, -2
+_Outcome = tuple[list[bytes], int, int]
 
 
 class RangeStore:
@@ -34,8 +36,9 @@ class RangeStore:
         # A table that fits is held whole, which saves one of each record's two reads.
         fits = table.table_bytes(records) <= table_bytes
         self._table = table.read_entries(files, 0, records) if fits else None
-        names = [os.fsencode(files.stored(file)) + b"\0" for file in range(len(files.paths))]
-        names.append(os.fsencode(files.table) + b"\0")
+        self._paths = [*map(files.stored, range(len(files.paths))), files.table]
+        self._in_store = np.array([is_url(path) for path in self._paths])
+        names = [os.fsencode(path) + b"\0" for path in self._paths]
         self._names = b"".join(names)
         self._known = np.empty(len(names), FILE)  # The table is read like any file, and is last.
         self._known["name"] = starts(map(len, names))[:-1]
@@ -66,7 +69,7 @@ class RangeStore:
         descriptors[:] = BORROW
 
     def _read(self, which: Ids, entries: table.Entries, *, verify: bool) -> list[bytes]:
-        records, failed, fault = read_ranges(self._known, self._names, which, entries, verify)
+        records, failed, fault = self._read_ranges(which, entries, verify)
         if not fault:
             return records
         file = int(which[failed])
@@ -75,7 +78,23 @@ class RangeStore:
             raise table.changed(self._files, file, how)
         if fault == OTHER_SIZE:
             raise table.resized(self._files, file)
-        raise table.unreadable(self._files, file, fault)
+        raise table.unreadable(self._files.stored(file), OSError(fault, os.strerror(fault)))
+
+    def _read_ranges(self, which: Ids, entries: table.Entries, verify: bool) -> _Outcome:
+        """The records, and the index and code of the first fault."""
+        if not self._in_store[which].any():
+            return read_ranges(self._known, self._names, which, entries, verify)
+        places, listed = [self._paths[file] for file in which.tolist()], entries.tolist()
+        try:
+            records = objects.read_ranges(
+                [(path, at, length) for path, (at, length, _) in zip(places, listed, strict=True)]
+            )
+        except OSError as error:
+            raise table.unreadable(error.filename, error) from None
+        for index, (record, (_, length, right)) in enumerate(zip(records, listed, strict=True)):
+            if len(record) != length or (verify and checksum(record) != right):
+                return records, index, OTHER_BYTES if len(record) == length else OTHER_SIZE
+        return records, 0, 0
 
     @cached_property
     def _joined(self) -> JoinedFiles:
@@ -104,12 +123,13 @@ class RangeStore:
         if not len(ids):
             return wanted
         last = np.full(len(ids), len(self._known) - 1)
-        found, _, fault = read_ranges(self._known, self._names, last, wanted, False)
+        found, _, fault = self._read_ranges(last, wanted, False)
         with table.naming_the_table(self._files):
             if fault == OTHER_SIZE:
                 raise table.bad_table(self._files, "it is damaged")
             if fault:
                 raise OSError(fault, os.strerror(fault))
             entries = np.frombuffer(bytearray().join(found), table.ENTRY)
-            table.check(self._files, int(self._known["descriptor"][-1]), entries, ids)
+            descriptor = None if self._in_store[-1] else int(self._known["descriptor"][-1])
+            table.check(self._files, descriptor, entries, ids)
         return entries

@@ -5,16 +5,20 @@ ahead and kept. `decode` makes fresh records from them on each call. So if a pro
 records, a retry of the step still gets the original ones.
 """
 
+import os
 import resource
+import sys
 import threading
 from collections.abc import Sequence
 from typing import Any, Protocol, cast
 
 import numpy as np
 
+from samestep.core.errors import DataError
 from samestep.core.order.shuffle import Ids
 from samestep.data import formats
 from samestep.data.manifest import Files, Manifest, Source, holding
+from samestep.data.objects import machine_cache
 from samestep.data.ranges import RangeStore
 from samestep.data.retry import ReadFailed, retrying
 
@@ -100,17 +104,32 @@ class Reader:
         except ReadFailed:
             self._stores.pop(number).close()  # Its open files may be stale after an outage.
             raise
+        except DataError:
+            if source.files.in_store:
+                machine_cache().clear()  # Or it would still give wrong bytes once they are mended.
+            raise
         self._has_read = True
         return stored
 
     def _open(self, source: Source, files: Files) -> Store:
-        if source.blocks:
+        if files.in_store and not source.blocks and sum(files.sizes) > machine_cache().size:
+            _advise_blocks(source.name)
+        if source.blocks and files.columnar:
             from samestep.data.blocks import BlockStore  # It imports pyarrow, which is heavy.
 
             return BlockStore(files, source.counts, source.blocks)
         allowed = min(resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4, MAX_DESCRIPTORS)
         sources = len(self._decoders)
         return RangeStore(files, allowed // sources, MAX_TABLE_BYTES // sources)
+
+
+def _advise_blocks(name: str) -> None:
+    if os.environ.get("RANK", "0") == "0":
+        print(
+            f"samestep: {name} is larger than the cache, and fully shuffled, so most records cost "
+            "a request to the store. For a new job, index it with --in-blocks",
+            file=sys.stderr,
+        )
 
 
 def _just_ids(stored: Sequence[int]) -> Sequence[Any]:

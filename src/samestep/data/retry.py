@@ -6,15 +6,12 @@ that is reported at once. Wrong bytes are never waited for.
 
 import errno
 import sys
-import time
 from collections.abc import Callable
 from typing import TypeVar
 
 from samestep.core.errors import DataError
+from samestep.system import patience
 
-PATIENCE_S = 15.0
-"""Well below the job's default deadline, so that a rank reports the file before it seems hung."""
-FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 1.0
 WRONG_PATH = {errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.EACCES, errno.EPERM, errno.ELOOP}
 
 T = TypeVar("T")
@@ -30,14 +27,14 @@ class ReadFailed(DataError):
 
 def retrying(read: Callable[[], T], *, worked_before: bool = False) -> T:
     """Call `read` until it no longer raises `ReadFailed`, or the time is up."""
-    give_up, pause_s = time.monotonic() + PATIENCE_S, FIRST_PAUSE_S
-    while True:
+    for count in patience.tries():
         try:
             return read()
         except ReadFailed as error:
-            if (error.errno in WRONG_PATH and not worked_before) or time.monotonic() >= give_up:
-                raise DataError(str(error)) from None
-            if pause_s == FIRST_PAUSE_S:
-                print(f"samestep: retrying for up to {PATIENCE_S:g} s: {error}", file=sys.stderr)
-        time.sleep(pause_s)
-        pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+            failure = str(error)
+            if error.errno in WRONG_PATH and not worked_before:
+                break
+            if not count:
+                notice = f"retrying for up to {patience.PATIENCE_S:g} s: {error}"
+                print(f"samestep: {notice}", file=sys.stderr)
+    raise DataError(failure)

@@ -20,9 +20,11 @@ from numpy.typing import NDArray
 from samestep.core.errors import DataError
 from samestep.core.order.shuffle import Ids
 from samestep.data.manifest import ROOT_VARIABLE, Files, Manifest, holding
+from samestep.data.objects import open_file
 from samestep.data.retry import ReadFailed
 from samestep.data.seal import seal, unseal
 from samestep.data.windows import Span
+from samestep.system.paths import is_url
 
 HEADER, SEALED_HEADER = b"samestep table 1", b"samestep table 2"
 ENTRY = np.dtype([("offset", "<u8"), ("length", "<u4"), ("checksum", "<u4")])
@@ -58,20 +60,23 @@ def seal_table(path: str, digest: str) -> None:
 
 def read_entries(files: Files, first: int, count: int) -> Entries:
     entries = np.empty(count, ENTRY)
-    with naming_the_table(files), open(files.table, "rb") as table:
+    with naming_the_table(files), open_file(files.table) as table:
         table.seek(table_bytes(first))
         if table.readinto(entries.view(np.uint8).data) != entries.nbytes:
             raise bad_table(files, "it is damaged")
+        descriptor = None if is_url(files.table) else table.fileno()
         for at in range(0, count, CHUNK_ENTRIES):
             chunk = entries[at : at + CHUNK_ENTRIES]
-            check(files, table.fileno(), chunk, first + at + np.arange(len(chunk)))
+            check(files, descriptor, chunk, first + at + np.arange(len(chunk)))
     return entries
 
 
-def check(files: Files, descriptor: int, entries: Entries, positions: Ids) -> None:
-    """Check entries that were just read through `descriptor`, and unseal them in place."""
-    header = os.pread(descriptor, len(HEADER), 0)
-    if header == SEALED_HEADER:
+def check(files: Files, descriptor: int | None, entries: Entries, positions: Ids) -> None:
+    """Check entries that were just read through `descriptor`, and unseal them in place.
+
+    A table in an object store has no descriptor, and must be a sealed one.
+    """
+    if descriptor is None or (header := os.pread(descriptor, len(HEADER), 0)) == SEALED_HEADER:
         unseal(entries, positions, files.digest)
         sound = entries["offset"].max(initial=0) < MAX_OFFSET
     else:
@@ -102,7 +107,7 @@ def record_offset(manifest: Manifest, record_id: int) -> int | None:
     """The record's byte offset in its (decompressed) file. Rows and bare ids have none."""
     number = int(holding(manifest.first_ids, np.array(record_id)))
     source = manifest.sources[number]
-    if not source.files or source.blocks:
+    if not source.files or source.files.columnar:
         return None
     entry = record_id - int(manifest.first_ids[number])
     return int(read_entries(source.files, entry, 1)["offset"][0])
@@ -142,9 +147,9 @@ def resized(files: Files, file: int) -> DataError:
     return changed(files, file, f"it no longer has {files.sizes[file]:,} bytes")
 
 
-def unreadable(files: Files, file: int, errno: int) -> DataError:
+def unreadable(path: str, error: OSError) -> DataError:
     return ReadFailed(
-        f"cannot read {files.stored(file)}: {os.strerror(errno)}. Restore the file; if the "
-        f"corpus has moved, set {ROOT_VARIABLE} to its folder",
-        errno,
+        f"cannot read {path}: {error.strerror or error}. Restore the file; if the corpus has "
+        f"moved, set {ROOT_VARIABLE} to its folder",
+        error.errno,
     )

@@ -27,7 +27,7 @@ def moves_the_past(was: Start, now: Start, cursor: int) -> str:
     phase = [phase for phase in now.phases if phase.step < cursor][-1]
     if _lanes_plan(was, phase, cursor) != _lanes_plan(now, phase, cursor):
         return (
-            "this job reads Parquet or Arrow, whose order in an epoch depends on all of that "
+            "this job reads its data in blocks, whose order in an epoch depends on all of that "
             "epoch's batch sizes. So global_batch cannot change, and a change that it had planned "
             "cannot be dropped, within the epoch under way. To change it, begin a phase at that "
             "step, which may have the same manifest."

@@ -10,6 +10,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from uuid import uuid4
 
+from samestep.system.stores import Url
+
 
 @contextmanager
 def replacing(path: Path, *, hidden: bool = False) -> Iterator[Path]:
@@ -26,8 +28,11 @@ def replacing(path: Path, *, hidden: bool = False) -> Iterator[Path]:
         draft.unlink(missing_ok=True)
 
 
-def write_durably(path: Path, content: bytes | memoryview) -> None:
+def write_durably(path: Path | Url, content: bytes | memoryview) -> None:
     """Makes the folder if need be. When this returns, the file survives a power loss."""
+    if isinstance(path, Url):
+        path.write(content)
+        return
     path.parent.mkdir(parents=True, exist_ok=True)
     with replacing(path) as draft:
         draft.write_bytes(content)

@@ -1,18 +1,34 @@
-"""Paths that a user gives. samestep reads and writes only file systems that are mounted."""
+"""Paths that a user gives. Some may be URLs of an object store, and the rest must be mounted."""
 
+import os
 import re
 from pathlib import Path
 
 from samestep.core.errors import UsageError
+from samestep.system.stores import Url, file_system
 
-_SCHEME = re.compile(r"[A-Za-z][\w+.:-]*:(?=/)")  # `Path` has made one slash of a URL's two.
+_SCHEME = re.compile(r"([A-Za-z][\w+.:-]*)://?")  # `Path` makes one slash of a URL's two.
+Location = Path | Url
+
+
+def is_url(path: str | os.PathLike[str]) -> bool:
+    return _SCHEME.match(os.fspath(path)) is not None
+
+
+def locate(given: str | os.PathLike[str] | Url) -> Location:
+    """An absolute path, or a URL of a kind that can be reached."""
+    text = str(given) if isinstance(given, Url) else os.fspath(given)
+    if not (scheme := _SCHEME.match(text)):
+        return Path(text).absolute()
+    file_system(scheme[1])
+    return Url(f"{scheme[1]}://{text[scheme.end() :].rstrip('/')}")
 
 
 def refuse_url(path: Path) -> None:
     """Otherwise `s3://bucket` would be taken for a local folder that is named `s3:`."""
     if scheme := _SCHEME.match(str(path)):
         raise UsageError(
-            f"{scheme[0]}/{str(path)[scheme.end() :]} is a URL, and samestep uses only mounted "
-            "file systems. Mount the store, and give the folder's path. If you do mean a local "
-            f"folder named {scheme[0]!r}, give its absolute path"
+            f"{scheme[1]}://{str(path)[scheme.end() :]} is a URL, and this must be a path on a "
+            f"mounted file system. If you do mean a local folder named '{scheme[1]}:', give its "
+            "absolute path"
         )

@@ -12,7 +12,7 @@ import pyarrow as pa
 import xxhash
 
 from samestep.data.formats.base import Unsound
-from samestep.data.formats.block_file import BlockFile, hash_range, low_bits
+from samestep.data.formats.block_file import BlockFile, hash_range, low_bits, open_bytes
 from samestep.data.formats.columnar import Columnar
 from samestep.data.formats.values import inner_types
 
@@ -23,7 +23,7 @@ _DICTIONARIES, _BATCHES = 2, 3
 
 class Arrow(Columnar):
     def open_original(self, path: str) -> BlockFile:
-        with pa.OSFile(path) as stream:
+        with open_bytes(path) as stream:
             head = stream.read(6)
         if head.startswith(b"FEA1"):
             raise Unsound(
@@ -46,7 +46,7 @@ class _Ipc(BlockFile):
 class _File(_Ipc):
     def __init__(self, path: str) -> None:
         self._path = path
-        with pa.OSFile(path) as stream:
+        with open_bytes(path) as stream:
             self.schema = pa.ipc.open_file(stream).schema  # This checks the footer's structure.
             end = stream.size() - 10
             length = int.from_bytes(stream.read_at(4, end), "little")
@@ -57,12 +57,12 @@ class _File(_Ipc):
         return range(len(self._batches))
 
     def read(self, offset: int, columns: Sequence[str]) -> pa.Table:
-        with pa.OSFile(self._path) as stream:
+        with open_bytes(self._path) as stream:
             return _chosen(pa.ipc.open_file(stream, options=_OPTIONS).get_batch(offset), columns)
 
     def checksum(self, offset: int, columns: Sequence[str]) -> int:
         digest = xxhash.xxh3_64(self._footer)
-        with pa.OSFile(self._path) as stream:
+        with open_bytes(self._path) as stream:
             # pyarrow reads the dictionaries again with every batch, so each checksum covers them.
             for each in [*_listed_ranges(self._footer, _DICTIONARIES), self._batches[offset]]:
                 hash_range(digest, stream, *each)
@@ -78,7 +78,7 @@ class _Stream(_Ipc):
     def __init__(self, path: str) -> None:
         self._path = path
         as_stored = pa.ipc.IpcReadOptions(ensure_native_endian=False)
-        with pa.OSFile(path) as stream:
+        with open_bytes(path) as stream:
             self.schema = pa.ipc.open_stream(stream).schema
             self._head = stream.read_at(stream.tell(), 0)
         self._swapped = pa.ipc.open_stream(self._head, options=as_stored).schema != self.schema
@@ -89,14 +89,14 @@ class _Stream(_Ipc):
     def read(self, offset: int, columns: Sequence[str]) -> pa.Table:
         if self._swapped:  # pyarrow swaps the byte order only when it reads a whole stream.
             raise Unsound("it is big-endian, and so can only be read from a copy")
-        with pa.OSFile(self._path) as stream:
+        with open_bytes(self._path) as stream:
             stream.seek(offset)
             message = pa.ipc.read_message(stream)
         return _chosen(pa.ipc.read_record_batch(message, self.schema), columns)
 
     def checksum(self, offset: int, columns: Sequence[str]) -> int:
         digest = xxhash.xxh3_64(self._head)
-        with pa.OSFile(self._path) as stream:
+        with open_bytes(self._path) as stream:
             stream.seek(offset)
             for message in pa.ipc.MessageReader.open_stream(stream):
                 digest.update(message.metadata)
@@ -111,7 +111,7 @@ class _Stream(_Ipc):
         return self._swapped or any(unfit)
 
     def all_batches(self, columns: Sequence[str]) -> Iterator[pa.RecordBatch]:
-        with pa.OSFile(self._path) as stream:
+        with open_bytes(self._path) as stream:
             for batch in pa.ipc.open_stream(stream, options=_OPTIONS):
                 yield batch.select(columns)
 

@@ -17,7 +17,7 @@ import xxhash
 
 from samestep.data.formats.arrays import Numbers, expanded
 from samestep.data.formats.base import Unsound
-from samestep.data.formats.block_file import BlockFile, low_bits
+from samestep.data.formats.block_file import BlockFile, low_bits, open_bytes
 
 MAGIC = b"samestep blocks 1"
 COMPRESSION = "zstd"
@@ -38,14 +38,14 @@ class BlockCopy(BlockFile):
         self._path, self.schema = path, pa.schema([])  # Each block has its own schema.
 
     def offsets(self) -> Iterator[int]:
-        with pa.OSFile(self._path) as stream:
+        with open_bytes(self._path) as stream:
             offset = len(MAGIC)
             while offset < stream.size():
                 yield offset
                 offset += _HEADER.size + _header(stream, offset)[0]
 
     def read(self, offset: int, columns: Sequence[str]) -> pa.Table:
-        with pa.OSFile(self._path) as stream:
+        with open_bytes(self._path) as stream:
             length, checksum, expected = _header(stream, offset)
             stored = stream.read_at(min(length, stream.size()), offset + _HEADER.size)
         if xxhash.xxh3_64_intdigest(stored, checksum) != expected:
@@ -54,13 +54,13 @@ class BlockCopy(BlockFile):
         return pa.ipc.open_stream(stored, options=options).read_all()
 
     def checksum(self, offset: int, columns: Sequence[str]) -> int:
-        with pa.OSFile(self._path) as stream:
+        with open_bytes(self._path) as stream:
             return _header(stream, offset)[1]
 
 
 def is_copy(path: str) -> bool:
-    with open(path, "rb") as stream:
-        return stream.read(len(MAGIC)) == MAGIC
+    with open_bytes(path) as stream:
+        return bytes(stream.read(len(MAGIC))) == MAGIC
 
 
 def write(path: str, rows: Iterable[Measured], checksums: Iterable[int], block_bytes: int) -> None:

@@ -10,6 +10,9 @@ from collections.abc import Iterable, Iterator, Sequence
 import pyarrow as pa
 import xxhash
 
+from samestep.data.objects import open_file
+from samestep.system.paths import is_url
+
 HASH_BYTES = 1 << 20
 
 
@@ -47,6 +50,11 @@ class BlockFile(ABC):
     def buffer_bytes(self, batch: pa.RecordBatch) -> int:
         """The memory of a batch's buffers, or 0 if that depends on pyarrow and not on the file."""
         return 0
+
+
+def open_bytes(path: str) -> pa.NativeFile:
+    """Given a name, pyarrow would pick a file system by rules of its own."""
+    return pa.PythonFile(open_file(path), "r") if is_url(path) else pa.OSFile(path)
 
 
 def hash_range(digest: xxhash.xxh3_64, stream: pa.NativeFile, start: int, length: int) -> None:

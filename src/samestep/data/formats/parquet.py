@@ -6,7 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import xxhash
 
-from samestep.data.formats.block_file import BlockFile, hash_range, low_bits
+from samestep.data.formats.block_file import BlockFile, hash_range, low_bits, open_bytes
 from samestep.data.formats.columnar import Columnar
 
 FIRST_ROWS, MOST_ROWS, BATCH_BYTES = 16, 1024, 16 << 20
@@ -21,7 +21,7 @@ class Parquet(Columnar):
 class _File(BlockFile):
     def __init__(self, path: str) -> None:
         self._path = path
-        with pa.OSFile(path) as stream:  # Given a name, pyarrow would take it for a URL.
+        with open_bytes(path) as stream:
             file = pq.ParquetFile(stream)
             self._footer, self.schema = file.metadata, file.schema_arrow
             self._owners = [names[0] for names in file.reader.column_paths]
@@ -35,14 +35,14 @@ class _File(BlockFile):
         return [group for group in range(self._footer.num_row_groups) if self._rows(group)]
 
     def read(self, offset: int, columns: Sequence[str]) -> pa.Table:
-        with pa.OSFile(self._path) as stream:
+        with open_bytes(self._path) as stream:
             reader = self._reader(stream, buffer_size=0)
             batches = reader.iter_batches(self._rows(offset), [offset], columns, use_threads=False)
             return pa.Table.from_batches(batches).select(columns)
 
     def checksum(self, offset: int, columns: Sequence[str]) -> int:
         digest = xxhash.xxh3_64(seed=self._seed)
-        with pa.OSFile(self._path) as stream:
+        with open_bytes(self._path) as stream:
             for chunk in self._chunks(offset, columns):
                 start = chunk.dictionary_page_offset or chunk.data_page_offset
                 hash_range(digest, stream, start, chunk.total_compressed_size)
@@ -57,7 +57,7 @@ class _File(BlockFile):
 
     def batches(self, offset: int, columns: Sequence[str]) -> Iterator[pa.RecordBatch]:
         fewest, rows = max(self._rows_that_fit(offset, columns), FIRST_ROWS), 0
-        with pa.OSFile(self._path) as stream:
+        with open_bytes(self._path) as stream:
             reader = self._reader(stream, buffer_size=1 << 20)
             for batch in reader.iter_batches(fewest, [offset], columns, use_threads=False):
                 fit = BATCH_BYTES * batch.num_rows // max(batch.get_total_buffer_size(), 1)

@@ -1,0 +1,18 @@
+"""How long samestep keeps trying a file server or an object store that is away."""
+
+import time
+from collections.abc import Iterator
+
+PATIENCE_S = 15.0
+"""Well below the job's default deadline, so that a rank reports the file before it seems hung."""
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 1.0
+
+
+def tries() -> Iterator[int]:
+    """Counts the tries from 0, with growing pauses between them, until the time is up."""
+    give_up, pause_s, count = time.monotonic() + PATIENCE_S, FIRST_PAUSE_S, 0
+    yield count
+    while time.monotonic() < give_up:
+        time.sleep(pause_s)
+        pause_s, count = min(2 * pause_s, LONGEST_PAUSE_S), count + 1
+        yield count

@@ -1,0 +1,130 @@
+"""Files in an object store, reached through fsspec, which is imported only for a URL.
+
+A `Url` has those methods of `Path` that samestep uses, and like them raises only OSError. Errors
+that may pass are retried. An object appears whole or not at all, so a write needs no draft.
+"""
+
+import errno
+import io
+import posixpath
+from collections.abc import Callable
+from dataclasses import dataclass
+from fnmatch import fnmatchcase
+from functools import cache
+from typing import Any, NamedTuple
+
+from samestep.core.errors import UsageError
+from samestep.system.patience import tries
+
+_LASTING = {
+    FileNotFoundError: errno.ENOENT,
+    FileExistsError: errno.EEXIST,
+    PermissionError: errno.EACCES,
+}
+_REQUEST_BYTES = 32 << 20
+
+
+class Stat(NamedTuple):
+    st_size: int
+
+
+@dataclass(frozen=True)
+class Url:
+    text: str
+
+    def __str__(self) -> str:
+        return self.text
+
+    def __truediv__(self, relative: str) -> "Url":
+        scheme, _, path = self.text.partition("://")
+        return Url(f"{scheme}://{posixpath.normpath(posixpath.join(path, relative))}")
+
+    @property
+    def name(self) -> str:
+        return posixpath.basename(self.text)
+
+    def glob(self, pattern: str) -> list["Url"]:
+        """The matching names in this folder. As with `Path`, an error makes it seem empty."""
+        try:
+            return [url for url in self.iterdir() if fnmatchcase(url.name, pattern)]
+        except OSError:
+            return []
+
+    def iterdir(self) -> list["Url"]:
+        return [self / posixpath.basename(name) for name in self._call("ls", detail=False)]
+
+    def stat(self) -> Stat:
+        return Stat(self._call("size"))
+
+    def open(self, _mode: str) -> io.BufferedReader:
+        """For reading only."""
+        return io.BufferedReader(RangeFile(self.stat().st_size, self.read_range), _REQUEST_BYTES)
+
+    def read_bytes(self) -> bytes:
+        return bytes(self._call("cat_file"))
+
+    def read_range(self, start: int, stop: int) -> bytes:
+        return bytes(self._call("cat_file", start=start, end=stop))
+
+    def write(self, content: bytes | memoryview, *, exclusive: bool = False) -> None:
+        """With `exclusive`, raises FileExistsError rather than replace an object."""
+        self._call("pipe_file", bytes(content), mode="create" if exclusive else "overwrite")
+
+    def unlink(self, missing_ok: bool = False) -> None:
+        try:
+            self._call("rm_file")
+        except FileNotFoundError:
+            if not missing_ok:
+                raise
+
+    def _call(self, method: str, *arguments: object, **options: object) -> Any:
+        call = getattr(file_system(self.text.partition("://")[0]), method)
+        for _ in tries():
+            try:
+                return call(self.text, *arguments, **options)
+            except Exception as error:  # Each store's library has errors of its own.
+                code = next((c for kind, c in _LASTING.items() if isinstance(error, kind)), None)
+                reason = f"{type(error).__name__}: {error}"
+                failure = OSError(code or errno.EIO, reason, self.text)
+                if code:
+                    break
+        raise failure
+
+
+class RangeFile(io.RawIOBase):
+    """A file of `size` bytes, which gets them from `read_range(start, stop)`."""
+
+    def __init__(self, size: int, read_range: Callable[[int, int], bytes]) -> None:
+        self._size, self._read_range, self._at = size, read_range, 0
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        self._at = offset + (0, self._at, self._size)[whence]
+        return self._at
+
+    def readinto(self, buffer: Any) -> int:
+        into = memoryview(buffer).cast("B")
+        stop = min(self._at + min(len(into), _REQUEST_BYTES), self._size)
+        data = self._read_range(self._at, stop) if self._at < stop else b""
+        into[: len(data)] = data
+        self._at += len(data)
+        return len(data)
+
+
+@cache
+def file_system(scheme: str) -> Any:
+    """Raises `UsageError` if no installed library serves the scheme."""
+    try:
+        import fsspec
+
+        return fsspec.filesystem(scheme, use_listings_cache=False)  # Other machines write there.
+    except (ImportError, ValueError) as error:
+        raise UsageError(
+            f"cannot use {scheme}:// URLs: {error}. They need fsspec and the store's own package, "
+            "such as s3fs, which samestep's `s3` extra installs"
+        ) from None
