@@ -34,5 +34,5 @@ $(INSTALLED): pyproject.toml setup.py $(shell find src -name '*.[ch]') | $(BIN)/
 	touch $@
 
 $(WITH_TORCH): $(INSTALLED)
-	$(BIN)/pip install --quiet 'torch==2.13.0'
+	$(BIN)/pip install --quiet 'torch==2.13.0' 'transformers>=4.45'
 	touch $@

@@ -40,7 +40,7 @@ SECRET = "--secret-file secret"
         (f"launch --dir run --hosts a,b --host a --spares 2 {SECRET} job.py", "leave none"),
         ("launch --dir run --hosts job.py job.py", "job.py is a file"),
         (f"agent --dir run --coordinators [::1]:9 {SECRET} job.py", "IPv6"),
-        ("run --dir run --checkpoint-dir s3://bucket/job job.py", "s3://bucket/job is a URL"),
+        ("run --dir run --checkpoint-dir nowhere://bucket/job job.py", "cannot use nowhere://"),
         ("run --dir gs://bucket job.py", "is a URL"),
         ("fork run --at 0 --dir hdfs:///fork", "is a URL"),
         ("timeline --dir run -o s3://bucket/trace", "is a URL"),

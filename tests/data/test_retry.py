@@ -127,9 +127,9 @@ def test_the_manifest_is_read_again_too(lines, clock, monkeypatch):
 JOB = """
 import errno, sys, time
 import samestep
-from samestep.data import ranges, retry
-
+from samestep.data import ranges
 from samestep.system import patience
+
 patience.PATIENCE_S, outage_s = map(float, sys.argv[1:])
 read, state = ranges.read_ranges, {"sum": 0}
 with samestep.join("corpus.json", seed=1, global_batch=4, state=state) as job:

@@ -16,6 +16,7 @@ from samestep.core.errors import DataError
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.claims import FolderClaim
 from samestep.storage.shared_folder import claim_shared
+from samestep.system.paths import Location
 from samestep.transport.memory import Bytes, allocate
 
 log = logging.getLogger(__name__)
@@ -24,7 +25,7 @@ _LOOK_EVERY_S = 5.0  # Other machines may write to a shared folder.
 
 
 class BackgroundDisk:
-    def __init__(self, loop: AbstractEventLoop, folder: Path, shared: Path | None) -> None:
+    def __init__(self, loop: AbstractEventLoop, folder: Path, shared: Location | None) -> None:
         self._loop, self._shared, self._claim = loop, shared, FolderClaim(folder)
         self._checkpoints = Checkpoints([shared, folder / FOLDER] if shared else [folder / FOLDER])
         self.job = self._claim.owner()

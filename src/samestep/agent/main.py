@@ -29,6 +29,7 @@ from samestep.system.event_loop import SteadyClock, run
 from samestep.system.linux import too_many_files
 from samestep.system.lock import lock_folder
 from samestep.system.log_files import LogFiles
+from samestep.system.paths import Location
 from samestep.system.polling import BusyPoll
 from samestep.transport import memory
 from samestep.transport.memory import Bytes
@@ -48,7 +49,7 @@ def serve(
     command: list[str],
     threads: int,
     caller: int | None,
-    checkpoint_dir: Path | None,
+    checkpoint_dir: Location | None,
     listen: str | None,
     zone: str,
     host_number: int,

@@ -37,6 +37,9 @@ COMMANDS = {
 }
 # For these commands, everything after the script's name is the script's own argument.
 _TAKE_A_SCRIPT = {"run", "launch", "agent", "replay"}
+# A job's shared folder and its manifests may lie in an object store. Other paths may not.
+_TAKE_A_URL = {"checkpoint_dir", "parent"}
+_ONLY_READ = {"status", "steps", "verify", "show", "replay", "diff", "timeline"}
 
 
 def build(names: Iterable[str]) -> typer.Typer:
@@ -45,14 +48,16 @@ def build(names: Iterable[str]) -> typer.Typer:
     for name in names:
         command = getattr(import_module(f"samestep.cli.{COMMANDS[name]}"), name)
         settings = {"allow_interspersed_args": name not in _TAKE_A_SCRIPT}
-        app.command(context_settings=settings)(_refusing_urls(command))
+        app.command(context_settings=settings)(_refusing_urls(command, name))
     return app
 
 
-def _refusing_urls(command: Callable[..., None]) -> Callable[..., None]:
+def _refusing_urls(command: Callable[..., None], name: str) -> Callable[..., None]:
     @wraps(command)
     def checked(**values: object) -> None:
-        for value in values.values():
+        for option, value in values.items():
+            if option in _TAKE_A_URL or (name in _ONLY_READ and option != "output"):
+                continue
             for each in value if isinstance(value, list) else [value]:
                 if isinstance(each, Path):
                     refuse_url(each)

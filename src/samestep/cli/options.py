@@ -19,7 +19,8 @@ Coordinators = Annotated[
     str, Option(metavar="A,B,C", help="Every coordinator's HOST:PORT, the same everywhere.")
 ]
 CheckpointDir = Annotated[
-    Path | None, Option(help="A folder that every machine shares, in place of their own disks.")
+    Path | None,
+    Option(help="A shared folder or an object store's URL, in place of the machines' own disks."),
 ]
 ManifestFile = Annotated[
     list[Path] | None,

@@ -16,6 +16,7 @@ from samestep.core.errors import UsageError
 from samestep.launcher.logs import log_as
 from samestep.launcher.options import MAX_MACHINES, AgentOptions, check_coordinator_count
 from samestep.system.log_files import LogFiles
+from samestep.system.paths import locate
 from samestep.transport.access import SECRET_VARIABLE, read_secret, split_addresses
 from samestep.transport.tcp import split_address
 
@@ -42,13 +43,13 @@ def coordinator(
     from samestep.storage.shared_folder import occupy_shared
 
     if checkpoint_dir:
-        occupy_shared(checkpoint_dir.absolute(), addresses)
+        occupy_shared(locate(checkpoint_dir), addresses)
     serve(
         listen=listen,
         coordinators=addresses,
         folder=folder.absolute(),
         secret=secret,
-        checkpoint_dir=checkpoint_dir and checkpoint_dir.absolute(),
+        checkpoint_dir=checkpoint_dir and locate(checkpoint_dir),
     )
 
 
@@ -95,7 +96,7 @@ def agent(
         command=options.command,
         threads=options.threads,
         caller=options.caller,
-        checkpoint_dir=options.checkpoint_dir and options.checkpoint_dir.absolute(),
+        checkpoint_dir=options.checkpoint_dir and locate(options.checkpoint_dir),
         listen=listen,
         zone=options.zone or "",
         host_number=host_number,

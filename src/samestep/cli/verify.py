@@ -16,6 +16,7 @@ from samestep.client import TIMEOUT_S, Target
 from samestep.core.errors import Exit
 from samestep.postmortem.ledger_reader import spell_runs
 from samestep.postmortem.verification import Verification, verify_job
+from samestep.system.paths import locate
 
 
 def verify(
@@ -29,7 +30,9 @@ def verify(
 ) -> None:
     """Check the ledger's copies and chain, the checkpoints, and each epoch's coverage."""
     target = Target.of_options(folder, coordinators, secret_file)
-    findings = verify_job(target, checkpoint_dir, manifest or [], timeout)
+    findings = verify_job(
+        target, checkpoint_dir and locate(checkpoint_dir), manifest or [], timeout
+    )
     print(msgspec.json.encode(findings).decode() if json else _text(findings))
     raise typer.Exit(Exit.FINISHED if findings.ok else Exit.FAILED)
 

@@ -11,11 +11,11 @@ import logging
 from array import array
 from collections.abc import Callable
 from functools import reduce
-from pathlib import Path
 
 from samestep.core.errors import DataError, UsageError
 from samestep.storage.archive import Archive, Segment, extended
 from samestep.storage.shared_folder import claim_shared
+from samestep.system.paths import Location
 
 log = logging.getLogger(__name__)
 _PAGE = 512
@@ -25,7 +25,7 @@ _VOLUME = 16 * _PAGE
 class Archivist:
     def __init__(
         self,
-        checkpoint_dir: Path,
+        checkpoint_dir: Location,
         read_range: Callable[[int, int], list[tuple[int, bytes]]],
         *,
         job: Callable[[], int],

@@ -40,6 +40,7 @@ from samestep.protocol.leader.evaluations import EvaluationScheduler
 from samestep.protocol.leader.leader import Leader
 from samestep.protocol.leader.takeover import Takeover
 from samestep.system.event_loop import SteadyClock, run
+from samestep.system.paths import Location
 from samestep.transport.frames import encode_compactly
 from samestep.transport.link import Link
 from samestep.transport.memory import raise_descriptor_limit
@@ -62,7 +63,7 @@ def serve(
     coordinators: list[str],
     folder: Path,
     secret: bytes,
-    checkpoint_dir: Path | None,
+    checkpoint_dir: Location | None,
 ) -> None:
     """Runs until SIGINT, or after SIGTERM until the last agent has left."""
 
@@ -101,7 +102,7 @@ class Coordinator:
         coordinators: list[str],
         folder: Path,
         secret: bytes,
-        checkpoint_dir: Path | None = None,
+        checkpoint_dir: Location | None = None,
     ) -> None:
         self.agents: dict[int, Link] = {}
         self.now = SteadyClock()
@@ -208,7 +209,7 @@ class Coordinator:
             while self._learned < goal:
                 await asyncio.sleep(0.001)
         # A fork always starts from the shared folder, which is its own, so it needs no warning.
-        if missing and not self._folder.is_relative_to(archivist.checkpoint_dir):
+        if missing and archivist.checkpoint_dir not in (self._folder, *self._folder.parents):
             log.warning("taking up the shared folder's history, at step %d", self._history.cursor)
         if self._history.halt and not missing:
             await archivist.save()  # The last leader may have died before it saved the halt.

@@ -27,6 +27,8 @@ from samestep.data.reader import Reader
 STRETCH_IDS = 16384
 STRETCH_RECORDS, STRETCH_BYTES = 2048, 512 << 10
 """Limits on a stretch of several steps. Two stretches should fit in a CPU core's own cache."""
+STORE_STRETCH_BYTES = 16 << 20
+"""All lanes begin their next blocks at once, and an object store needs time to send them."""
 
 
 @dataclass(slots=True)
@@ -127,13 +129,11 @@ class Feed:
         """How many records fit in a stretch, if all came from the source with the largest ones."""
         most = STRETCH_RECORDS
         for source in self._manifest.sources:
-            if source.files:
-                most = min(
-                    most, STRETCH_BYTES * sum(source.counts) // (sum(source.files.sizes) + 1)
-                )
-            # A row keeps its whole block in memory.
-            if source.blocks and source.files and source.files.columnar:
-                most = min(most, source.blocks.rows)
+            if files := source.files:
+                room = STORE_STRETCH_BYTES if files.in_store else STRETCH_BYTES
+                most = min(most, room * sum(source.counts) // (sum(files.sizes) + 1))
+                if source.blocks and files.columnar:  # A row keeps its whole block in memory.
+                    most = min(most, source.blocks.rows)
         return most
 
     def _read_ahead(self, stretch: _Stretch) -> Future[Sequence[Any]]:

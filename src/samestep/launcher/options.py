@@ -6,6 +6,7 @@ from pathlib import Path
 
 from samestep.core.entries import Policy, Recover
 from samestep.core.errors import UsageError
+from samestep.system.paths import Location
 
 MAX_MACHINES = 10_000
 MAX_LOCAL_MACHINES = 1024  # Agents that `samestep run` starts on one machine.
@@ -30,7 +31,7 @@ class AgentOptions:
     recover: Recover = _DEFAULT.recover
     self_test: bool = False
     no_self_test: bool = False
-    checkpoint_dir: Path | None = None
+    checkpoint_dir: Location | None = None
     until: int | None = None
     replay_from: int | None = None  # Set only by a rerun, as in `samestep replay`.
     caller: int | None = None  # A link to the only worker, which has started this job itself.

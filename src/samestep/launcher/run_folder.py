@@ -13,6 +13,7 @@ from samestep.core.errors import UsageError
 from samestep.storage.run_files import Note, RunFiles
 from samestep.system.atomic import replacing
 from samestep.system.lock import lock_folder
+from samestep.system.paths import Location, locate
 
 _LOCK_PATIENCE_S = 3.0  # The processes of a run that was killed take a moment to exit.
 
@@ -27,23 +28,26 @@ class RunFolder(RunFiles):
         if not self.secret_file.exists():
             _write_private(self.secret_file, f"{secrets.token_hex(32)}\n".encode())
 
-    def choose_shared(self, given: Path | None) -> Path | None:
+    def choose_shared(self, given: Location | None) -> Location | None:
         """The --checkpoint-dir in force: the one that was given, or else the one from before."""
-        before = self.shared()
-        if given is not None and before == self.path and given.resolve() != self.path.resolve():
+        before, given = self.shared(), given and locate(given)
+        is_own = isinstance(given, Path) and given.resolve() == self.path.resolve()
+        if given is not None and before == self.path and not is_own:
             raise UsageError(
                 f"{self.path} holds the job's history and checkpoints, so it is the job's "
                 "--checkpoint-dir. Leave that option out, or move the folder and name it there"
             )
-        return before if given is None else given.absolute()
+        return given or before
 
-    def remember_shared(self, shared: Path) -> None:
+    def remember_shared(self, shared: Location) -> None:
         """Records the --checkpoint-dir for later runs.
 
         Call this only once a leader has accepted the folder, so that a mistaken one is not kept.
         """
-        note, inside = self.note(), shared.is_relative_to(self.path)
-        note.checkpoint_dir = str(shared.relative_to(self.path) if inside else shared)
+        if isinstance(shared, Path) and shared.is_relative_to(self.path):
+            shared = shared.relative_to(self.path)
+        note = self.note()
+        note.checkpoint_dir = str(shared)
         self.publish(note)
 
     def publish(self, note: Note) -> None:

@@ -10,6 +10,7 @@ from samestep.core.messages.status import Page, PageRequest
 from samestep.storage.archive import Archive
 from samestep.storage.ledger import DATABASE, read_log
 from samestep.storage.run_files import first_difference
+from samestep.system.paths import Location
 from samestep.transport.tcp import RedialingLink
 
 _REPEAT_S = 0.25
@@ -38,7 +39,7 @@ class Copies:
                 # a later leader has replaced. So that entry is not compared.
                 del self.sound[place][-1:]
 
-    def add_archive(self, checkpoint_dir: Path) -> None:
+    def add_archive(self, checkpoint_dir: Location) -> None:
         archive = Archive(checkpoint_dir)
         try:
             if payloads := archive.read():

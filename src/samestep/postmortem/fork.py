@@ -39,7 +39,7 @@ def create_fork(
     if folder.exists() and any(folder.iterdir()):
         raise UsageError(f"{folder} is not empty: give the fork a new folder")
     refuse_parents_steps(ledger, at)
-    entry = Fork(str(files.path), at, skips, time.time())
+    entry = Fork(str(files.location), at, skips, time.time())
     added: list[Entry] = [entry]
     # From its first step on, the fork's program may evaluate something else.
     kept = [e for e in ledger.before(at) if not (isinstance(e, Evaluation) and e.step >= at)]
@@ -55,7 +55,7 @@ def create_fork(
                 checkpoint = _copy_checkpoint(rebuilt, at, folder, job)
         assert checkpoint is not None
         added.append(checkpoint)
-    write_history(folder, kept, added, f"forked from {files.path} at step {at}")
+    write_history(folder, kept, added, f"forked from {files.location} at step {at}")
     FolderClaim(folder).make(job)
 
 

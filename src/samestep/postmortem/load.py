@@ -12,6 +12,7 @@ from samestep.core.reduce.spec import spell
 from samestep.protocol.history import History
 from samestep.state.state import decode
 from samestep.storage.run_files import RunFiles
+from samestep.system.paths import Location
 
 
 def load_state(run: str | os.PathLike[str], step: int | str | None = None) -> dict[Any, Any]:
@@ -25,18 +26,18 @@ def load_state(run: str | os.PathLike[str], step: int | str | None = None) -> di
     history, store = files.history(), files.checkpoints()
     known = history.checkpoints
     if not known:
-        raise DataError(f"{files.path} has no checkpoint yet")
-    step = _step_meant(history, step, files.path)
+        raise DataError(f"{files.location} has no checkpoint yet")
+    step = _step_meant(history, step, files.location)
     kept = {at for at, digest in store.paths() if at in known and known[at].digest == digest}
     if step not in kept:  # It is an error, so that an older model never passes for the newest.
         raise DataError(
-            f"{files.path} holds no checkpoint of step {step}. Its checkpoints are of steps "
+            f"{files.location} holds no checkpoint of step {step}. Its checkpoints are of steps "
             f"[{spell(kept)}]; `samestep fork RUN --at {step} --dir NEW` rebuilds a committed step"
         )
     return decode(store.load(step, known[step].digest, lambda size: np.empty(size, np.uint8)))
 
 
-def _step_meant(history: History, step: int | str | None, run: Path) -> int:
+def _step_meant(history: History, step: int | str | None, run: Location) -> int:
     if step is None:
         finished = history.halt is not None and history.halt.code is Exit.FINISHED
         return history.cursor if finished else max(history.checkpoints)

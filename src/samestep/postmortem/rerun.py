@@ -35,6 +35,7 @@ from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.protocol.leader.recovery import latest_restore
 from samestep.storage.archive import Archive
 from samestep.storage.run_files import RunFiles
+from samestep.system.stores import Url
 
 _DEFAULT_WORKERS = 8  # The default is never more than this, since each worker holds a whole model.
 _PATIENCE_S = 1e6  # In effect there is no deadline, since the program may be sitting in a debugger.
@@ -141,9 +142,12 @@ def _link_checkpoints(files: RunFiles, scratch: Path, *, below: int) -> None:
     """Links the checkpoints of steps before `below` into `scratch`.
 
     All copies of a checkpoint have the same file name, so only one can be linked. It is one whose
-    digest is right.
+    digest is right. One in an object store is downloaded, and no older one is then needed.
     """
     store = files.checkpoints()
     for step, digest in sorted(store.paths(), reverse=True):
         if step < below and (path := store.sound_copy(step, digest)):
+            if isinstance(path, Url):
+                (scratch / path.name).write_bytes(path.read_bytes())
+                return
             (scratch / path.name).symlink_to(path)

@@ -15,6 +15,7 @@ from samestep.postmortem.copies import Copies
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.run_files import RunFiles
+from samestep.system.paths import Location
 
 
 class Check(msgspec.Struct):
@@ -41,7 +42,7 @@ class Verification(msgspec.Struct):
 
 
 def verify_job(
-    target: Target, checkpoint_dir: Path | None, manifests: list[Path], timeout_s: float
+    target: Target, checkpoint_dir: Location | None, manifests: list[Path], timeout_s: float
 ) -> Verification:
     """A check that fails, or that cannot be made, is part of the result and raises nothing."""
     home, copies = target.folder, Copies()

@@ -5,11 +5,9 @@ the digest of all entries up to its last. So a listing tells whether a ledger ag
 and a deposed leader that is still writing can spoil nothing.
 """
 
-import os
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from functools import reduce
-from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -17,6 +15,7 @@ from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import DataError
 from samestep.system.atomic import write_durably
+from samestep.system.paths import Location
 
 FOLDER = "history"
 FORMAT_VERSION = 1
@@ -37,12 +36,12 @@ class Segment(NamedTuple):
 class Archive:
     """Every method may block."""
 
-    def __init__(self, checkpoint_dir: Path) -> None:
+    def __init__(self, checkpoint_dir: Location) -> None:
         self.path = checkpoint_dir / FOLDER
 
     def segments(self) -> list[Segment]:
         try:
-            names = os.listdir(self.path)
+            names = [file.name for file in self.path.iterdir()]
         except (FileNotFoundError, NotADirectoryError):
             return []
         except OSError as error:
@@ -117,6 +116,6 @@ class Archive:
             raise DataError(f"{path} is damaged ({error})") from None
         return payloads[: segment.stop - segment.start]
 
-    def _file(self, segment: Segment) -> Path:
+    def _file(self, segment: Segment) -> Location:
         start, stop, digest = segment
         return self.path / f"entries-{start:09d}-{stop:09d}-{digest:016x}.v{FORMAT_VERSION}"

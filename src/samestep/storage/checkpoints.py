@@ -7,7 +7,6 @@ import os
 import re
 from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
-from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +14,8 @@ from numpy.typing import NDArray
 from samestep.core.errors import DataError
 from samestep.core.reduce.arithmetic import checksum
 from samestep.system.atomic import replacing, sync_name
+from samestep.system.paths import Location
+from samestep.system.stores import Url
 
 FOLDER = "checkpoints"
 """Where checkpoints lie inside an agent's own folder."""
@@ -25,7 +26,7 @@ _SYNCED_BYTES = 8 << 20
 _NAME = re.compile(r"step-(\d+)-([0-9a-f]{16})(?:\.([0-9a-f]{16})|\.fork)?\.safetensors")
 
 
-def file_digest(path: Path) -> int:
+def file_digest(path: Location) -> int:
     """Reads a piece at a time, so the state need not fit in memory. Raises OSError."""
     digest = offset = 0
     with path.open("rb") as file:
@@ -37,18 +38,18 @@ def file_digest(path: Path) -> int:
 class Checkpoints:
     """Reads from all of `folders`, and writes to the first. Every method may block."""
 
-    def __init__(self, folders: Sequence[Path]) -> None:
+    def __init__(self, folders: Sequence[Location]) -> None:
         self._folders = folders
 
-    def paths(self) -> dict[tuple[int, int], list[Path]]:
+    def paths(self) -> dict[tuple[int, int], list[Location]]:
         """The copies of each checkpoint, by step and digest."""
-        found: dict[tuple[int, int], list[Path]] = {}
+        found: dict[tuple[int, int], list[Location]] = {}
         for path in self._listing():
             if match := _NAME.fullmatch(path.name):
                 found.setdefault(_key(match), []).append(path)
         return found
 
-    def sound_copy(self, step: int, digest: int) -> Path | None:
+    def sound_copy(self, step: int, digest: int) -> Location | None:
         for path in self.paths().get((step, digest), ()):
             with suppress(OSError):
                 if file_digest(path) == digest:
@@ -72,7 +73,7 @@ class Checkpoints:
         for path in self.paths().get((step, digest), ()):
             try:
                 with path.open("rb") as file:
-                    state = allocate(os.fstat(file.fileno()).st_size)
+                    state = allocate(path.stat().st_size)
                     file.readinto(state.data)
             except OSError as error:
                 problem = f"cannot read {path}: {error.strerror}"
@@ -91,20 +92,25 @@ class Checkpoints:
                     path.unlink()
         return self.paths().keys() & files
 
-    def drafts(self) -> dict[Path, int]:
+    def drafts(self) -> dict[Location, int]:
         """The files that are being written, or whose writers were killed, with their steps."""
         found = ((path, _NAME.match(path.name)) for path in self._listing())
-        return {path: int(match[1]) for path, match in found if match and path.suffix == ".draft"}
+        return {
+            path: int(match[1]) for path, match in found if match and path.name.endswith(".draft")
+        }
 
-    def _listing(self) -> list[Path]:
+    def _listing(self) -> list[Location]:
         return [path for folder in self._folders for path in folder.glob("step-*")]
 
 
-def _write_durably(path: Path, content: memoryview) -> None:
+def _write_durably(path: Location, content: memoryview) -> None:
     """Syncs the file a piece at a time as it writes.
 
     A commit on the same disk waits for any sync that is under way, so none of them may be long.
     """
+    if isinstance(path, Url):
+        path.write(content)
+        return
     path.parent.mkdir(parents=True, exist_ok=True)
     with replacing(path) as draft, draft.open("wb") as file:
         for start in range(0, len(content), _SYNCED_BYTES):

@@ -2,9 +2,10 @@
 
 import os
 import time
-from pathlib import Path
 
 from samestep.system.atomic import sync_name, write_durably
+from samestep.system.paths import Location
+from samestep.system.stores import Url
 
 _PATIENCE_S = 2.0  # How long a process that has made the file gets to write its id in it.
 
@@ -12,7 +13,7 @@ _PATIENCE_S = 2.0  # How long a process that has made the file gets to write its
 class FolderClaim:
     """Every method may block, and may raise OSError."""
 
-    def __init__(self, folder: Path, kind: str = "job") -> None:
+    def __init__(self, folder: Location, kind: str = "job") -> None:
         self.path = folder / f"samestep.{kind}"
 
     def owner(self) -> int:
@@ -34,8 +35,11 @@ class FolderClaim:
 
     def _create(self, content: bytes) -> bool:
         """Exclusive creation works on every shared file system, while hard links do not."""
-        self.path.parent.mkdir(parents=True, exist_ok=True)
         try:
+            if isinstance(self.path, Url):
+                self.path.write(content, exclusive=True)
+                return True
+            self.path.parent.mkdir(parents=True, exist_ok=True)
             file = self.path.open("xb", buffering=0)
         except FileExistsError:
             return False

@@ -22,7 +22,8 @@ from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.ledger import DATABASE, most_advanced_log
 from samestep.system.lock import is_locked
-from samestep.system.paths import refuse_url
+from samestep.system.paths import Location, is_url, locate
+from samestep.system.stores import Url
 
 
 class Note(msgspec.Struct):
@@ -37,8 +38,8 @@ class Note(msgspec.Struct):
 
 class RunFiles:
     def __init__(self, path: Path) -> None:
-        refuse_url(path)
-        self.given = path  # As the user spelled it.
+        self.location = locate(path)  # A URL can only be a shared checkpoint folder.
+        self.given = self.location if isinstance(self.location, Url) else path  # For messages.
         self.path = path.absolute()
         self.secret_file = self.path / "secret"
         self._note = self.path / "run.json"
@@ -62,12 +63,12 @@ class RunFiles:
             return [self.path]
         return sorted(path for path in self.path.glob("coordinator-*") if path.is_dir())
 
-    def shared(self) -> Path | None:
+    def shared(self) -> Location | None:
         """The shared checkpoint folder, if the job has one."""
-        if Archive(self.path).segments():
-            return self.path
+        if Archive(self.location).segments():
+            return self.location
         named = self.note().checkpoint_dir
-        return None if named is None else self.path / named
+        return None if named is None else locate(named if is_url(named) else self.path / named)
 
     def checkpoints(self) -> Checkpoints:
         own = [self.path / FOLDER, *sorted(self.path.glob(f"agent-*/{FOLDER}"))]
@@ -83,7 +84,7 @@ class RunFiles:
         copied = Archive(shared).length() if shared else 0
         if not folders and not copied:
             raise UsageError(
-                f"{self.path} holds no run: give the --dir or the --checkpoint-dir of a job"
+                f"{self.location} holds no run: give the --dir or the --checkpoint-dir of a job"
             )
         log = most_advanced_log(folders) if folders else None
         if log is not None and log.position.length >= copied:

@@ -15,12 +15,14 @@ from samestep.core.errors import DataError, UsageError
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim
+from samestep.system.paths import Location
+from samestep.system.stores import Url
 
 _LOCK = "samestep.lock"
 _PATIENCE_S = 3.0  # A killed job takes a moment to release its lock.
 
 
-def claim_shared(folder: Path, job: int) -> None:
+def claim_shared(folder: Location, job: int) -> None:
     """Call before writing or deleting there. Raises `UsageError` if it is another job's."""
     try:
         owner = FolderClaim(folder).make(job)
@@ -33,11 +35,13 @@ def claim_shared(folder: Path, job: int) -> None:
         )
 
 
-def occupy_shared(folder: Path, coordinators: Iterable[str]) -> None:
+def occupy_shared(folder: Location, coordinators: Iterable[str]) -> None:
     """Holds the folder for these coordinators, until the last of them has ended.
 
-    Where the file system has no locks, or cannot be written to, this does nothing.
+    In an object store, or where there are no locks or no right to write, this does nothing.
     """
+    if isinstance(folder, Url):
+        return
     ours, give_up = ",".join(sorted(coordinators)).encode(), time.monotonic() + _PATIENCE_S
     with suppress(OSError):
         folder.mkdir(parents=True, exist_ok=True)

@@ -1,0 +1,1 @@
+"""Object stores, against a real S3 server on loopback."""

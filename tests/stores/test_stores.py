@@ -1,0 +1,180 @@
+import json
+import shutil
+import sys
+import time
+import uuid
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from tests.stores.server import s3_server
+
+pytestmark = [
+    pytest.mark.slow,
+    pytest.mark.skipif(not shutil.which("weed"), reason="it needs SeaweedFS"),
+]
+
+PROGRAM = """
+import json, os, signal, sys, zlib
+import numpy as np
+import samestep
+
+phases, dies_at = json.loads(sys.argv[1]), int(sys.argv[2])
+state = {"w": np.zeros(1 << 17)}
+
+def gradient(part):
+    if state["w"][0] == dies_at and part.slot == 3 and not os.path.exists("died"):
+        open("died", "w").close()
+        os.kill(os.getppid(), signal.SIGKILL)
+        os.kill(os.getpid(), signal.SIGKILL)
+    records = [each.tolist() if hasattr(each, "tolist") else each for each in part.records]
+    return {"hash": zlib.crc32(repr(records).encode())}
+
+with samestep.join(phases, seed=5, global_batch=32, steps=30, slots=4, state=state) as job:
+    for step, total in job.map_reduce(gradient):
+        state["w"][0] += 1
+        state["w"][1 + step.number] = total["hash"]
+"""
+LOAD = "import sys, samestep; print(samestep.load_state(sys.argv[1])['w'][:40].tolist())"
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory):
+    with s3_server(tmp_path_factory.mktemp("s3")) as started:
+        yield started
+
+
+class Store:
+    """A folder of the test's own on the server, and commands that can reach it."""
+
+    def __init__(self, shell, client, relay):
+        self.shell, self.client, self.relay = shell, client, relay
+        self.url = f"s3://bucket/{uuid.uuid4().hex}"
+        self.data = shell.folder / "data"
+        self.data.mkdir()
+        (shell.folder / "train.py").write_text(PROGRAM)
+
+    def index(self, name, *options):
+        self.shell.run("index", f"data/{name}", "-o", f"data/{name.split('.')[0]}.json", *options)
+
+    def lines(self, name="web.jsonl"):
+        text = "".join(json.dumps({"n": n, "text": "ab" * (n % 700)}) + "\n" for n in range(3000))
+        (self.data / name).write_text(text)
+        self.index(name, "--in-blocks")
+
+    def upload(self):
+        self.client.put(f"{self.data}/", f"{self.url}/data/", recursive=True)
+
+    def train(self, folder, root, *options, names=("web",), dies_at=-1, **how):
+        phases = [(15 * n, f"{root}/{name}.json") for n, name in enumerate(names)]
+        line = "run", "--dir", folder, "--coordinators", 1, *options, "train.py"
+        return self.shell.run(*line, json.dumps(phases), dies_at, **how)
+
+    def weights(self, run):
+        return self.shell.run("-c", LOAD, run, program=[sys.executable]).out
+
+
+@pytest.fixture
+def store(shell, server):
+    client, relay, environment = server
+    relay.cut_uploads = 0
+    shell.environment |= environment | {"SAMESTEP_CACHE_DIR": str(shell.folder)}
+    return Store(shell, client, relay)
+
+
+def test_a_job_on_the_store_changes_its_mixture_and_survives_the_loss_of_every_disk(shell, store):
+    store.lines()
+    rows = pa.table({"text": [f"row {n}" * 40 for n in range(2000)]})
+    pq.write_table(rows, store.data / "maths.parquet", row_group_size=100)
+    store.index("maths.parquet")
+    for name, weight in ("mix", 0.2), ("anneal", 3):
+        mix = "--mix", "data/web.json=1", "--mix", f"data/maths.json={weight}"
+        shell.run("index", *mix, "-o", f"data/{name}.json")
+    store.train("local", "data", names=("mix", "anneal"))
+    store.upload()
+    shutil.rmtree(store.data)
+
+    root, shared = f"{store.url}/data", ("--checkpoint-dir", f"{store.url}/job")
+    layout = "--machines", 2, "--workers", 2, "--until", 12
+    store.train("first", root, *shared, *layout, names=["mix"], dies_at=7, code=75)
+    assert (shell.folder / "died").exists()
+    assert not list(shell.folder.glob("first/**/*.safetensors"))
+    shutil.rmtree(shell.folder / "first")
+    next(shell.folder.glob("samestep-cache-*")).unlink()
+    store.train("second", root, *shared, "--workers", 3, names=("mix", "anneal"))
+
+    assert store.weights(shared[1]) == store.weights("second") == store.weights("local")
+    shell.run("diff", "local", shared[1])
+    checks = shell.run("verify", "--dir", shared[1], "--json").json["checks"]
+    assert {check["result"] for check in checks.values()} == {"ok"}
+    assert root in shell.run("show", "--dir", shared[1], "--step", 20).out
+    shell.run("replay", "--dir", shared[1], "--step", 20, "--workers", 1)
+
+
+def test_every_format_reads_as_it_does_on_a_disk(shell, store):
+    (store.data / "tokens").mkdir()
+    for n in range(3):
+        np.save(store.data / f"tokens/{n}.npy", np.arange(150_001 + n, dtype=np.uint32) * n)
+    store.index("tokens", "--window", 2000)
+    rows = pa.table({"n": range(500)})
+    with pa.ipc.new_stream(store.data / "rows.arrows", rows.schema) as writer:
+        writer.write_table(rows, 50)
+    store.index("rows.arrows")
+    with pa.CompressedOutputStream(str(store.data / "packed.txt.gz"), "gzip") as packed:
+        packed.write(b"".join(b"line %d\n" % n for n in range(300)))
+    store.index("packed.txt.gz")
+    mix = (f"--mix=data/{name}.json=1" for name in ("tokens", "rows", "packed"))
+    shell.run("index", *mix, "-o", "data/all.json")
+    store.upload()
+    store.train("local", "data", names=["all"])
+    store.train("stored", f"{store.url}/data", names=["all"])
+    for name in "tokens/0.npy", "rows.arrows":
+        (store.data / name).unlink()
+    store.train("moved", "data", names=["all"], env={"SAMESTEP_DATA_ROOT": f"{store.url}/data"})
+    assert store.weights("local") == store.weights("stored") == store.weights("moved")
+
+
+def test_an_outage_and_cut_uploads_cost_only_time(store):
+    store.lines()
+    store.upload()
+    store.train("local", "data")
+    store.relay.down_until, store.relay.cut_uploads = time.monotonic() + 6, 3
+    store.train("run", f"{store.url}/data", "--checkpoint-dir", f"{store.url}/job")
+    assert store.relay.cut_uploads == 0
+    assert store.weights(f"{store.url}/job") == store.weights("local")
+
+
+def test_a_checkpoint_whose_uploads_are_all_cut_never_counts(shell, store):
+    store.lines()
+    store.relay.cut_uploads = 10**6
+    done = store.train("run", "data", "--checkpoint-dir", f"{store.url}/job", code=1)
+    assert f"cannot write {store.url}/job/step-" in done.err
+    assert not store.client.glob(f"{store.url}/job/step-*")
+    assert shell.run("status", "--dir", "run", "--json").json["checkpoints"] == []
+
+
+def test_a_refused_credential_and_a_missing_or_changed_object_are_named(store):
+    store.lines()
+    store.upload()
+    root, wrong = f"{store.url}/data", {"AWS_SECRET_ACCESS_KEY": "another"}
+    refused = store.train("a", "data", "--checkpoint-dir", f"{store.url}/job", env=wrong, code=2)
+    assert store.url in refused.err and "PermissionError" in refused.err
+    assert "PermissionError" in store.train("b", root, env=wrong, code=1).err
+
+    content = (store.data / "web.jsonl").read_bytes()
+    store.client.rm(f"{root}/web.jsonl")
+    assert f"cannot read {root}/web.jsonl" in store.train("c", root, code=1).err
+    store.client.pipe(f"{root}/web.jsonl", content.replace(b"ab", b"ba"))
+    assert f"{root}/web.jsonl has changed" in store.train("c", root, code=1).err
+    store.client.pipe(f"{root}/web.jsonl", content)
+    store.train("c", root)
+
+
+def test_a_folder_in_the_store_serves_one_job(shell, store):
+    store.lines()
+    store.client.pipe(f"{store.url}/job/samestep.job", b"%016x\n" % 5)
+    refused = store.train("run", "data", "--checkpoint-dir", f"{store.url}/job", code=2)
+    assert "belongs to another job" in refused.err
+    assert len(store.client.find(f"{store.url}/job")) == 1
