@@ -61,6 +61,8 @@ class Crossing:
 
     def fetch(self, spec: Spec, data: Bytes) -> None:
         """Begins to copy a result to the device, before the program asks for it."""
+        if region_of(data) is None:  # It came through the socket, so `take` will copy it.
+            return
         if earlier := self._arriving.get(spec.name):
             earlier.event.synchronize()
         dtype = getattr(imported_torch(), spec.result_dtype.name)
