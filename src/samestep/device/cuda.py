@@ -124,7 +124,10 @@ def _choose_deterministic_kernels() -> None:
     torch = _torch()
     torch.backends.cudnn.benchmark = False  # It picks kernels by timing them.
     if not torch.are_deterministic_algorithms_enabled():  # Keep a program's own `warn_only`.
-        torch.use_deterministic_algorithms(True)
+        if torch.cuda.is_initialized():
+            torch.use_deterministic_algorithms(True)
+        else:  # That imports the compiler, which is unsafe under the lock of CUDA's start.
+            torch.set_deterministic_debug_mode("error")
         # Filling each new tensor costs time, and only hides a read of memory that was never set.
         torch.utils.deterministic.fill_uninitialized_memory = False
 

@@ -127,7 +127,7 @@ def _share(parameters: Names, rank: int, world_size: int) -> Iterator[Tensor]:
 @torch.no_grad()
 def _any_has_nan(tensors: list[Tensor]) -> bool:
     """A device is waited for only once. A sum of magnitudes is NaN only if an element is."""
-    on_device = [each for each in tensors if cuda.holds(each)]
+    on_device = [each for each in tensors if cuda.holds(each) and each.numel()]
     if on_device:
         norms = torch._foreach_norm(on_device, 1)
         if torch.stack([each.to(cuda.PLACE) for each in norms]).isnan().any():

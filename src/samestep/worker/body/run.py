@@ -256,6 +256,8 @@ class BodyRun:
             if lingers := self.held.lingers and not settle:
                 self.end_packs()
                 self._give_up([*self._unmatched])
+                while self._crossing.leaving:
+                    self._cross()
             self._session.queue(SlotClaim(self._number, settle, lingers))
             while not (isinstance(more := self._receive(), Slots) and more.run == self._number):
                 pass
