@@ -14,7 +14,7 @@ from typing import Annotated
 import typer
 
 from samestep.core.errors import Exit, SamestepError, Unavailable, UsageError
-from samestep.system.paths import refuse_url
+from samestep.system.paths import locate, refuse_url
 
 # Each command is the function of that name in its module. Only the one that was asked for is
 # imported, because hundreds of agents may start on one machine.
@@ -26,6 +26,7 @@ COMMANDS = {
     "agent": "roles",
     "status": "status",
     "metrics": "metrics",
+    "steps": "steps",
     "stop": "control",
     "resize": "control",
     "verify": "verify",
@@ -48,19 +49,19 @@ def build(names: Iterable[str]) -> typer.Typer:
     for name in names:
         command = getattr(import_module(f"samestep.cli.{COMMANDS[name]}"), name)
         settings = {"allow_interspersed_args": name not in _TAKE_A_SCRIPT}
-        app.command(context_settings=settings)(_refusing_urls(command, name))
+        app.command(context_settings=settings)(_checking_urls(command, name))
     return app
 
 
-def _refusing_urls(command: Callable[..., None], name: str) -> Callable[..., None]:
+def _checking_urls(command: Callable[..., None], name: str) -> Callable[..., None]:
     @wraps(command)
     def checked(**values: object) -> None:
         for option, value in values.items():
-            if option in _TAKE_A_URL or (name in _ONLY_READ and option != "output"):
-                continue
+            takes_url = option in _TAKE_A_URL or (name in _ONLY_READ and option != "output")
+            check = locate if takes_url else refuse_url
             for each in value if isinstance(value, list) else [value]:
                 if isinstance(each, Path):
-                    refuse_url(each)
+                    check(each)
         command(**values)
 
     return checked
