@@ -102,6 +102,10 @@ class Job:
         link.queue(Joined(start))
         admit, snapshot = link.receive()
         assert isinstance(admit, Admit)
+        self.first_step = admit.step
+        """The step at which this process's loop begins."""
+        self.restarted = admit.step > 0 or admit.replayed
+        """Whether the job had committed steps before this process joined it."""
         if snapshot is not None:
             state.restore(snapshot)
         program = digest_of((start.command, sorted(start.code.items())))

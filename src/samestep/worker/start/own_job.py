@@ -15,9 +15,11 @@ from itertools import count
 from pathlib import Path
 
 from samestep.core.errors import UsageError
+from samestep.device import visible
 from samestep.state.tensors import imported_torch
 from samestep.system.cores import THREAD_VARIABLES
 from samestep.system.own_code import name_script
+from samestep.transport.memory import raise_descriptor_limit
 
 FOLDER_VARIABLE = "SAMESTEP_DIR"
 _RUNS = Path("samestep-runs")
@@ -37,6 +39,7 @@ def start_own_job() -> int:
     folder = os.environ.pop(FOLDER_VARIABLE, None) or _new_folder(Path(script).stem.lstrip("-"))
     print(f"samestep: this process is the only worker of the job in {folder}", file=sys.stderr)
     name_script(script)
+    raise_descriptor_limit()
     _compute_as_a_worker_does()
     ours, theirs = socket.socketpair()
     with theirs:
@@ -73,6 +76,8 @@ def _compute_as_a_worker_does() -> None:
     threads = int(given) if given.isdecimal() and int(given) else 1
     os.environ.update(dict.fromkeys(THREAD_VARIABLES, str(threads)))
     os.environ.update(RANK="0", LOCAL_RANK="0", WORLD_SIZE="1")
+    for name, value in visible.DEFAULTS.items():
+        os.environ.setdefault(name, value)
     threadpool_limits(threads)
     if torch := imported_torch():
         torch.init_num_threads()  # A number that the program has set itself comes back.
