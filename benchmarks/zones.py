@@ -1,7 +1,7 @@
-"""Times the main job in two zones that share one capped link. It needs root and iproute2.
+"""Times the main job in zones, each behind one capped link. It needs root and iproute2.
 
 Each zone is a network namespace on this machine. Besides the time, it prints how often the vector
-crossed the link each way in a step. Once is the least that can be.
+left the busiest zone in a step. Once is the least that can be.
 """
 
 import time
@@ -21,12 +21,13 @@ def sent_bytes(pid: int) -> int:
 
 if __name__ == "__main__":
     own = parser(__doc__)
-    own.add_argument("--machines", type=positive, nargs=2, default=[8, 8], help="in each zone")
-    own.add_argument("--mbit", type=positive, default=400, help="the link's cap, each way")
+    own.add_argument("--machines", type=positive, nargs="+", default=[8, 8], help="in each zone")
+    own.add_argument("--mbit", type=positive, default=400, help="each link's cap, each way")
     own.add_argument("--named", action="store_true", help="tell the agents their zones")
     options, given = parse(own)
     with launch.scratch() as folder, ExitStack() as namespaces:
-        network, addresses = Network(namespaces, 2, given.mbit), f"--coordinators={HUB}:7000"
+        network = Network(namespaces, len(given.machines), given.mbit)
+        addresses = f"--coordinators={HUB}:7000"
         listen = f"--listen={HUB}:7000", f"--dir={folder}/coordinator"
         coordinator = inside(network.hub, launch.SAMESTEP, "coordinator", addresses, *listen)
         work = [str(launch.HERE / "worker.py"), *replace(options, files=1000).arguments()]
