@@ -29,6 +29,9 @@ parser.add_argument("--steps", type=int, default=12)
 parser.add_argument("--slots", type=int)
 parser.add_argument("--balance", action="store_true")
 parser.add_argument("--slot-ms", type=int, default=0)
+parser.add_argument("--evaluate", choices=["named", "alone"])
+parser.add_argument("--name-at", type=int)
+parser.add_argument("--break-at", type=int)
 parser.add_argument("--seed", type=int, default=7)
 parser.add_argument("--floats", type=int, default=20_011)
 parser.add_argument("--map-reduce", action="store_true")
@@ -152,6 +155,14 @@ with samestep.join(
             seen += total["seen"]
         if flawed("drift", step.number) and job.rank == 1:
             weights[0] += 1
+        if args.evaluate and step.number % 4 == 0:
+            name = "held out" if args.evaluate == "named" else None
+            sums = job.evaluate(manifest, lambda part: {"x": weights[part.ids].sum()}, name=name)
+            weights[1] = sums["x"] / args.records
+        if step.number == args.name_at:
+            job.checkpoint("best")
+        if step.number == args.break_at:
+            break
     at("finished", args.steps)
     model = {"weights": hashlib.sha256(weights).hexdigest(), "seen": seen.tolist()}
     (FOLDER / f"model-{job.rank}.json").write_text(json.dumps(model))

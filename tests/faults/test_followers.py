@@ -65,6 +65,36 @@ def test_the_others_add_a_late_machines_slots_to_what_they_have_computed(make, f
 
 
 @slow
+@pytest.mark.parametrize(
+    "habit", [{"evaluate": "named"}, {"evaluate": "alone"}, {"name_at": 25}, {"break_at": 25}]
+)
+def test_a_follower_does_in_its_passes_what_the_others_did(make, habit):
+    job = balancing(make, program=habit)
+    trap = job.hold("computing", STRUCK, 0)
+    goes_on_to(job, 25)
+    if "evaluate" not in habit:
+        assert job.status(lambda status: not status.following).committed_steps == 26
+    trap.release()
+    status, model = job.ends(Exit.FINISHED), job.model(6)
+    calm = balancing(make, machines=1, coordinators=1, program=habit | {"slot_ms": 0}).start()
+    assert (status.digest, model) == (calm.ends(Exit.FINISHED).digest, calm.model(2))
+    assert status.named == ({"best": 26} if "name_at" in habit else {})
+    assert not restarted(job)
+
+
+@slow
+def test_a_stop_waits_for_a_follower_and_the_job_resumes(make, fault_free):
+    job = balancing(make, until=30)
+    trap = job.hold("committed", STRUCK, 0)
+    goes_on_to(job, 28)
+    trap.release()
+    job.ends(Exit.STOPPED, "step 30")
+    assert len(job.passed("committed", who=0)) == 30
+    job.options["until"] = None
+    assert ends_as_without_faults(job.start(), fault_free)
+
+
+@slow
 def test_a_follower_takes_slots_again_with_no_new_view(make):
     job = balancing(make, program={"steps": 100_000})
     trap = job.hold("computing", STRUCK, 3)
@@ -99,6 +129,7 @@ def test_the_job_does_not_wait_for_a_killed_workers_successor(make, fault_free, 
     start.release()
     assert ends_as_without_faults(job, fault_free)
     assert restarted(job) == {1}
+    assert "They run no pass until they have the state" in job.log()
 
 
 @slow
@@ -227,3 +258,17 @@ def test_under_train(make, trained, point, fault):
     trap.release()
     assert job.result() == trained
     assert restarted(job) <= ({2, 3} if fault != "hang" else set())
+
+
+@slow
+def test_under_train_one_machine_goes_on_while_a_worker_starts(make, trained):
+    job = balancing(make, machines=1, workers=3)
+    job.script = HERE / "training_program.py"
+    trap = job.hold("computing", STRUCK, 0)
+    start = job.trap("starting", 0, 0)
+    job.kill(trap.pid)
+    job.caught(start)
+    goes_on_to(job, STRUCK + 10)
+    start.release()
+    assert job.result() == trained
+    assert restarted(job) == {0}

@@ -44,6 +44,10 @@ class Lateness:
     def answer_s(self) -> float:
         return self._patience * max(_ANSWER_S, self.usual_s / 10)
 
+    def roll_call_s(self, silent: int, answered: int) -> float:
+        """How long to wait for one more answer. Few machines would take long to cover for many."""
+        return self.answer_s + self.usual_s * max(silent / max(answered, 1) - 1, 0)
+
     def is_overdue(self, elapsed_s: float, *, work: float) -> bool:
         """`work` says how many usual steps this one may be worth."""
         return 0 < work * self.usual_s < elapsed_s - self.margin_s

@@ -6,6 +6,7 @@ from samestep.core.entries import Entry, Policy, Recover, Start, StateSource, Tr
 from samestep.core.reduce.spec import spell
 from samestep.protocol.agreement import changes
 from samestep.protocol.history import History, TurnedNan
+from samestep.protocol.leader.cover import may_cover
 from samestep.protocol.leader.proofs import listed, rank_to_restart
 
 
@@ -35,6 +36,13 @@ def _about_entry(history: History, entry: Entry) -> Iterator[str]:
             f"the self-test restarts rank {rank} at step {entry.commit.step}, which loses whatever "
             "it keeps outside `state` (--no-self-test turns this off)"
         )
+    match entry:
+        case View(restores=True, planned=False, source=StateSource.LIVE, policy=Policy() as policy):
+            if may_cover(history, policy):
+                yield (
+                    f"the job goes on from step {entry.start} while new workers start. They run no "
+                    "pass until they have the state, so what only their ranks do there is missing"
+                )
     match entry:
         case Start() if found := changes(history):
             yield f"this is not the program that last ran this job: {'; '.join(found)}"

@@ -43,7 +43,7 @@ class RollCall:
         # The members whose answers are not waited for.
         self._excused = {*end.late, *term.directive.following} if self._covers else set()
         self._agent_by_home = {each.home: agent for agent, each in members.items()}
-        self._began_at = term.port.now()
+        self._began_at = self._answered_at = term.port.now()
         self._complete_at: float | None = None
         self._links_counted = False
         term.checkpoint_schedule.cancel()
@@ -66,6 +66,7 @@ class RollCall:
         ):
             return False
         self._unanswered.remove(member)
+        self._answered_at = self._port.now()
         return self._unanswered <= self._excused
 
     def decide(self, *, review: bool) -> View | None:
@@ -75,7 +76,9 @@ class RollCall:
         """
         if not (review or self._unanswered <= self._excused):
             return None
-        if self._covers and self._port.now() - self._began_at > self._lateness.answer_s:
+        silent = len(self._unanswered)
+        patience_s = self._lateness.roll_call_s(silent, len(self._members) - silent)
+        if self._covers and self._port.now() - self._answered_at > patience_s:
             self._excused = set(self._members)
         self._choose_policy()
         wanted, resize = self._term.wanted_machines, self._end.resize

@@ -74,6 +74,7 @@ class Running:
                 return end
             self._resizing = term.roster.should_resize(self._view.machines, term.wanted_machines)
             self._resizing = self._resizing and term.prepare_next_view(resize=True)
+            self._resizing &= not self._cover.owes_passes  # They are run under the old ranks.
             if entry := monitor.review(self._opened_serial, all_voted=self._all_voted):
                 return entry
         if self._all_voted and self._agreement.has_heard(self._cover.contributors):
