@@ -51,6 +51,15 @@ def test_a_lone_worker_comes_back_from_a_checkpoint_that_loads_without_a_device(
     assert shell.run("-c", load, program=[sys.executable], env=env).out == "8 cpu\n"
 
 
+@pytest.mark.parametrize(
+    "name", ["SparseRows", "Complex", "OverflowingScaler", "SizedOnFirstUse", "LossWithBuffers"]
+)
+def test_an_ordinary_program_learns_what_bare_pytorch_does(shell, device, name):
+    job = run(shell, "ordinary.py", device, name, workers=2)
+    assert job.out.count("the weights are right") == 2
+    assert (shell.folder / "killed").exists() and "Traceback" not in job.err
+
+
 LATE_START = """
 import os, torch, samestep
 assert not torch.cuda.is_initialized()
