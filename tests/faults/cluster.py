@@ -52,6 +52,8 @@ def stat(pid):
 class Cluster:
     """`options` go to each agent, and `program` to program.py. Both may change between runs."""
 
+    hook = ""  # Python that each process runs first.
+
     def __init__(self, folder, *, machines=3, coordinators=3, program=None, **options):
         self.folder, self.machines = folder, machines
         self.options = {"workers": 1, "no_self_test": True} | options
@@ -65,12 +67,14 @@ class Cluster:
         self._target = Target(None, tuple(self.addresses), SECRET.encode())
         (folder / "traps").mkdir(parents=True)
         (folder / "passed").touch()
+        (folder / "hook").mkdir()
+        (folder / "hook/sitecustomize.py").write_text(self.hook)
 
     def address_for(self, name):
         return reserve_port(self.cleanup)
 
     def prefix_for(self, name):
-        return []
+        return ["env", f"PYTHONPATH={self.folder / 'hook'}"] if self.hook else []
 
     # Starting.
 

@@ -22,9 +22,7 @@ if "agent" in sys.orig_argv:
 
 
 class Uncollected(Cluster):
-    def prefix_for(self, name):
-        (self.folder / "sitecustomize.py").write_text(HOOK)
-        return ["env", f"PYTHONPATH={self.folder}"]
+    hook = HOOK
 
 
 def test_no_shared_memory_waits_for_the_collector(make):

@@ -1,17 +1,14 @@
 """Faults that strike while the schedule changes cost no bit, and what was learned survives them."""
 
-import json
-
 import pytest
 
 from .cluster import Cluster
 
 pytestmark = pytest.mark.slow
 
-# The real search changes the schedule only now and then. Here every step has another, and the
-# leader notes each one.
+# The real search changes the schedule only now and then. Here every step tries another.
 HOOK = """
-import json, random, sys
+import random, sys
 
 if "coordinator" in sys.orig_argv:
     from samestep.core.reduce.teams import Schedule, Trial
@@ -23,11 +20,9 @@ if "coordinator" in sys.orig_argv:
         return Schedule(draw.choice([1, 2, 4, 8]), draw.random() < 0.5, draw.random() < 0.5)
 
     def run(search):
-        with open("schedules", "a") as file:
-            print(json.dumps(search.best.team), file=file)
         yield None
         while True:
-            search.best = Schedule(2)
+            search.best = Schedule(2, by_zone=False)
             yield Trial(schedule(), draw.choice([1, 1, 4, 16]))
 
     Search._run = run
@@ -35,16 +30,10 @@ if "coordinator" in sys.orig_argv:
 
 
 class Restless(Cluster):
-    def prefix_for(self, name):
-        (self.folder / "sitecustomize.py").write_text(HOOK)
-        return ["env", f"PYTHONPATH={self.folder}"]
+    hook = HOOK
 
     def job_arguments(self):
         return ["--zone", "ab"[len(self.processes) % 3 == 0], *super().job_arguments()]
-
-    def first_teams(self):
-        """The best schedule's team as each view began."""
-        return [json.loads(line) for line in (self.folder / "schedules").read_text().split()]
 
 
 @pytest.fixture(params=[20_011, 700_001], ids=["small", "large"])
@@ -64,6 +53,12 @@ def test_a_new_leader_goes_on_with_the_schedule_that_the_last_one_found(job, fau
     trap = job.hold("contributed", 8, 3)
     job.kill(job.leader())
     job.recovers_from("leader")
-    assert job.first_teams()[-1] == 2  # With nothing remembered, it would be 4.
+    assert job.status(lambda status: status.teams).teams == "3 teams of 2, nested"
     trap.release()
     assert job.result() == fault_free(job)
+
+
+def test_a_job_begins_with_a_team_for_each_named_zone(make):
+    job = make(Restless, machines=6)
+    job.hold("computing", 0, 0)
+    assert job.status(lambda status: status.teams).teams == "2 teams of 2 to 4"

@@ -99,6 +99,7 @@ def _rows(status: Status) -> Iterator[tuple[str, str]]:
     spares = sum(agent.spare for agent in status.agents)
     sizes = f"workers {status.world_size}, machines {status.machines}, spares {spares}"
     yield "world", f"{sizes}, view {status.view}"
+    yield "schedule", status.teams
     phases = status.step_time_s.items()
     yield "step time", ", ".join(f"{phase} {time_s * 1e3:,.1f} ms" for phase, time_s in phases)
     yield "slowest", ", ".join(f"rank {rank} in {n} steps" for rank, n in status.slowest_ranks)

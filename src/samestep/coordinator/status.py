@@ -15,6 +15,7 @@ from samestep.core.messages.status import (
     Status,
     WorkerStatus,
 )
+from samestep.core.reduce import teams
 from samestep.protocol.history import History
 from samestep.protocol.leader.checkpoint_schedule import kept_steps
 from samestep.protocol.leader.leader import Leader
@@ -86,6 +87,9 @@ def live(leader: Leader, *, with_workers: bool) -> Status:
     slow = sorted(leader.term.pace.slow.values(), key=lambda each: -each.cost_s)
     status.slow_machines = [(each.machine.address, each.cost_s) for each in slow[:_MOST_SLOW]]
     status.following = [each.address for each in machines if each.id in directive.following]
+    if len(machines) > 2 and directive.action is not Action.WAIT:
+        zones = tuple(machine.zone for machine in machines)
+        status.teams = str(teams.form(directive.routing.schedule, zones))
     placed = {machine.id for machine in machines}
     for id_, heartbeat in heartbeats.items():
         it = heartbeat.machine

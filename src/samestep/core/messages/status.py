@@ -71,6 +71,7 @@ class Status(Struct, kw_only=True):
     slowest_ranks: list[tuple[int, int]]
     slow_machines: list[tuple[str, float]] = []  # Each one's address, and its extra seconds a step.
     following: list[str] = []  # With `balance`, the addresses of the machines that hold no slot.
+    teams: str = ""  # In which the machines add up large vectors, in words.
     scalars: dict[str, int | float]  # The last step's.
     checkpoints: list[int]
     named: dict[str, int] = {}  # The step of each checkpoint that the program has named.
