@@ -12,10 +12,11 @@ from samestep.protocol.consensus.replication import LogFollower, LogLeader
 from samestep.protocol.history import History
 from samestep.protocol.leader import closing
 from samestep.protocol.leader.cover import Cover
+from samestep.protocol.leader.cover_review import CoverReview
 from samestep.protocol.leader.roster import Roster
 from samestep.protocol.leader.running import Running
 from samestep.protocol.leader.term import Term
-from samestep.protocol.member import assignments
+from samestep.protocol.member.assignments import Assignments
 from samestep.protocol.member.attempt import Attempt
 from samestep.protocol.member.directives import Directives
 from samestep.protocol.member.following.supplier import Supplier
@@ -100,11 +101,12 @@ FOLLOWER_BUGS = {
     "results are kept under another step": (Steps._move_on, "keep(step,", "keep(step - 1,"),
     "a state is taken for another step's": (Supplier.donated, "me.id, step,", "me.id, step - 1,"),
     "a follower comes back unchecked": (Cover.must_check, "step <= self._check_until", "False"),
-    "a run is kept with slots that moved": (
-        assignments._within,
-        "any(start <=",
-        "True or any(start <=",
+    "a checkpoint passes a follower by": (
+        CoverReview.follower_needed,
+        "(self._saves and cover.owes_passes)",
+        "False",
     ),
+    "a new worker needs no proof": (Assignments.assign, "worker.untested or", ""),
     "the loop ends while a machine follows": (Running._needs_all, "step != history.limit and", ""),
 }
 

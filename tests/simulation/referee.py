@@ -96,6 +96,7 @@ class Referee:
                     self._require_leave_to_resize(entry)
             case Checkpoint():
                 require((entry.step, entry.digest) in self.saved, "no disk had that checkpoint")
+                self._require_no_pass_owed(entry.step)
                 if self._sound and self._states:
                     expected = checksum(self._states[entry.step])
                     require(entry.digest == expected, f"checkpoint {entry.step} is wrong")
@@ -196,6 +197,17 @@ class Referee:
         first = self._applied.setdefault(step, self._results[step] if self._sound else {})
         for key, value in results.items():
             require(_same(value, first.setdefault(key, value)), f"step {step}: wrong {key!r}")
+
+    def _require_no_pass_owed(self, step):
+        """A resume from this checkpoint must not skip a pass that a follower has yet to run."""
+        view = self.history.view
+        for agent in self._job.agents():
+            context = agent.member.context
+            if context.view == view and context.place is not None and view.behind:
+                held = context.local_workers.holds
+                require(
+                    held is None or held >= step, f"checkpoint {step} passed {agent.address} by"
+                )
 
     def _require_comparison(self, view, step):
         """A worker that has followed contributes only to a step at which states are compared."""

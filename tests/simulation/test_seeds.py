@@ -39,10 +39,13 @@ _QUICKLY_FOUND = {
 }
 
 
-@pytest.mark.parametrize("scenario", MUST_HAPPEN)
 @pytest.mark.parametrize(
-    "first",
-    [0, *(pytest.param(first, marks=pytest.mark.slow) for first in range(150, 3000, 150))],
+    ("scenario", "first"),
+    [
+        pytest.param(scenario, first, marks=[pytest.mark.slow] * (first >= quick))
+        for scenario, quick, seeds in [("ledger", 1, 3000), ("job", 1, 3000), ("followers", 0, 900)]
+        for first in range(0, seeds, 150)
+    ],
 )
 def test_every_promise_holds(scenario, first):
     events = sum((run_seed(scenario, seed) for seed in range(first, first + 150)), Counter())

@@ -1,0 +1,68 @@
+"""What covering a late machine costs, in simulated time, where a busy host cannot disturb it."""
+
+from itertools import pairwise
+from statistics import median
+
+import pytest
+from msgspec.structs import replace
+
+from samestep.core.entries import Policy
+from samestep.core.errors import Exit
+
+from . import program
+from .job import Job
+from .world import World
+
+
+def balancing_job(seed, steps=60):
+    job = Job(
+        World(seed),
+        coordinators=3,
+        workers=[2] * 4,
+        policy=Policy(4),
+        steps=steps,
+        slots=32,
+        compute_s=0.1,
+        stateless=steps > 100,  # The state would overflow.
+    )
+    job.start = replace(job.start, balance=True)
+    job.habits = program.Habits(shares_update=bool(seed % 2))
+    assert job.world.run(60, lambda: job.referee.history.cursor == 25)
+    return job
+
+
+def workers_of(job):
+    return {worker for agent in job.agents() for worker in agent.local_workers.values()}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("fault", ["hung worker", "killed worker", "paused", "cut off"])
+def test_no_step_waits_for_a_time_out(fault, seed):
+    job = balancing_job(seed)
+    world, agent, before = job.world, job.agents()[2], workers_of(job)
+    world.run(0.15)
+    worker, others = agent.local_workers[1], set(world.processes) - {agent.address}
+    if fault == "killed worker":
+        worker.crash()
+    elif fault == "cut off":
+        world.cut([(agent.address, x) for x in others] + [(x, agent.address) for x in others], 8)
+    else:
+        (worker if fault == "hung worker" else agent).pause(8)
+    assert world.run(60, lambda: job.referee.history.cursor == 59)
+    gaps = [b.time - a.time for a, b in pairwise(job.referee.history.recent_commits)]
+    assert max(gaps[20:]) < 4 * median(gaps)
+    assert before - workers_of(job) == ({worker} if fault == "killed worker" else set())
+    assert not next(x for x in job.ledger.running() if x.leader).leader.term.directive.following
+    assert world.run(10, job.ended) and job.referee.ending.code is Exit.FINISHED
+
+
+@pytest.mark.slow
+def test_machines_that_are_often_a_little_late_are_seldom_covered():
+    job = balancing_job(0, steps=1000)
+    world, history, before = job.world, job.referee.history, workers_of(job)
+    while history.cursor < 980:
+        world.random.choice(job.agents()).pause(0.6)
+        world.run(10)
+    assert 1 <= history.view.number - 1 <= 10
+    assert workers_of(job) == before
