@@ -79,10 +79,10 @@ def test_a_snapshot_from_a_gpu_restores_where_there_is_none(monkeypatch):
     old, new = make("cuda", 1), make("cpu", 2)
     first = State(old)
     train(old, "cuda")
-    saved = snapshot(first)
+    saved, wanted = snapshot(first), digests(old)
     monkeypatch.setattr(cuda, "_has_device", lambda: False)
     State(new).restore(saved)
-    assert digests(new) == digests(old)
+    assert digests(new) == wanted
     assert new["later"][0].is_cpu and decode(saved)["flat"].is_cpu
 
 

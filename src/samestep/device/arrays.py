@@ -33,7 +33,7 @@ def memory_at(address: int, nbytes: int, owner: object) -> NDArray[np.uint8]:
 
 
 def on_device(array: Array) -> bool:
-    return _device_storage(array) is not None
+    return cuda.is_present() and _device_storage(array) is not None
 
 
 def as_tensor(array: Array) -> Any:
