@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from samestep.core.entries import (
+    MAX_METRICS,
     Break,
     Checkpoint,
     Commit,
@@ -87,6 +88,7 @@ class History:
         self.unsaved: list[str] = []  # The data that the program carries outside `state`, by name.
         self.run_s = 0.0  # About how long the steps since the last fork took.
         self.nans: list[TurnedNan] = []
+        self.metrics: dict[str, float] = {}  # The latest value of each name.
         self.broke_at: int | None = None
         self.finished = False
         self.halt: Halt | None = None  # How the job stands. It is set until the job is resumed.
@@ -179,6 +181,7 @@ class History:
                 self.step_in_view = self.cursor
                 self.slots, self.chain = entry.next_slots, entry.chain
                 self.recent_commits.append(entry)
+                self._note_metrics(entry.metrics)
                 self.pacing = entry.pacing or self.pacing
                 timing = entry.timing
                 busy_us = timing.read_us + timing.compute_us
@@ -223,6 +226,7 @@ class History:
             case Checkpoint():
                 self.checkpoints[entry.step] = entry
                 self.named |= dict.fromkeys(entry.names, entry.step)
+                self._note_metrics(entry.metrics if entry.step == self.cursor else {})
                 self._note_state(entry.step, entry.state)
             case Trial():
                 self.trial, self.trial_begun = entry, False
@@ -273,6 +277,11 @@ class History:
             self.finished = self._finished_at == self.cursor == self.limit
             refused = code is Exit.USAGE or (changed and code is Exit.NOT_REPRODUCIBLE)
             self.halt = self._clean_halt if refused or self.finished else self.halt
+
+    def _note_metrics(self, metrics: dict[str, float]) -> None:
+        self.metrics |= metrics
+        if len(self.metrics) > MAX_METRICS:  # The program keeps making new names.
+            self.metrics = dict(metrics)
 
     def _note_state(self, step: int, state: StateCheck | None) -> None:
         if state is None or step < self.cursor - 1:  # A checkpoint may be recorded steps later.

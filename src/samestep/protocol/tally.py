@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Timing
+from samestep.core.entries import MAX_METRICS, Timing
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Findings, ResultDigest, Vote
 from samestep.core.reduce.spec import Spec, label
@@ -101,11 +101,21 @@ class Tally:
             ours.work | theirs.work,
             ours.modes or theirs.modes,
             tuple(sorted({*ours.unsaved, *theirs.unsaved})[:_MOST_UNSAVED]),
+            metrics=_largest(ours.metrics, theirs.metrics),
         )
 
 
 def _differing(ours: dict[str, int], theirs: dict[str, int]) -> str | None:
     return next((key for key, digest in theirs.items() if ours.get(key, digest) != digest), None)
+
+
+def _largest(ours: dict[str, float], theirs: dict[str, float]) -> dict[str, float]:
+    """Each name's larger value. NaN counts as the largest, so that no rank can hide another's."""
+    if ours == theirs or not ours:
+        return theirs
+    both = ours | theirs
+    both |= {name: value for name, value in ours.items() if value > both[name] or value != value}
+    return both if len(both) <= MAX_METRICS else dict(sorted(both.items())[:MAX_METRICS])
 
 
 def _slower(a: Timing, b: Timing) -> Timing:

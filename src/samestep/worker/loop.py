@@ -116,6 +116,7 @@ class Loop:
         self._evaluator.reached(self._step, in_pass=False)
         keeps = os.environ.get("LOCAL_RANK") == "0"
         try:
+            self.self_check.end_pass()
             self._state.end_pass()
             self._state.check()
             self._session.tell(Leaving(can_donate=keeps))
@@ -158,7 +159,7 @@ class Loop:
                 if action is Action.RUN:
                     committed.append((step, collect(value, run)))
                     step.replayed = go.assignment.pass_done
-                    self.self_check.begin_pass()
+                    self.self_check.begin_pass(step)
                 else:
                     self.self_check.skip_pass()
             except Abandoned:

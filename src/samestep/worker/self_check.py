@@ -5,6 +5,8 @@ from samestep.core.messages.agents import Findings
 from samestep.state.digest import StateDigests, changed_names, survey
 from samestep.state.outside.carried import Carried
 from samestep.state.state import State
+from samestep.worker.metrics import as_metrics
+from samestep.worker.step import Step
 
 _MAX_NAME_LENGTH = 200
 _MAX_NAMES = 100  # For one checkpoint.
@@ -25,6 +27,8 @@ class SelfCheck:
         # that call. It is None if this worker did not run the pass.
         self._names: dict[str, StateDigests] | None = None
         self._carried: Carried | None = None
+        self._step: Step | None = None  # The one whose pass is running.
+        self._metrics: dict[str, float] = {}  # What the last pass left in `step.metrics`.
 
     def begin_loop(self) -> None:
         self._carried = Carried(self._values)
@@ -64,14 +68,16 @@ class SelfCheck:
     def due(self, step: int) -> bool:
         return bool(self._names) or step % self._latest.period == 0
 
-    def begin_pass(self) -> None:
-        self._names = {}
+    def begin_pass(self, step: Step) -> None:
+        self._names, self._step = {}, step
 
     def end_pass(self) -> None:
-        self._is_current = False
+        assert self._step is not None
+        self._metrics = as_metrics(self._step.metrics, "step.metrics")
+        self._is_current, self._step = False, None
 
     def skip_pass(self) -> None:
-        self._names = None
+        self._names, self._metrics = None, {}
 
     def name_checkpoint(self, name: str) -> None:
         if not (isinstance(name, str) and name.isprintable() and 0 < len(name) <= _MAX_NAME_LENGTH):
@@ -99,7 +105,7 @@ class SelfCheck:
         """
         names = None if self._names is None else tuple(sorted(self._names))
         if now is None:
-            return Findings(names=names, work=work or {})
+            return Findings(names=names, work=work or {}, metrics=self._metrics)
         for name, then in (self._names or {}).items():
             arrays = sorted(then.arrays & now.arrays)
             if changed := [key for key in arrays if then.digests.get(key) != now.digests.get(key)]:
@@ -109,4 +115,4 @@ class SelfCheck:
                 )
         modes = self._state.mode_digests() if computed else {}
         unsaved = self._carried.names if self._carried else ()
-        return Findings(now.digests, now.nans, names, work or {}, modes, unsaved)
+        return Findings(now.digests, now.nans, names, work or {}, modes, unsaved, self._metrics)

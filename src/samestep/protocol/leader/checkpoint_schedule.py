@@ -24,6 +24,7 @@ class CheckpointSchedule:
         self._agreed = self._lasting = False
         self._state: StateCheck | None = None
         self._names: tuple[str, ...] = ()
+        self._metrics: dict[str, float] = {}
         self._tried_at = 0.0
         self._synced_at: float | None = None  # When the first copy was synced.
         self._kept: set[int] | None = None
@@ -37,7 +38,7 @@ class CheckpointSchedule:
     def begin(self, step: int, date: float, *, essential: bool) -> None:
         self.step, self.essential, self._tried_at = step, essential, date
         self._agreed, self._synced_at = step == 0, None
-        self._state, self._names, self._lasting = None, (), False
+        self._state, self._names, self._metrics, self._lasting = None, (), {}, False
 
     def insist(
         self,
@@ -67,11 +68,18 @@ class CheckpointSchedule:
             self.step, self._tried_at = None, 0.0
 
     def agreed(
-        self, step: int, state: StateCheck | None, names: tuple[str, ...], *, lasting: bool
+        self,
+        step: int,
+        state: StateCheck | None,
+        names: tuple[str, ...],
+        metrics: dict[str, float],
+        *,
+        lasting: bool,
     ) -> None:
         """Call when every rank has voted on this step, which lets its checkpoint count."""
         if step == self.step:
             self._agreed, self._state, self._names, self._lasting = True, state, names, lasting
+            self._metrics = metrics
 
     def reconsider(self, entry: Entry) -> None:
         """Call with each new entry, since it may change which checkpoints are kept."""
@@ -127,7 +135,9 @@ class CheckpointSchedule:
         # The votes have shown that the states are equal. Their files can still differ in what only
         # some ranks do without effect, such as keeping a reference to an array. Any of them serves.
         digest = digests.most_common(1)[0][0]
-        return Checkpoint(step, digest, date, self._state or old.state, names, lasting)
+        return Checkpoint(
+            step, digest, date, self._state or old.state, names, lasting, self._metrics
+        )
 
 
 def kept_steps(history: History, policy: Policy) -> set[int]:

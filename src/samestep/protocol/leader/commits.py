@@ -46,6 +46,7 @@ def make_commit(
         replace(tally.timing or Timing(), commit_us=commit_us),
         time,
         state_check(tally),
+        metrics=tally.findings.metrics,
     )
 
 
