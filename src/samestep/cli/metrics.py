@@ -79,7 +79,7 @@ def _of_job(status: Status) -> Iterator[Metric]:
     yield _labelled("step_phase_seconds", "Mean of recent steps.", "phase", status.step_time_s)
     slowest = {str(rank): steps for rank, steps in status.slowest_ranks}
     yield _labelled("slowest_rank_steps", "Recent steps that it ended last.", "rank", slowest)
-    yield _labelled("result", "The last step's scalar results.", "key", status.scalars)
+    yield _labelled("result", "The latest metrics and scalar results.", "key", status.scalars)
 
 
 def _labelled(name: str, text: str, label: str, values: Mapping[str, float]) -> Metric:
