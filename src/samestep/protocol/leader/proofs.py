@@ -66,8 +66,12 @@ def least_trust(heartbeats: Iterable[Heartbeat]) -> Trust:
 
 
 def needs_witness(history: History, view: View, step: int) -> bool:
-    """Whether a worker that is new at this step has nothing else to be compared with."""
-    recorded = step < history.cursor or history.trial is not None
+    """Whether a worker that is new at this step has nothing else to be compared with.
+
+    The results of a disputed step are no reference for it, since another new worker gave them.
+    """
+    self_testing = history.trial is not None and history.trial.restart is Restart.LAST_RANK
+    recorded = step < history.cursor or self_testing
     return view.source is StateSource.LIVE and step > 0 and not recorded
 
 
@@ -104,9 +108,9 @@ def self_test_step(history: History, view: View, policy: Policy) -> int | None:
 
 def trial_of(commit: Commit, history: History, *, disputed: bool, self_test: bool) -> Trial | None:
     """The trial that must come before this commit, if any."""
-    if history.trial is not None or not (disputed or self_test):
-        return None
-    return Trial(commit, Restart.ALL if disputed else Restart.LAST_RANK)
+    if disputed:
+        return Trial(commit, Restart.ALL)
+    return Trial(commit, Restart.LAST_RANK) if self_test and history.trial is None else None
 
 
 def rank_to_restart(history: History) -> int | None:
