@@ -66,3 +66,14 @@ def test_machines_that_are_often_a_little_late_are_seldom_covered():
         world.run(10)
     assert 1 <= history.view.number - 1 <= 10
     assert workers_of(job) == before
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("apart_s", [0.1, 0.3, 0.5, 0.7])
+def test_a_follower_that_returns_just_after_a_check_of_the_states_gets_its_witness(apart_s):
+    job = balancing_job(0, steps=45)
+    for agent in job.agents()[2:]:
+        agent.local_workers[1].crash()
+        job.world.run(apart_s)
+    assert job.world.run(60, job.ended)
+    assert not [view for view in job.referee.history.recent_views if "witness" in view.reason]

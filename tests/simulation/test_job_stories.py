@@ -131,3 +131,17 @@ def test_a_checkpoint_read_that_hangs_gives_way_to_another_copy():
     assert job.world.run(20, job.ended)
     assert job.referee.ending.code is Exit.FINISHED
     assert job.referee.history.view.reason == "the disk of a1 is slow to read a checkpoint"
+
+
+def test_a_disputed_steps_results_do_not_prove_the_next_worker_that_forgets():
+    job = job_at_step_three(machines=2, spares=0)
+    world, history = job.world, job.referee.history
+    job.habits.forgets, agent = "compute", job.agents()[1]
+    agent.local_workers[0].crash()
+    assert world.run(10, lambda: history.trial is not None)
+    step = history.cursor
+    assert world.run(10, lambda: history.trial_begun and agent.local_workers[0].step == 0)
+    assert world.run(10, lambda: agent.local_workers[0].step == step)
+    agent.local_workers[0].crash()
+    assert world.run(20, job.ended)
+    assert (job.referee.ending.code, history.cursor) == (Exit.NOT_REPRODUCIBLE, step)

@@ -47,7 +47,8 @@ class Cover:
 
     def enter_view(self, view: View, *, needs_all: bool) -> None:
         self._view, step = view, view.start
-        self._unusual_until, self._known_from = step, (0, 0)
+        self._unusual_until = step
+        self._known_from: dict[int, tuple[int, int]] = {}  # See `proved`.
         stay = [each.id for each in view.machines if each.id in self.following]
         self.following = ()
         self.keep_from = min(self.keep_from, step - 1) if view.behind else step - 1
@@ -130,8 +131,8 @@ class Cover:
         return must
 
     def proved(self, directive: tuple[int, int]) -> None:
-        """A proof has passed. Heartbeats show that only if they have heard this directive."""
-        self._known_from = directive
+        """A proof has passed. Its machines' heartbeats show that once they hear this directive."""
+        self._known_from |= {machine.id: directive for machine in self.contributors}
 
     def work(self, step: int) -> float:
         """How many usual steps this one may be worth."""
@@ -156,7 +157,8 @@ class Cover:
 
     def _news(self) -> list[Heartbeat]:
         """The contributors' heartbeats, but for those that a proof has made out of date."""
-        return [x for x in self._heartbeats(self.contributors) if x.heard >= self._known_from]
+        heartbeats = self._heartbeats(self.contributors)
+        return [x for x in heartbeats if x.heard >= self._known_from.get(x.machine.id, (0, 0))]
 
     def _is_short(self, heartbeat: Heartbeat) -> bool:
         """Whether its slots would take it longer than they would the other machines."""
