@@ -77,7 +77,7 @@ def test_a_run_is_replayed_and_forked(shell, name, step):
 @pytest.mark.parametrize("name", ["unsaved", "trial-last-rank", "trial-all", "trial-origin"])
 def test_a_run_resumes_after_its_self_test_or_from_the_middle_of_it(shell, name):
     history = RunFiles(shell.folder / name).history()
-    assert history.unsaved == ["passes"] and (history.trial is None) == (name == "unsaved")
+    assert history.checks.unsaved == ["passes"] and (history.trial is None) == (name == "unsaved")
     shell.run("verify", "--dir", name)
     ends_as_expected(shell, "restarted", "--dir", name, "restarted_job.py")
 

@@ -34,7 +34,7 @@ def test_every_step_has_its_keys_after_a_bounded_number_of_reads(seed):
 
     for step, keys in edges.items():
         reads.clear()
-        assert history.keys_at(step, read) == keys
+        assert history.commits.keys_at(step, read) == keys
         assert len(reads) <= 1025
 
 

@@ -9,7 +9,6 @@ from samestep.protocol.consensus.election import Candidate
 from samestep.protocol.consensus.log import Log
 from samestep.protocol.consensus.node import Node
 from samestep.protocol.consensus.replication import LogFollower, LogLeader
-from samestep.protocol.history import History
 from samestep.protocol.leader import closing
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.cover_review import CoverReview
@@ -24,6 +23,7 @@ from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.packs import Packs
 from samestep.protocol.member.peer_router import PeerRouter
 from samestep.protocol.member.steps import Steps
+from samestep.protocol.state_checks import StateChecks
 from samestep.protocol.tally import Tally
 
 LEDGER_BUGS = {
@@ -81,13 +81,13 @@ JOB_BUGS = {
     "unchecked drift": (Tally._merge, "_differing(ours.state, theirs.state)", "None"),
     "a torn update is kept": (LocalWorkers.replace, "if torn else", "if False else"),
     "an unchecked proof": (Tally._merge, "_differing(ours.work, theirs.work)", "None"),
-    "a resume at the cursor": (History._note_state, "provable = self.last_run", "provable = step"),
+    "a resume at the cursor": (StateChecks.note, "provable = last_run", "provable = step"),
     "an unchecked update": (
         Term.recorded_state,
         "step: int) -> StateCheck | None:",
         "step: int) -> None:\n    return None",
     ),
-    "the last pass counts as done": (Running._directive_for, "step < history.checked", "True"),
+    "the last pass counts as done": (Running._directive_for, "step < history.checks.step", "True"),
     "a named checkpoint is not awaited": (
         closing._must_save_first,
         "names or lasting",

@@ -53,10 +53,11 @@ def recorded(history: History, files: Collection[tuple[int, int]] | None = None)
             for phase in (_PHASES if commits else ())
         },
         slowest_ranks=Counter(commit.timing.slowest_rank for commit in commits).most_common(3),
-        scalars={history.keys[place]: value for place, value in scalars.items()} | history.metrics,
+        scalars={history.commits.keys[place]: value for place, value in scalars.items()}
+        | history.metrics,
         checkpoints=sorted(saved),
         named={name: step for name, step in history.named.items() if step in saved},
-        nans={nan.name: nan.step for nan in history.nans},
+        nans={nan.name: nan.step for nan in history.checks.nans},
         job=_hex(history.job) if history.job else "",
         faults=[
             Fault(view.number, view.start, view.reason, view.time)

@@ -53,7 +53,7 @@ def _flaw(history: History, entry: object) -> str:
             return f"it has {entry.slots} slots, where the entry before fixed {history.slots}"
         case Commit() if history.skips(cursor) and entry.digest != digest_of([]):
             return "a skipped step has results"
-        case Commit() if any(at >= len(entry.keys or history.keys) for at in entry.scalars):
+        case Commit() if any(at >= len(entry.keys or history.commits.keys) for at in entry.scalars):
             return "a result has no key"
         case View() if not entry.world_size:
             return f"view {entry.number} has no workers"

@@ -44,14 +44,14 @@ class LedgerReader:
             raise UsageError(
                 f"step {step} is not committed: the job has {self.history.cursor} steps, from 0"
             )
-        commit = self.entries[self.history.commit_index(step)]
+        commit = self.entries[self.history.commits.index_of(step)]
         assert isinstance(commit, Commit)
         return commit
 
     def before(self, step: int) -> list[Entry]:
         """The entries that precede this step's commit, or all if it has none."""
         history = self.history
-        return self.entries[: history.commit_index(step) if step < history.cursor else None]
+        return self.entries[: history.commits.index_of(step) if step < history.cursor else None]
 
     def in_force(self, kind: type[Kind], step: int) -> Kind:
         """The latest `Start` or `View` entry before this step's commit."""
@@ -61,7 +61,7 @@ class LedgerReader:
         return self.commit(step).slots if step < self.history.cursor else self.history.slots
 
     def keys(self, step: int) -> tuple[str, ...]:
-        return self.history.keys_at(step, self.entries.__getitem__)
+        return self.history.commits.keys_at(step, self.entries.__getitem__)
 
     def scalars(self, step: int) -> dict[str, int | float]:
         keys = self.keys(step)

@@ -4,10 +4,7 @@ It is the same on every coordinator. A pass is one run of the body of the progra
 runs committed steps again, and compares them with the ledger.
 """
 
-from bisect import bisect_right
 from collections import deque
-from collections.abc import Callable
-from typing import NamedTuple
 
 from samestep.core.entries import (
     MAX_METRICS,
@@ -32,9 +29,9 @@ from samestep.core.entries import (
 )
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder
+from samestep.protocol.commit_index import CommitIndex
 from samestep.protocol.data_plan import PLAN_SETTINGS, moves_the_past, plan_of, refusal
-
-_LOOK_BACK = 1024  # Steps. No more commits than this are read to find one step's keys.
+from samestep.protocol.state_checks import StateChecks
 
 
 def first_job_id(machines: tuple[Machine, ...], time: float) -> int:
@@ -50,14 +47,6 @@ def edited_files(first: Start, second: Start) -> list[str]:
     return [name for name, digest in first.code.items() if second.code.get(name, digest) != digest]
 
 
-class TurnedNan(NamedTuple):
-    """A part of the state had no NaN on entering step `sound`, and had one on entering `step`."""
-
-    name: str
-    sound: int
-    step: int
-
-
 class History:
     def __init__(self) -> None:
         self.job = 0  # The job's id, once it has a view.
@@ -70,24 +59,18 @@ class History:
         self.step_in_view = 0  # How far the ledger shows the current view to have come.
         self.slots = 0  # How many slots the next step to be committed has.
         self.chain = 0
-        self.keys: tuple[str, ...] = ()
+        self.commits = CommitIndex()
         self.cursor = 0  # The number of committed steps, which is also the next step's number.
         self.checkpoints: dict[int, Checkpoint] = {}
         self.named: dict[str, int] = {}  # The step of each checkpoint that the program has named.
         # The ledger's index of each evaluation, by step and key.
         self.evaluations: dict[int, dict[int, int]] = {}
         self.last_run = 0  # The last step that was committed and not skipped.
-        self.checked = 0  # The last step on entering which the whole state was recorded.
-        self.last_check: StateCheck | None = None  # What was recorded at step `checked`.
-        # The latest step from which a replay can be compared with the ledger both on a step's
-        # results and on the whole state that follows them.
-        self.provable = 0
+        self.checks = StateChecks()
         self.trial: Trial | None = None  # It is set until its step is committed, or the job halts.
         self.trial_begun = False  # Whether a view has restarted workers for it.
         self.refuted = False  # The job halted as not reproducible, and has committed nothing since.
-        self.unsaved: list[str] = []  # The data that the program carries outside `state`, by name.
         self.run_s = 0.0  # About how long the steps since the last fork took.
-        self.nans: list[TurnedNan] = []
         self.metrics: dict[str, float] = {}  # The latest value of each name.
         self.broke_at: int | None = None
         self.finished = False
@@ -105,13 +88,7 @@ class History:
         self._clean_halt: Halt | None = None
         self._finished_at: int | None = None
         self._change_refuted = False  # Like `refuted`, but of any program other than `_proven`.
-        self._nan_names: set[str] | None = None  # Every key of the state that has held a NaN.
         self._served: set[int] = set()  # The agents of every view since the last halt.
-        self._keys_since = 0  # The last step whose commit lists its keys.
-        # The steps that listed keys which then stayed the same for `_LOOK_BACK` steps.
-        self._lasting_keys: list[int] = []
-        # For each run of commits with no other entry between them, its first step and index.
-        self._streaks: list[tuple[int, int]] = []
 
     @property
     def begun(self) -> bool:
@@ -151,32 +128,10 @@ class History:
     def skips(self, step: int) -> bool:
         return any(start <= step < stop for fork in self.forks for start, stop in fork.skips)
 
-    def commit_index(self, step: int) -> int:
-        """Where in the ledger a committed step is."""
-        place = bisect_right(self._streaks, step, key=lambda streak: streak[0]) - 1
-        first, index = self._streaks[place]
-        return index + step - first
-
-    def keys_at(self, step: int, read: Callable[[int], Entry]) -> tuple[str, ...]:
-        """The names of a committed step's results. `read` gives the ledger's entry at an index.
-
-        Keys may change at every step, so older ones are read from the ledger and not kept here.
-        """
-        if step >= self._keys_since:
-            return self.keys
-        lasting = [each for each in self._lasting_keys if each <= step]
-        for each in [*range(step, max(step - _LOOK_BACK, -1), -1), *lasting[-1:]]:
-            commit = read(self.commit_index(each))
-            assert isinstance(commit, Commit)
-            if commit.keys is not None:
-                return commit.keys
-        return ()
-
     def apply(self, index: int, entry: Entry) -> None:
         match entry:
             case Commit():
-                if not self._streaks or self.commit_index(self.cursor) != index:
-                    self._streaks.append((self.cursor, index))
+                self.commits.add(self.cursor, index, entry.keys)
                 self.cursor += 1
                 self.step_in_view = self.cursor
                 self.slots, self.chain = entry.next_slots, entry.chain
@@ -194,11 +149,7 @@ class History:
                 # Only version 0.2 set this. It recorded no whole state, so a replay of its steps
                 # can compare only their results.
                 if entry.state_sample:
-                    self.checked, self.provable = entry.step, self.last_run
-                if entry.keys is not None:
-                    self.keys, self._keys_since = entry.keys, entry.step
-                elif entry.step - self._keys_since == _LOOK_BACK:
-                    self._lasting_keys.append(self._keys_since)
+                    self.checks.step, self.checks.provable = entry.step, self.last_run
             case View():
                 self.view, self.step_in_view, self.halt = entry, entry.start, None
                 self.job = self.job or first_job_id(entry.machines, entry.time)
@@ -212,7 +163,7 @@ class History:
                 self.exit_orders.update(dict.fromkeys(entry.dismissed, dismissal))
                 if entry.source is StateSource.FRESH and not self.cursor:
                     self.checkpoints.clear()  # Nothing yet depends on the old initial state.
-                    self.last_check = None
+                    self.checks.last = None
             case Start():
                 if old := self._proven or self.start:
                     self.edited &= self._proven is None
@@ -258,7 +209,7 @@ class History:
                 self._clean_halt = self._finished_at = None
                 self.job = digest_of((self.job, entry.step, entry.time)) >> 1
                 self.finished, self.broke_at, self.trial = False, None, None
-                self.nans, self.unsaved, self.run_s = [], [], 0.0
+                self.checks.nans, self.checks.unsaved, self.run_s = [], [], 0.0
 
     def _note_progress(self) -> None:
         self.start = self._proven = self.last_recorded
@@ -284,16 +235,5 @@ class History:
             self.metrics = dict(metrics)
 
     def _note_state(self, step: int, state: StateCheck | None) -> None:
-        if state is None or step < self.cursor - 1:  # A checkpoint may be recorded steps later.
-            return
-        self.unsaved += (name for name in state.unsaved if name not in self.unsaved)
-        if self._nan_names is None:
-            # NaNs that the first state has are taken to be on purpose.
-            self._nan_names = set(state.nans)
-        if fresh := [name for name in state.nans if name not in self._nan_names]:
-            self.nans.append(TurnedNan(fresh[0], self.checked, step))
-            self._nan_names.update(fresh)
-        if step > self.last_run:
-            self.provable = self.last_run
-        if step >= self.checked:
-            self.checked, self.last_check = step, state
+        if state is not None and step >= self.cursor - 1:  # A checkpoint may be recorded later.
+            self.checks.note(step, state, self.last_run)

@@ -94,7 +94,7 @@ class CheckpointSchedule:
         known = self._history.checkpoints
         if self._kept is None:
             self._kept = kept_steps(self._history, policy)
-            self._provable_then = self._history.provable
+            self._provable_then = self._history.checks.provable
         return tuple(
             (at, digest)
             for at, digest in heartbeat.files
@@ -149,10 +149,10 @@ def kept_steps(history: History, policy: Policy) -> set[int]:
 
     # A resume must replay a step to prove itself, so it cannot use the very latest checkpoints yet.
     # Those are kept, but do not count towards `keep_checkpoints`.
-    usable = history.cursor if history.cursor == history.limit else history.provable
+    usable = history.cursor if history.cursor == history.limit else history.checks.provable
     first_unusable = bisect_right(steps, usable)
     kept = {history.origin, *history.named.values()}
     kept.update(steps[max(first_unusable - policy.keep_checkpoints, 0) :])
     kept.update(step for step in steps if history.checkpoints[step].lasting)
-    kept.update(step for nan in history.nans for step in newest_up_to(nan.sound))
-    return kept.union(newest_up_to(history.provable)).intersection(steps)
+    kept.update(step for nan in history.checks.nans for step in newest_up_to(nan.sound))
+    return kept.union(newest_up_to(history.checks.provable)).intersection(steps)

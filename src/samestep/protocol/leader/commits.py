@@ -40,7 +40,7 @@ def make_commit(
         digest,
         chained(history.chain, tally.step, digest),
         0,
-        keys if keys != history.keys else None,
+        keys if keys != history.commits.keys else None,
         _short_digests(digests),
         dict(scalars[:MAX_SCALARS]),
         replace(tally.timing or Timing(), commit_us=commit_us),
@@ -89,9 +89,9 @@ def result_mismatch(
         return ""
     found = differing_keys(
         recorded,
-        history.keys_at(recorded.step, read) if recorded.keys is None else recorded.keys,
+        history.commits.keys_at(recorded.step, read) if recorded.keys is None else recorded.keys,
         repeated,
-        history.keys if repeated.keys is None else repeated.keys,
+        history.commits.keys if repeated.keys is None else repeated.keys,
     )
     named = f" for key {_listed(found)}" if found else ""
     return f"the replay gave other bits{named} than the ledger holds"

@@ -5,9 +5,10 @@ from collections.abc import Iterator
 from samestep.core.entries import Entry, Policy, Recover, Start, StateSource, Trial, View
 from samestep.core.reduce.spec import spell
 from samestep.protocol.agreement import changes
-from samestep.protocol.history import History, TurnedNan
+from samestep.protocol.history import History
 from samestep.protocol.leader.cover import may_cover
 from samestep.protocol.leader.proofs import listed, rank_to_restart
+from samestep.protocol.state_checks import TurnedNan
 
 
 class Notices:
@@ -15,19 +16,19 @@ class Notices:
 
     def __init__(self, history: History) -> None:
         self._history = history
-        self._nans, self._unsaved = len(history.nans), len(history.unsaved)
+        self._nans, self._unsaved = len(history.checks.nans), len(history.checks.unsaved)
 
     def about(self, entry: Entry) -> Iterator[str]:
         """Call with each entry, once the history has applied it."""
         history = self._history
         yield from _about_entry(history, entry)
-        yield from map(_turned_nan, history.nans[self._nans :])
-        if fresh := history.unsaved[self._unsaved :]:
+        yield from map(_turned_nan, history.checks.nans[self._nans :])
+        if fresh := history.checks.unsaved[self._unsaved :]:
             yield (
                 f"the program carries {listed(fresh)} from one pass to the next, outside `state`. "
                 "A worker that is restarted begins such data afresh"
             )
-        self._nans, self._unsaved = len(history.nans), len(history.unsaved)
+        self._nans, self._unsaved = len(history.checks.nans), len(history.checks.unsaved)
 
 
 def _about_entry(history: History, entry: Entry) -> Iterator[str]:
@@ -64,7 +65,7 @@ def _about_entry(history: History, entry: Entry) -> Iterator[str]:
 
 
 def _about_replay(history: History, view: View) -> Iterator[str]:
-    names = listed(history.unsaved)
+    names = listed(history.checks.unsaved)
     if view.policy and view.policy.recover is Recover.ORIGIN:
         if view.start == history.origin:
             yield f"the job replays from its first step, as --recover origin asks ({view.reason})"
@@ -88,7 +89,7 @@ def closing_words(history: History) -> str:
             f"the program left its loop after step {history.broke_at - 1}, which ends the job for "
             "good (`samestep fork` can go on from there)"
         )
-    return f"{words}, but {_turned_nan(history.nans[0])}" if history.nans else words
+    return f"{words}, but {_turned_nan(history.checks.nans[0])}" if history.checks.nans else words
 
 
 def _turned_nan(nan: TurnedNan) -> str:

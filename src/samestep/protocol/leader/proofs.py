@@ -147,8 +147,8 @@ def explained(exit_order: ExitOrder, history: History) -> str:
     view, words = suspects[0], without_traceback(exit_order.reason)
     sentence = words if words.endswith((".", "?")) else f"{words}."
     cause = (
-        f"The program keeps {listed(history.unsaved)} outside it."
-        if history.unsaved and ranks_differ
+        f"The program keeps {listed(history.checks.unsaved)} outside it."
+        if history.checks.unsaved and ranks_differ
         else "Is a counter, a best value or the index of `enumerate` kept outside it, does a "
         "result hold a timing, or can the script not start twice?"
     )

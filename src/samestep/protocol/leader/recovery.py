@@ -47,7 +47,7 @@ def latest_restore(history: History, policy: Policy, heartbeats: Sequence[Heartb
     elif history.start is not None and history.start.settings.stateless:
         provable = history.last_run
     else:
-        provable = history.provable
+        provable = history.checks.provable
     return min(latest_start(history, policy), max(provable, history.origin))
 
 
@@ -83,7 +83,7 @@ def _begins_again(history: History, policy: Policy) -> bool:
     young = history.cursor - history.origin <= _AFTER_HALT_STEPS or history.run_s <= _AFTER_HALT_S
     return (
         policy.recover is Recover.ORIGIN
-        or (bool(history.unsaved) and history.run_s < _REBUILD_S)
+        or (bool(history.checks.unsaved) and history.run_s < _REBUILD_S)
         or (history.refuted and young)
     )
 

@@ -211,7 +211,7 @@ class Running:
             check=policy.keeps(step)
             or term.recorded_state(step) is not None
             or (term.balances and cover.must_check(step)),
-            pass_done=rerun or (step < history.checked and not decisive),
+            pass_done=rerun or (step < history.checks.step and not decisive),
             last=step == history.limit,
             needs_witness=witnessed,
             witness=self._witness if witnessed else None,

@@ -71,13 +71,13 @@ class Term:
         """The results that the step must reproduce: those of its commit, or of its trial."""
         if step >= self.history.cursor:
             return self.history.trial.commit if self.history.trial else None
-        commit = self.port.read(self.history.commit_index(step))
+        commit = self.port.read(self.history.commits.index_of(step))
         assert isinstance(commit, Commit)
         return commit
 
     def recorded_state(self, step: int) -> StateCheck | None:
-        if step == self.history.checked and self.history.last_check:
-            return self.history.last_check
+        if step == self.history.checks.step and self.history.checks.last:
+            return self.history.checks.last
         entries = self.recorded(step), self.history.checkpoints.get(step)
         return next((each.state for each in entries if each and each.state), None)
 

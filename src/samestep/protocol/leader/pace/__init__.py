@@ -27,7 +27,7 @@ _SAMPLE_S = 0.02  # Of steps that are shorter, only some are looked at.
 # The time between two forecasts doubles while they change nothing, unless a machine's speed jumps.
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 1.0, 8.0
 _TRIAL_STEPS = 3
-_LEAST_GAIN = 0.02  # The fraction of a step that new counts must be forecast to save.
+_LEAST_GAIN = 0.03  # The fraction of a step that new counts must be forecast to save.
 _MOST_LOSS = 0.1  # They are dropped if steps get longer by this fraction.
 _FIRST_REST, _LONGEST_REST = 10, 320  # Steps without a change, after counts were dropped.
 

@@ -1,0 +1,39 @@
+"""What the ledger's checks of the whole state have shown. It is a part of the `History`."""
+
+from typing import NamedTuple
+
+from samestep.core.entries import StateCheck
+
+
+class TurnedNan(NamedTuple):
+    """A part of the state had no NaN on entering step `sound`, and had one on entering `step`."""
+
+    name: str
+    sound: int
+    step: int
+
+
+class StateChecks:
+    def __init__(self) -> None:
+        self.step = 0  # The last step on entering which the whole state was recorded,
+        self.last: StateCheck | None = None  # and what was recorded.
+        # The latest step from which a replay can be compared with the ledger both on a step's
+        # results and on the whole state that follows them.
+        self.provable = 0
+        self.unsaved: list[str] = []  # The data that the program carries outside `state`, by name.
+        self.nans: list[TurnedNan] = []
+        self._nan_names: set[str] | None = None  # Every key of the state that has held a NaN.
+
+    def note(self, step: int, state: StateCheck, last_run: int) -> None:
+        """`last_run` is the last step that was committed and not skipped."""
+        self.unsaved += (name for name in state.unsaved if name not in self.unsaved)
+        if self._nan_names is None:
+            # NaNs that the first state has are taken to be on purpose.
+            self._nan_names = set(state.nans)
+        if fresh := [name for name in state.nans if name not in self._nan_names]:
+            self.nans.append(TurnedNan(fresh[0], self.step, step))
+            self._nan_names.update(fresh)
+        if step > last_run:
+            self.provable = last_run
+        if step >= self.step:
+            self.step, self.last = step, state
