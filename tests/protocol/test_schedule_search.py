@@ -125,3 +125,14 @@ def test_a_new_machine_behind_a_narrow_link_is_noticed():
     run(search, network(), 1000)
     search.enter_view((*ZONES[1:], "far"), None, same_machines=False)
     assert run(search, network(1.0), 14)[-1] == 1.0
+
+
+def test_a_small_job_that_mostly_computes_goes_direct_within_a_few_steps():
+    search = started(("",) * 10)
+    run(
+        search,
+        lambda best, trial: 0.3 - (trial.schedule if trial else best).team / 200,
+        7,
+        compute_s=1,
+    )
+    assert search.best == Schedule(16)

@@ -19,15 +19,17 @@ def safe(machines: int) -> Schedule:
 def rivals(best: Schedule, zones: tuple[str, ...]) -> list[Schedule]:
     """Schedules that group these machines otherwise than `best` does, the wide ones first.
 
-    Two halves come before one team of all. They are about as fast on a flat network, so they set a
-    high bar, at which the probes of the riskiest rival fail early.
+    With many machines, two halves come before one team of all. They are about as fast on a flat
+    network, so they set a high bar, at which the probes of the riskiest rival fail early.
     """
     machines = len(zones)
     widest = 1 << (machines - 1).bit_length()
     widest = widest if machines <= _MOST_IN_ONE_TEAM else _MOST_IN_ONE_TEAM // 2
-    narrower = (widest >> halvings for halvings in range(2, widest.bit_length()))
+    sizes = [widest >> halvings for halvings in range(widest.bit_length())]
+    if widest > 2 * _SAFE_WIDTH:
+        sizes[:2] = sizes[1], sizes[0]
     found: dict[Team, Schedule] = {form(best, zones): best}
-    for team in widest // 2, widest, *narrower:
+    for team in sizes:
         choices = [Schedule(team)]
         choices += [Schedule(team, in_pairs=False)] * (machines <= team * team)
         choices += [Schedule(team, by_zone=False)] * (team >= widest // 2)

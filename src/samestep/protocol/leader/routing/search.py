@@ -147,7 +147,8 @@ class Search:
                 self._debt_s += max(times.wait_s - usual.wait_s, 0)
                 theirs.append(times)
             lead = (usual.wait_s - _median(theirs).wait_s) / usual.step_s
-            if abs(lead) > _CLEAR / bout:
+            # Wide teams are usually the fastest, so a wider rival need only be ahead once.
+            if abs(lead) > _CLEAR / bout or (lead > 0 and rival.team > self.best.team):
                 break
         return lead, theirs
 
