@@ -81,7 +81,7 @@ def test_noise_seldom_misleads_it(compute_s):
 def test_it_looks_again_when_a_link_narrows_and_when_it_widens():
     search = started()
     run(search, network(), 1000)
-    assert run(search, network(1.0), 14)[-1] == 1.0
+    assert run(search, network(1.0), 4)[-1] == 1.0
     run(search, network(1.0), 300)
     run(search, network(), 600)
     assert search.best == DIRECT

@@ -100,7 +100,7 @@ class Search:
         while not self._is_due(_median(recent), rested):
             recent = [*recent, (yield None)][-_WINDOW_STEPS:]
             rested += 1
-            if rested % _WINDOW_STEPS == 0:
+            if len(recent) == _WINDOW_STEPS:
                 self._compare_with_usual(_median(recent))
             if not self._rivals and rested >= self._pause_steps:
                 self._pause_steps = min(2 * self._pause_steps, _LONGEST_PAUSE_STEPS)
