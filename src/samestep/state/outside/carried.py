@@ -6,7 +6,6 @@ and then, and a name whose data has changed is reported. Nothing judges what the
 """
 
 import gc
-import time
 from collections import deque
 from contextlib import suppress
 from itertools import islice
@@ -21,8 +20,6 @@ from samestep.system.own_code import is_own
 _MOST_NAMED = 8
 _MOST_NAMES_IN_A_SCOPE = 1000
 _MOST_VALUES = 20_000  # A look begins no further scope once it has sampled so many.
-_FREE_S = 0.02  # Looks may take this long, and beyond that
-_SHARE_OF_TIME = 0.005  # this share of the time since the loop began.
 
 
 class Carried:
@@ -32,7 +29,7 @@ class Carried:
         self._values, self._names = values, _counters_around_the_loop()
         # By scope, the first sample under each name. It is None for a value that was not sampled.
         self._first: dict[int, dict[str, Sample | None]] = {}
-        self._began, self._spent_s = time.monotonic(), 0.0
+        self._chances = 0
         self.look(surely=True)
 
     @property
@@ -40,12 +37,14 @@ class Carried:
         return tuple(sorted(self._names[:_MOST_NAMED]))
 
     def look(self, *, surely: bool) -> None:
-        """Looks for changes, if there is time for that. Call while the loop waits for a step."""
-        allowed_s = _FREE_S + _SHARE_OF_TIME * (time.monotonic() - self._began)
-        if len(self._names) < _MOST_NAMED and (surely or self._spent_s < allowed_s):
-            began = time.thread_time()
+        """Call while the loop waits for a step. It looks at once, or ever more seldom.
+
+        That is four times while the number of calls doubles, so ranks look in the same steps.
+        """
+        self._chances += 1
+        gap = 1 << (self._chances // 8).bit_length()
+        if len(self._names) < _MOST_NAMED and (surely or self._chances % gap == 0):
             self._look()
-            self._spent_s += time.thread_time() - began
 
     def _look(self) -> None:
         saved, scopes, seen = Saved(self._values), deque(_running_scopes()), set()

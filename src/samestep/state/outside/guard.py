@@ -9,7 +9,7 @@ import gc
 import weakref
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import dropwhile, islice
+from itertools import chain, dropwhile, islice
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -63,7 +63,8 @@ def _objects_in_reach() -> list[Any]:
     The garbage collector's list would not do, since it omits whatever `gc.freeze` has frozen.
     """
     level: list[Any] = []
-    for frame in dropwhile(lambda frame: not is_own(frame.f_code), running_frames()):
+    frames = running_frames()
+    for frame in list(dropwhile(lambda frame: not is_own(frame.f_code), frames)) or frames:
         if (variables := variables_of(frame)) is None:
             level += [each for each in gc.get_objects() if has_state_dict(type(each))]
         level += variables, frame.f_globals
@@ -71,7 +72,7 @@ def _objects_in_reach() -> list[Any]:
     while level and len(seen) < _MOST_OBJECTS:
         fresh = {id(x): x for x in filter(gc.is_tracked, level) if id(x) not in seen}
         seen |= fresh
-        level = [inside for each in islice(fresh.values(), _MOST_OBJECTS) for inside in _in(each)]
+        level = list(islice(chain.from_iterable(map(_in, fresh.values())), 10 * _MOST_OBJECTS))
     return [each for each in seen.values() if has_state_dict(type(each))]
 
 

@@ -186,7 +186,8 @@ class Sampler:
             for key, layer in attributes["_modules"].items():
                 if layer is not None and not is_scratch(layer):
                     self._enter(layer, f"{name}.{key}")
-            return unsaved_attributes(value)
+            found = unsaved_attributes(value).items()
+            return {key: item for key, item in found if own or not key.startswith("_")}
         if not has_state_dict(type(value)):
             return attributes
         if not any("state_dict" in vars(base) for base in own):
@@ -211,7 +212,7 @@ def _visitor(kind: type) -> Callable[[Sampler, Any, str], None] | None:
     randoms = random.Random, np.random.Generator, np.random.RandomState, torch and torch.Generator
     is_plain_object = (
         issubclass(kind, SimpleNamespace | Namespace | UserDict)
-        or any(is_own_code(x) or "__dataclass_fields__" in vars(x) for x in kind.__mro__)
+        or any(map(is_own_code, kind.__mro__))
     ) and not issubclass(kind, Thread | Handler | IOBase)
     choices = [
         (kind.__module__.startswith("samestep."), None),
