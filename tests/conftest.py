@@ -24,7 +24,7 @@ class Command:
         self._out, self._err = folder / f"{name}.out", folder / f"{name}.err"
         with self._out.open("wb") as out, self._err.open("wb") as err:
             streams = {"stdin": subprocess.DEVNULL, "stdout": out, "stderr": err}
-            self.process = subprocess.Popen(arguments, cwd=folder, **streams | popen)
+            self.process = subprocess.Popen(arguments, **{"cwd": folder} | streams | popen)
         self.signal = self.process.send_signal
 
     @property

@@ -1,6 +1,13 @@
-"""Correct programs in many styles are not stopped, and faults do not change their results."""
+"""Correct programs with the habits of real scripts are neither changed nor stopped.
 
+Without faults, each prints, writes and calls what its plain twin does. Through a kill and a resume,
+it ends in the same bits.
+"""
+
+import json
+import re
 import sys
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
@@ -9,73 +16,95 @@ import pytest
 pytestmark = pytest.mark.slow
 
 HERE = Path(__file__).parent
-NUMPY_PROGRAMS = [
-    "calls_next",
-    "epochs_by_groupby",
-    "groups_and_gathers",
-    "pool_kmeans",
-    "rank_shards",
-    "writes_shards",
-]
-TORCH_PROGRAMS = [
-    "adapters",
-    "average_swapped_in",
-    "distillation",
-    "gan",
-    "rate_from_step",
-    "recurrent",
-    "trainer_class",
-    "validates_on_rank_zero",
-    "weight_averaging",
-]
+PROGRAMS = sorted({path.stem for path in HERE.glob("*.py")} - {"plain", "test_programs", "trial"})
+NUMBER = re.compile(r"(?<![\w.])-?\d+\.\d*(?:e[-+]?\d+)?")
+TEXTS = ".csv", ".json", ".jsonl", ".log", ".txt"
+TIMED = {"trainer_class"}  # Its files have the time in them.
+CARRIED = {  # What the job names. No other program is warned at.
+    "activation_hooks": "sizes",
+    "caches": "features.centre, features.known",
+    "callbacks": "trainer.callbacks[0].losses",
+    "collects_rows": "rows",
+    "distillation": "teacher.1.features",
+    "epochs_by_groupby": "epoch",
+    "evolution": "fame",
+    "fresh_probes": "error",
+    "gan": "critic.0.weight",
+    "label_counts": "seen",
+    "meters": "meters, window",
+    "nested_generators": "samples",
+    "own_checkpoints": "args.best",
+    "progress_bar": "the count in enumerate()",
+    "recurrent": "model.last, model.mask",
+    "timers": "last, timers.seconds",
+    "torch_by_hand": "running",
+    "trainer_class": "the count in enumerate()",
+}
 
 
-class Program:
-    """Runs one of this folder's programs, each time in a new folder, and returns its result."""
+def words_and_numbers(text):
+    """The twin adds in another order, so the last digits differ."""
+    numbers = [float(each) for each in NUMBER.findall(text)]
+    return NUMBER.sub("", text).split(), numbers
 
-    def __init__(self, shell, name):
-        self.shell, self.script = shell, HERE / f"{name}.py"
 
-    def unbroken(self, workers):
-        self.shell.run("run", "--dir", "unbroken", "--workers", workers, self.script)
-        return self._take_result()
+class Run:
+    """A folder to run a program in, and what the program left there."""
 
-    def killed_and_resumed(self):
-        command = "run", "--dir", "broken", "--workers", 2
-        self.shell.run(*command, "--until", 11, self.script, env={"DIE_AT": "6"}, code=75)
-        assert (self.shell.folder / "died").exists()
-        self.shell.run(*command, self.script)
-        return self._take_result()
+    def __init__(self, shell, name, kind):
+        self.shell, self.script, self.top = shell, HERE / f"{name}.py", shell.folder / kind
+        self.folder = self.top / "files"
+        self.folder.mkdir(parents=True)
 
-    def bare(self):
-        self.shell.run(self.script, program=(sys.executable, HERE / "bare.py"))
-        return self._take_result()
+    def run(self, *options, **keywords):
+        command = "run", "--dir", "../run", "--coordinators", 1, "--workers", 2, *options
+        return self.shell.run(*command, self.script, cwd=self.folder, **keywords)
 
-    def _take_result(self):
-        """Also removes the program's files, so that the next run has to write its own."""
-        result = np.load(self.shell.folder / "result.npy")
-        for path in self.shell.folder.glob("*.np[yz]"):
-            path.unlink()
+    def result(self):
+        result = np.load(self.folder / "result.npy")
         assert np.isfinite(result).all()
         return result
 
+    def files(self):
+        return sorted(path.relative_to(self.folder) for path in self.folder.rglob("*"))
 
-@pytest.mark.parametrize("name", NUMPY_PROGRAMS)
-def test_faults_change_no_bit_of_a_numpy_program(shell, name):
-    program = Program(shell, name)
-    workers = 2 if name == "rank_shards" else 1  # Its data depend on the world size.
-    np.testing.assert_array_equal(program.unbroken(workers), program.killed_and_resumed())
-
-
-@pytest.mark.parametrize("name", TORCH_PROGRAMS)
-def test_a_torch_program_trains_through_faults_as_bare_pytorch_does(shell, name):
-    pytest.importorskip("torch")
-    program = Program(shell, name)
-    # Autograd adds the slots in another order, so the last bits differ.
-    np.testing.assert_allclose(program.killed_and_resumed(), program.bare(), rtol=0, atol=1e-5)
+    def calls(self):
+        """Samestep may call `state_dict` and `load_state_dict`. An evaluation's parts may move."""
+        ranks = [json.loads((self.top / f"calls-{rank}").read_text()) for rank in (0, 1)]
+        total = sum(map(Counter, ranks), Counter())
+        return {name: count for name, count in total.items() if "state_dict" not in name}
 
 
-def test_early_stopping_picks_the_same_model_through_faults(shell):
-    pytest.importorskip("torch")
-    program = Program(shell, "early_stopping")
-    np.testing.assert_array_equal(program.unbroken(workers=1), program.killed_and_resumed())
+def assert_same_text(ours, theirs):
+    (our_words, our_numbers), (words, numbers) = map(words_and_numbers, (ours, theirs))
+    assert our_words == words
+    np.testing.assert_allclose(our_numbers, numbers, rtol=1e-3, atol=1e-4)
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_a_program_is_its_plain_twin_and_faults_change_no_bit(shell, name):
+    twin, unbroken, broken = (Run(shell, name, kind) for kind in ("twin", "unbroken", "broken"))
+    text = twin.script.read_text()
+    for library in set(re.findall(r"^(?:import|from) (torch|tqdm|transformers)", text, re.M)):
+        pytest.importorskip(library)
+    counted = {"COUNT_CALLS": "1"}
+    plain = sys.executable, HERE / "plain.py"
+    shell.run(twin.script, program=plain, cwd=twin.folder, env=counted)
+    done = unbroken.run(env=counted)
+
+    assert unbroken.calls() == twin.calls()
+    assert unbroken.files() == twin.files()
+    np.testing.assert_allclose(unbroken.result(), twin.result(), rtol=1e-5, atol=1e-5)
+    for rank in 0, 1:
+        printed = "\n".join(re.findall(rf"^\[rank {rank}\] (.*)", done.out, re.M))
+        assert_same_text(printed, (twin.top / f"printed-{rank}").read_text())
+    for path in twin.files() if name not in TIMED else ():
+        if path.suffix in TEXTS:
+            assert_same_text(*((run.folder / path).read_text() for run in (unbroken, twin)))
+    lists = ", ".join(re.findall(r"the program carries (.*) from one pass", done.err))
+    assert ", ".join(sorted(lists.replace("`", "").split(", "))) == CARRIED.get(name, "")
+
+    broken.run("--until", 11, env={"DIE_AT": "6"}, code=75)
+    assert (broken.folder / "died").exists()
+    broken.run()
+    np.testing.assert_array_equal(broken.result(), unbroken.result())

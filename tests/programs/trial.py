@@ -1,7 +1,10 @@
-"""What the programs share: their data, one kill, and the file that holds their result."""
+"""What the programs share: their data, one kill, a count of calls, and their result's file."""
 
+import cProfile
+import json
 import os
 import signal
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +17,24 @@ Y = (X[:, :3] + X[:, 3:6] ** 2).argmax(1)
 TOKENS = _generator.integers(3, 50, size=(250, 12))
 DATA = samestep.Manifest.from_counts([len(X)])
 JOB = {"seed": 1, "global_batch": 32, "slots": 4, "steps": 20}
+_profile = cProfile.Profile()
+if os.environ.get("COUNT_CALLS"):
+    _profile.enable()
+
+
+def squares(weights, part):
+    errors = X[part.ids] @ weights - Y[part.ids]
+    return {"grad": errors @ X[part.ids], "loss": errors @ errors}
+
+
+def loss_of(model):
+    import torch
+
+    def loss(part):
+        x, y = batch(part)
+        return torch.nn.functional.cross_entropy(model(x), y)
+
+    return loss
 
 
 def batch(part):
@@ -38,6 +59,12 @@ def maybe_die(step):
 
 def report(job, *results):
     """Writes all the numbers in these modules, tensors and arrays to `result.npy`."""
+    calls, folder = Counter(), str(Path(__file__).parent)
+    for each in _profile.getstats():
+        file = getattr(each.code, "co_filename", "")
+        if file.startswith(folder) and not file.endswith("plain.py"):
+            calls[each.code.co_qualname] += each.callcount
+    Path(f"../calls-{job.rank}").write_text(json.dumps(calls))
     values = []
     for result in results:
         values += result.state_dict().values() if hasattr(result, "state_dict") else [result]
