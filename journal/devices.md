@@ -66,3 +66,14 @@ program's own queued `manual_seed` after it, so a new worker would have drawn ot
 | `torch.cuda.set_device` in each worker | It holds for one thread and one library, and needs torch before the program has imported it |
 | Rotate `CUDA_VISIBLE_DEVICES`, so that all stay visible | `cuda:{LOCAL_RANK}` then puts two workers on one GPU, in silence |
 | Narrow `CUDA_VISIBLE_DEVICES` | Chosen. `cuda:{LOCAL_RANK}` fails at once, and `"cuda"` is right |
+
+## What has been run
+
+Everything above `device/cuda.py` has run on the stand-in, where it gives the bits of the CPU's own
+path with 1, 2 and 4 workers and through kills. The figures at the top are from a probe of bare
+torch on an H200. This code itself has not run on a GPU, so its speed is not known.
+
+By the stand-in's timeline, the device would stand idle for about 8 ms of each step: the last
+bucket's trip, the commit, the start of the optimizer, the wait in the check for NaN, and 2 ms of
+listing the model before the next forward pass. If that is too much, read the check for NaN one step
+late, and list the model while the step commits.
