@@ -108,6 +108,6 @@ def _too_late(name: str) -> str:
     return (
         f"the loop uses the gradient of {name!r}, but `train` has already applied and dropped it. "
         "Remove optimizer.step() from the loop. To clip, pass clip= to `train`, and read "
-        "step.metrics['grad_norm']. To read or change "
-        "gradients before the update, loop over `samestep.torch.backward`"
+        "step.metrics['grad_norm']. To read or change gradients before the update, loop over "
+        "`samestep.torch.backward`"
     )

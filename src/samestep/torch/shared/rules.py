@@ -29,6 +29,7 @@ _ELEMENTWISE = (
     *(optim.RMSprop, optim.Adagrad, optim.Adadelta, optim.Rprop),
 )
 _DTYPES = torch.float32, torch.float64, torch.bfloat16, torch.float16
+_PLAIN = frozenset([bool, int, float, type(None)])
 _TORCH = sys.modules["torch.optim.optimizer"]
 
 
@@ -63,7 +64,8 @@ class Group:
         kind: Any = type(optimizer)
         self.parameters: list[Tensor] = group["params"]
         self.options = group
-        self.settings = [_plain(group.get(key)) for key in _option_names(kind)]
+        values = map(group.get, _option_names(kind))
+        self.settings = [each if type(each) in _PLAIN else _plain(each) for each in values]
         """The options that torch reads, in values whose `repr` shows all their bits."""
         # A rate changes at every step. Which state there is depends only on what is switched on.
         variant = kind, torch.get_default_dtype(), *map(bool, self.settings)
@@ -78,12 +80,9 @@ class Group:
             return False
         if not state:
             return True
-        own = Tensor, parameter.dtype, parameter.shape, parameter.stride()
-        return (
-            state.keys() == rule.first_state.keys()
-            and (STEP not in state or type(state[STEP]) is Tensor)
-            and all(_form(state[key]) == own for key in rule.keys)
-        )
+        if state.keys() != rule.first_state.keys() or set(map(type, state.values())) != {Tensor}:
+            return False
+        return {_form(state[key]) for key in rule.keys} <= {_form(parameter)}
 
 
 class Rule:
@@ -155,9 +154,8 @@ def _option_names(kind: Any) -> list[str]:
     return list(kind([sample(1, torch.float32)]).defaults)
 
 
-def _form(value: Any) -> object:
-    is_dense = isinstance(value, Tensor) and value.layout is torch.strided
-    return (type(value), value.dtype, value.shape, value.stride()) if is_dense else None
+def _form(tensor: Tensor) -> object:
+    return tensor.layout is torch.strided and (tensor.dtype, tensor.shape, tensor.stride())
 
 
 def _plain(value: Any) -> object:
