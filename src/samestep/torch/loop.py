@@ -20,6 +20,7 @@ from samestep.torch.shared.update import Update
 from samestep.torch.sums import GRAD_NORM
 from samestep.worker.job import Job
 from samestep.worker.one_loop import one_loop
+from samestep.worker.prepare.preparers import PREPARERS, Prepare
 from samestep.worker.session import session
 from samestep.worker.step import Step
 
@@ -28,7 +29,14 @@ _Steps = Iterator[tuple[Step, Tensor]]
 
 @one_loop
 def train(
-    job: Job, model: nn.Module, optimizer: Optimizer, loss: LossFunction, clip: float | None = None
+    job: Job,
+    model: nn.Module,
+    optimizer: Optimizer,
+    loss: LossFunction,
+    clip: float | None = None,
+    *,
+    prepare: Prepare | None = None,
+    preparers: int = PREPARERS,
 ) -> _Steps:
     """Yield each committed step and its mean loss, after the optimizer has applied it.
 
@@ -57,11 +65,18 @@ def train(
         is_first, own = False, set(parameters_of(optimizer))
         return applied.hidden({each: x for each, x in outcome.trained.items() if each in own})
 
-    return _steps(job, body, update)
+    return _steps(job.steps(body, prepare=prepare, preparers=preparers), update)
 
 
 @one_loop
-def backward(job: Job, model: nn.Module, loss: LossFunction) -> _Steps:
+def backward(
+    job: Job,
+    model: nn.Module,
+    loss: LossFunction,
+    *,
+    prepare: Prepare | None = None,
+    preparers: int = PREPARERS,
+) -> _Steps:
     """Yield each committed step and its mean loss, with every trained parameter's `.grad` set.
 
     Those are the parameters of `model` and of the optimizers in the job's state.
@@ -69,7 +84,7 @@ def backward(job: Job, model: nn.Module, loss: LossFunction) -> _Steps:
     `loss(part)` runs the model on `part.records` and returns their mean loss. If that is a mean
     over something else, such as unpadded tokens, it returns `(mean, how many)`. It may also
     return a dict of numbers last, whose sums over the step are in `step.metrics`. It is never
-    given an empty part, and it may run more than once for a step.
+    given an empty part, and it may run more than once for a step. `prepare` is as in `job.steps`.
     """
     lost_gradients = LostGradientCheck()
 
@@ -77,7 +92,8 @@ def backward(job: Job, model: nn.Module, loss: LossFunction) -> _Steps:
         outcome.set_gradients()
         return lost_gradients.around_update(step.number, outcome.loss, outcome.trained)
 
-    return _steps(job, _body(model, loss, whole_gradients=True), hand_over)
+    body = _body(model, loss, whole_gradients=True)
+    return _steps(job.steps(body, prepare=prepare, preparers=preparers), hand_over)
 
 
 def _body(model: nn.Module, loss: LossFunction, *, whole_gradients: bool) -> Body:
@@ -99,10 +115,11 @@ def _limit(clip: Any) -> float | None:
 
 
 def _steps(
-    job: Job, body: Body, around_pass: Callable[[Step, PendingUpdate], AbstractContextManager[None]]
+    loop: Iterator[tuple[Step, PendingUpdate]],
+    around_pass: Callable[[Step, PendingUpdate], AbstractContextManager[None]],
 ) -> _Steps:
     nans = NanCheck()
-    steps = cast(Generator[tuple[Step, PendingUpdate], None, None], iter(job.steps(body)))
+    steps = cast(Generator[tuple[Step, PendingUpdate], None, None], iter(loop))
     for step, outcome in steps:
         outcome.set_buffers()
         nans.before_update(step.number, outcome.trained)

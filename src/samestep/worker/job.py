@@ -23,6 +23,7 @@ from samestep.worker.evaluation import Evaluator, Function
 from samestep.worker.loop import Loop
 from samestep.worker.map_reduce import map_slots
 from samestep.worker.one_loop import one_loop
+from samestep.worker.prepare.preparers import PREPARERS, Prepare, Preparers
 from samestep.worker.session import Session, is_success, session
 from samestep.worker.start.environment import describe, own_code, started_as
 from samestep.worker.start.program import Program
@@ -98,6 +99,7 @@ class Job:
         if link.state is not None:
             raise UsageError("a program may call `samestep.join` only once")
         self._session, self._order, self._feed = link, order, feed
+        self._limit = start.limit
         link.state = state
         link.queue(Joined(start))
         admit, snapshot = link.receive()
@@ -133,27 +135,49 @@ class Job:
             self._feed.close()
 
     @one_loop
-    def steps(self, body: Callable[[Step], Value]) -> Iterator[tuple[Step, Value]]:
-        """Yields each committed step with what `body` returned. `body` must not change `state`."""
+    def steps(
+        self,
+        body: Callable[[Step], Value],
+        *,
+        prepare: Prepare | None = None,
+        preparers: int = PREPARERS,
+    ) -> Iterator[tuple[Step, Value]]:
+        """Yields each committed step with what `body` returned. `body` must not change `state`.
+
+        `prepare(part)` runs ahead for coming parts, in `preparers` processes for each worker, and
+        what it returns is `part.prepared`. It must depend on the part alone.
+        """
 
         def seeded(step: Step, _run: BodyRun) -> Value:
             step.parts.seed_for(BEFORE_PARTS)
             return body(step)
 
-        return self._loop.steps(seeded, lambda value, _run: value)
+        return self._loop.steps(
+            seeded, lambda value, _run: value, self._preparers(prepare, preparers)
+        )
 
     @one_loop
     def map_reduce(
-        self, function: Callable[[Part], Mapping[str, Any]]
+        self,
+        function: Callable[[Part], Mapping[str, Any]],
+        *,
+        prepare: Prepare | None = None,
+        preparers: int = PREPARERS,
     ) -> Iterator[tuple[Step, dict[str, Any]]]:
         """Yields each committed step with the sums, by key, of what `function` returned.
 
-        It is called once for each slot that has records.
+        It is called once for each slot that has records. `prepare` is as in `steps`.
         """
         return self._loop.steps(
             partial(map_slots, function, self._order),
             lambda keys, run: {key: run.result(("", key)) for key in keys},
+            self._preparers(prepare, preparers),
         )
+
+    def _preparers(self, prepare: Prepare | None, count: int) -> Preparers | None:
+        if prepare is None:
+            return None
+        return Preparers(prepare, count, self._order, self._feed, self._limit)
 
     def evaluate(
         self,

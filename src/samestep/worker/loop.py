@@ -25,6 +25,7 @@ from samestep.worker.body.run import BodyRun
 from samestep.worker.body.stand_in import OutOfReach, StandIn
 from samestep.worker.evaluation import Evaluator
 from samestep.worker.one_loop import second_loop
+from samestep.worker.prepare.preparers import Preparers
 from samestep.worker.seeding import loop_seed, seed_generators
 from samestep.worker.self_check import SelfCheck
 from samestep.worker.session import Abandoned, Session
@@ -51,18 +52,21 @@ class Loop:
         self._evaluator, self._step = evaluator, admit.step
         self._begun = self._over = False
         self._failure: Exception | None = None
+        self._preparers: Preparers | None = None
         # The digests of the state at the moment when the program left the loop early.
         self._final_findings: Findings | None = None
         self._resumed_at, session.waited_s = time.perf_counter(), 0.0
         evaluator.reached(admit.step, in_pass=False)
 
     def steps(
-        self, body: Body, collect: Callable[[Any, BodyRun], Value]
+        self, body: Body, collect: Callable[[Any, BodyRun], Value], preparers: Preparers | None
     ) -> Iterator[tuple[Step, Value]]:
         if self._begun:
             raise second_loop()
-        self._begun = True
+        self._begun, self._preparers = True, preparers
         try:
+            if preparers:
+                preparers.start()
             why = "Every restart runs it again"
             self.self_check.require_unchanged("the code between `join` and the loop", why)
             self._state.begin_loop()
@@ -83,6 +87,9 @@ class Loop:
         except Exception as error:
             self._failure = error
             raise
+        finally:
+            if preparers:
+                preparers.close()
 
     def end(self) -> None:
         """Call when the program is done and has not failed. Waits for the job's end."""
@@ -152,7 +159,7 @@ class Loop:
             self._over = True
         else:
             run = BodyRun(self._session, go)
-            step = Step(run, self._order, self._feed)
+            step = Step(run, self._order, self._feed, self._preparers)
             self._session.in_body = True
             try:
                 value = self._attempt(body, step, run, go)
@@ -230,7 +237,7 @@ class Loop:
         self.rank = rank
         try:
             with suppress(OutOfReach):
-                body(Step(run, self._order, self._feed), run)
+                body(Step(run, self._order, self._feed, self._preparers), run)
             run.end_packs()
         except JobFailed:
             raise

@@ -15,6 +15,11 @@ def part_seed(seed: int, step: int, slot: int) -> int:
     return _hash(b"part %d %d %d" % (seed, step, slot))
 
 
+def prepare_seed(seed: int, step: int, slot: int) -> int:
+    """It is not the part's own, or an augmentation and dropout would draw the same numbers."""
+    return _hash(b"prepare %d %d %d" % (seed, step, slot))
+
+
 def loop_seed(seed: int, step: int) -> int:
     """The seed for the code that follows a step's commit. It is the same on every rank."""
     return _hash(b"loop %d %d" % (seed, step))

@@ -19,6 +19,7 @@ from samestep.state.tensors import as_dtype, empty_like, is_torch_dtype
 from samestep.worker.body.run import MAX_KEY_LENGTH, BodyRun
 from samestep.worker.body.subtrees import PartialSum
 from samestep.worker.group import Group
+from samestep.worker.prepare.preparers import Place, Preparers
 from samestep.worker.seeding import part_seed, seed_generators
 
 _NO_VALUES = np.empty(0, np.uint8)
@@ -27,7 +28,7 @@ BEFORE_PARTS, AFTER_PARTS = -1, -2
 
 
 class Step:
-    def __init__(self, run: BodyRun, order: Order, feed: Feed) -> None:
+    def __init__(self, run: BodyRun, order: Order, feed: Feed, preparers: Preparers | None) -> None:
         self.number = run.assignment.step
         self.rank = run.assignment.rank
         self.world_size = run.assignment.world_size
@@ -40,7 +41,7 @@ class Step:
         """
         self.metrics: dict[str, Any] = {}
         """Numbers by name. The ledger records those that are here when the loop's pass ends."""
-        self.parts = Parts(run, order.seed, feed)
+        self.parts = Parts(run, order.seed, feed, preparers)
         self._run, self._order = run, order
 
     @property
@@ -61,8 +62,8 @@ class Step:
 class Parts(Sequence["Part"]):
     """This rank's parts of a step. Taking a part seeds the random generators for it."""
 
-    def __init__(self, run: BodyRun, seed: int, feed: Feed) -> None:
-        self.seeded_slot = BEFORE_PARTS
+    def __init__(self, run: BodyRun, seed: int, feed: Feed, preparers: Preparers | None) -> None:
+        self.seeded_slot, self.preparers = BEFORE_PARTS, preparers
         self._run, self._seed, self._feed = run, seed, feed
 
     def __len__(self) -> int:
@@ -119,6 +120,17 @@ class Part:
         records = self._feed.records(*self._place)
         self._run.read_s += time.perf_counter() - began
         return records
+
+    @cached_property
+    def prepared(self) -> Any:
+        """What the loop's `prepare` function has made of this part. None if it has no records."""
+        if self._parts.preparers is None:
+            raise UsageError("part.prepared needs a function, so pass prepare= to the loop")
+        self._begin()
+        began = time.perf_counter()
+        value = self._parts.preparers.value(Place(*self._place), self._run.held.likely)
+        self._run.read_s += time.perf_counter() - began
+        return value
 
     @cached_property
     def sources(self) -> NDArray[np.str_]:

@@ -1,0 +1,1 @@
+"""The program's own loading, which runs ahead of the steps in other processes."""

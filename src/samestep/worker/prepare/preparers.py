@@ -1,0 +1,171 @@
+"""Runs the program's `prepare` function for coming parts, in processes of the worker's own.
+
+They are forked once, when the loop begins. A part is always prepared in one of them, from its own
+seed, so its value does not depend on whether it was foreseen. The value comes back as a file in
+shared memory. See journal/prepare.md.
+"""
+
+import os
+import signal
+import socket
+import struct
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from functools import cached_property, partial
+from io import FileIO
+from itertools import islice
+from typing import Any, NamedTuple, NoReturn
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core.errors import DataError, UsageError
+from samestep.core.order.order import Order
+from samestep.core.order.steps import whole_number
+from samestep.data.feed import Feed
+from samestep.state.tensors import imported_torch
+from samestep.system.linux import die_with
+from samestep.worker.prepare import value_file
+from samestep.worker.seeding import prepare_seed, seed_generators
+
+PREPARERS = 2
+_PARTS_AHEAD = 2  # For each process, as in torch's DataLoader.
+_MOST_BEGUN = 16  # For each process. Answers that nobody wants must not fill its socket.
+_REQUEST = struct.Struct("3q")
+
+
+class Place(NamedTuple):
+    step: int
+    slot: int
+    slots: int
+
+
+class ComingPart:
+    """What `prepare` is given. It reads like the `Part`, and also knows its step's number."""
+
+    def __init__(self, feed: Feed, place: Place, job_seed: int) -> None:
+        self.step, self.slot = place.step, place.slot
+        self.seed = prepare_seed(job_seed, place.step, place.slot)
+        self.ids = feed.ids(*place)
+        self._feed, self._place = feed, place
+
+    @cached_property
+    def records(self) -> Sequence[Any]:
+        return self._feed.records(*self._place)
+
+    @cached_property
+    def sources(self) -> NDArray[np.str_]:
+        return self._feed.sources(*self._place)
+
+
+Prepare = Callable[[ComingPart], Any]
+
+
+class Preparers:
+    """Deals parts to the processes, and keeps the values of those that are to come."""
+
+    def __init__(self, function: Prepare, count: int, order: Order, feed: Feed, limit: int) -> None:
+        """`feed` must be unused, since each process goes on with a copy of it."""
+        if not callable(function):
+            raise UsageError(f"prepare must be a function of one part, not {function!r:.80}")
+        self._function, self._count = function, whole_number("preparers", count, 1)
+        self._order, self._feed, self._limit = order, feed, limit
+        self._processes: deque[_Process] = deque()
+        self._tasks: dict[Place, _Task] = {}
+
+    def start(self) -> None:
+        self._processes.extend(_Process(self._prepare) for _ in range(self._count))
+
+    def close(self) -> None:
+        self._tasks.clear()
+        while self._processes:
+            self._processes.pop().end()
+
+    def value(self, place: Place, held: range) -> Any:
+        """The part's value. `held` has the slots that this rank is likely to get in each step."""
+        if place.slot >= self._order.size(place.step):
+            return None  # It has no records.
+        wanted = [place, *islice(self._after(place, held), _PARTS_AHEAD * self._count)]
+        self._tasks = {each: self._tasks.get(each) or self._begin(each) for each in wanted}
+        try:
+            return self._tasks.pop(place).value()
+        except DataError:  # It may have been met steps ago, and have gone away since.
+            return self._begin(place).value()
+
+    def _begin(self, place: Place) -> "_Task":
+        self._processes.rotate()
+        return self._processes[0].begin(place)
+
+    def _after(self, place: Place, held: range) -> Iterator[Place]:
+        """The parts that are likely to follow, as far as they have records."""
+        slots = range(place.slot + 1, held.stop) if place.slot in held else range(0)
+        for step in range(place.step, self._limit)[: _PARTS_AHEAD * self._count + 1]:
+            for slot in range(slots.start, min(slots.stop, self._order.size(step))):
+                yield Place(step, slot, place.slots)
+            slots = held
+
+    def _prepare(self, place: Place) -> Any:
+        part = ComingPart(self._feed, place, self._order.seed)
+        seed_generators(part.seed)
+        return self._function(part)
+
+
+class _Task:
+    def __init__(self, process: "_Process") -> None:
+        self.process = process
+        self.answer: FileIO | None = None
+
+    def value(self) -> Any:
+        while self.answer is None:
+            self.process.receive()
+        with self.answer:
+            return value_file.read(self.answer.fileno())
+
+
+class _Process:
+    """One forked process. It answers its requests in order."""
+
+    def __init__(self, prepare: Callable[[Place], Any]) -> None:
+        self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self._begun: deque[_Task] = deque()
+        self._worker, self._pid = os.getpid(), os.fork()
+        if not self._pid:
+            _serve(theirs, self._worker, prepare)
+        theirs.close()
+
+    def begin(self, place: Place) -> _Task:
+        if len(self._begun) >= _MOST_BEGUN:
+            self.receive()
+        self._socket.send(_REQUEST.pack(*place))
+        self._begun.append(_Task(self))
+        return self._begun[-1]
+
+    def receive(self) -> None:
+        _, descriptors, _, _ = socket.recv_fds(self._socket, 1, 1, socket.MSG_CMSG_CLOEXEC)
+        if not descriptors:
+            raise ChildProcessError("a process that runs `prepare` has died")
+        self._begun.popleft().answer = FileIO(descriptors[0])
+
+    def end(self) -> None:
+        if os.getpid() != self._worker:
+            return  # A child of the program's is exiting.
+        os.kill(self._pid, signal.SIGKILL)
+        with suppress(ChildProcessError):  # The program may reap its children itself.
+            os.waitpid(self._pid, 0)
+        self._socket.close()
+
+
+def _serve(link: socket.socket, worker: int, prepare: Callable[[Place], Any]) -> NoReturn:
+    try:
+        die_with(worker)
+        # A batch scheduler signals every process, and the worker may need one more step.
+        for number in signal.SIGTERM, signal.SIGINT:
+            signal.signal(number, signal.SIG_IGN)
+        if torch := imported_torch():
+            torch.set_num_threads(1)  # OpenMP's threads do not survive a fork.
+        while request := link.recv(_REQUEST.size):
+            with value_file.written(partial(prepare, Place(*_REQUEST.unpack(request)))) as file:
+                socket.send_fds(link, [b"."], [file.fileno()])
+    finally:
+        os._exit(0)

@@ -1,0 +1,75 @@
+"""What a function returned or raised, as a file in shared memory that another process can read.
+
+It has the layout of a snapshot, so it holds what a state may hold, and nothing is pickled.
+"""
+
+import json
+import mmap
+import os
+import traceback
+from collections.abc import Callable, Mapping
+from io import FileIO
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samestep.core.errors import DataError, UsageError
+from samestep.state import safetensors_file
+from samestep.state.tensors import ALIGNMENT, imported_torch, tensor_view
+from samestep.state.tree import Builder, Flattener
+from samestep.system.linux import memfd_create
+
+_LEAST_MAPPED_BYTES = 1 << 20  # A smaller array is copied, since a mapping holds a descriptor.
+_KEPT_ERRORS = {each.__name__: each for each in (DataError, UsageError)}
+
+
+class PrepareError(Exception):
+    """The program's `prepare` function has raised."""
+
+
+def written(function: Callable[[], Any]) -> FileIO:
+    flat = Flattener()
+    try:
+        value = function()
+        # A tokenizer's result is a mapping of a class of its own.
+        is_mapping = isinstance(value, Mapping) and not isinstance(value, dict)
+        outcome = {"value": _flattened(flat, dict(value) if is_mapping else value)}
+    except Exception as error:
+        trace = "".join(traceback.format_exception(error))
+        outcome = {"error": [type(error).__name__, str(error), trace]}
+    file = FileIO(memfd_create("samestep"), "r+")
+
+    def allocate(size: int) -> NDArray[np.uint8]:
+        os.posix_fallocate(file.fileno(), 0, size)  # Or a lack of memory would crash the copy.
+        flags = mmap.MAP_SHARED | mmap.MAP_POPULATE
+        return np.frombuffer(mmap.mmap(file.fileno(), size, flags), np.uint8)
+
+    safetensors_file.write(flat.arrays, {"outcome": json.dumps(outcome)}, allocate)
+    return file
+
+
+def read(descriptor: int) -> Any:
+    """Returns the value, or raises the error."""
+    arrays, metadata = safetensors_file.read(mmap.mmap(descriptor, 0))
+    outcome = json.loads(metadata["outcome"])
+    if "value" in outcome:
+        return _InPlace(arrays).build(outcome["value"])
+    kind, text, trace = outcome["error"]
+    error = _KEPT_ERRORS[kind](text) if kind in _KEPT_ERRORS else PrepareError(f"{kind}: {text}")
+    error.add_note(f"In the process that ran `prepare`:\n{trace}")
+    raise error
+
+
+def _flattened(flat: Flattener, value: Any) -> Any:
+    try:
+        return flat.flatten(value, "prepared")
+    except UsageError as error:
+        raise UsageError(f"`prepare` may return only what a state may hold: {error}") from None
+
+
+class _InPlace(Builder):
+    def build_array(self, stored: str, source: NDArray[Any], tensor: bool) -> Any:
+        if source.nbytes < _LEAST_MAPPED_BYTES or source.ctypes.data % ALIGNMENT:
+            return super().build_array(stored, source, tensor)
+        return tensor_view(source) if tensor and imported_torch() else source
