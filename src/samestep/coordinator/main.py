@@ -233,6 +233,7 @@ class Coordinator:
     # The leader's port, and the evaluation scheduler's.
 
     def send(self, agent: int, message: FromLeader) -> None:
+        self.replica.stay_heard()
         if link := self.agents.get(agent):
             # A view lists every machine and goes to every machine, so it is encoded only once.
             if message != self._last_sent[0]:
@@ -256,6 +257,7 @@ class Coordinator:
     # The network.
 
     def _receive(self, link: Link, message: Any, _payload: object) -> None:
+        self.replica.stay_heard()
         leader = self._leader
         match message:
             case Vote():

@@ -47,6 +47,7 @@ class Replica:
         self._loop, self._me, self._folder, self._secret = loop, me, folder, secret
         self._coordinators, self._listener = coordinators, listener
         self._closed = False
+        self._heard_at = loop.time()
         self._waited: tuple[str | None, int] = (None, 0)
         self._busy_poll = BusyPoll(loop)
         self._start(learned=0)
@@ -79,6 +80,15 @@ class Replica:
 
     def challenge(self) -> None:
         self._run(self._node.challenge)
+
+    def stay_heard(self) -> None:
+        """Call often during long work, since no tick can come before the loop's turn has ended.
+
+        One turn may serve every agent of the job, and the peers would take that for silence.
+        """
+        if not self._closed and (now := self._loop.time()) > self._heard_at + 1.5 * TICK_S:
+            self._heard_at = now
+            self._node.repeat_status()
 
     @property
     def waiting_for(self) -> str | None:
@@ -181,6 +191,7 @@ class Replica:
 
     def _tick(self) -> None:
         self._timer = self._loop.call_later(TICK_S, self._tick)
+        self._heard_at = self._loop.time()
         self._run(self._node.tick)
         if not self._origin.own:
             self._run(self._learn_origin)

@@ -113,6 +113,12 @@ class Node:
             self._campaign()
             self._announce()
 
+    def repeat_status(self) -> None:
+        """Tell the peers that this coordinator lives. It changes nothing, so any time will do."""
+        if not self._disk_trouble:
+            self._announced = None
+            self._announce()
+
     def read_range(self, start: int, stop: int) -> list[tuple[int, bytes]]:
         """The learned entries of a range."""
         entries: list[tuple[int, bytes]] = []

@@ -210,5 +210,5 @@ class Pace:
 
 def _fixed(slots: int, view: View) -> Counts:
     """Without `balance`, each machine is as busy as if all of its ranks were like the first."""
-    ranks = ranks_by_place(view)
-    return np.array([len(each) * len(tree.cut(slots, view.world_size, each[0])) for each in ranks])
+    ranks, world_size = ranks_by_place(view), view.world_size
+    return np.array([len(each) * len(tree.cut(slots, world_size, each[0])) for each in ranks])
