@@ -50,7 +50,7 @@ def steps(core, seconds, count):
 
 
 def test_ordinary_steps_are_slept_through(core):
-    assert steps(core, 0.005, 20) == 0
+    assert steps(core, 1.25 * polling.SHORT_STEP_S, 20) == 0
 
 
 def test_polling_ends_soon_after_the_short_steps_do(core):
@@ -70,3 +70,13 @@ def test_a_wanted_core_is_left_alone_and_tried_again_later(core):
     assert core.switches <= 5
     core.wanted = False
     assert steps(core, 0.001, 100) > 0.07
+
+
+def test_a_thread_that_only_passes_by_costs_little_polling(core):
+    awake_s = 0.0
+    for _ in range(10):
+        core.wanted = True
+        awake_s += steps(core, 0.001, 1)
+        core.wanted = False
+        awake_s += steps(core, 0.001, 9)
+    assert awake_s > 0.08

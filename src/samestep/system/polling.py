@@ -9,11 +9,15 @@ import time
 from asyncio import AbstractEventLoop
 from resource import RUSAGE_THREAD, getrusage
 
-SHORT_STEP_S = 0.004
+# It is well above the shortest step that there is without polling, or polling could never begin.
+SHORT_STEP_S = 0.01
 # The least time between two offers of the core to other threads. Each takes microseconds, during
 # which a message would wait.
 _OFFER_S = 0.0001
-_CROWDED_S = 0.02
+# The pause after another thread has taken the core. Once means little, since the kernel's own
+# threads come by, so the pause grows only while that keeps happening.
+_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.002, 0.032
+_FORGETTING = 0.95  # With each offer that nobody takes.
 
 
 class PollingLimit:
@@ -21,15 +25,19 @@ class PollingLimit:
 
     def __init__(self) -> None:
         self._offered_at = self._crowded_until = 0.0
+        self._pause_s = _FIRST_PAUSE_S
 
     def may_poll(self, until: float) -> bool:
-        """Now and then offers the core to others. If one takes it, says no for a few steps."""
+        """Now and then offers the core to others. If one takes it, says no for a while."""
         now = time.monotonic()
         if self._crowded_until < now < until and now - self._offered_at > _OFFER_S:
             self._offered_at, switches = now, getrusage(RUSAGE_THREAD).ru_nivcsw
             os.sched_yield()
             if getrusage(RUSAGE_THREAD).ru_nivcsw != switches:
-                self._crowded_until = now + _CROWDED_S
+                self._crowded_until = now + self._pause_s
+                self._pause_s = min(self._pause_s * 8, _LONGEST_PAUSE_S)
+            else:
+                self._pause_s = max(self._pause_s * _FORGETTING, _FIRST_PAUSE_S)
         return self._crowded_until < now < until
 
 
