@@ -136,10 +136,6 @@ class JobFaults(Faults):
 
     def __init__(self, job, budget):
         super().__init__(job.world, job.ledger, budget)
-        if job.start.balance:  # Machines follow only while others go on, so hold single ones up.
-            self.kinds += self.random.choices(
-                ["pause", "stall_worker", "kill_worker", "isolate"], k=4
-            )
         self.job, self._failures = job, 0
 
     def end(self):
@@ -238,6 +234,24 @@ class JobFaults(Faults):
         )
 
 
+class FollowerFaults(JobFaults):
+    """Machines follow only while others go on, so these hold single ones up, for a few steps."""
+
+    TRIGGERS = ("Fetch", "Piece", "Gone", "Donate", "Donation", "Admit", "Joined")
+
+    def __init__(self, job, budget):
+        super().__init__(job, budget)
+        lateness = ["pause", "stall_worker", "kill_worker", "isolate", "crash"]
+        self.kinds = [*self.random.sample(self.KINDS, 2), *self.random.choices(lateness, k=8)]
+        self.triggers = {name: chance / 4 for name, chance in self.triggers.items()}
+        self.step_s = max(job.compute_s * 4, 0.05)
+        self.mean_gap_s = self.step_s * self.random.choice([1, 3])
+        self.world.loss /= 10
+
+    def long(self):
+        return self.step_s * self.random.uniform(1, 12)
+
+
 def shrunk(random):
     """Limits so low that a few machines and a short vector take every path of a large job."""
     stack = ExitStack()
@@ -266,16 +280,17 @@ def shrunk(random):
 
 
 def simulate(world, *, balance=False):
-    """With `balance` the job always balances, and is long enough for machines to follow."""
+    """With `balance` the job always balances, and is long and patient enough to be followed."""
     random = world.random
     machines = random.choice([1, 2, 2, 3, 3, 4, 6])
+    patience = 5 if balance else 1
     policy = Policy(
         machines,
         min_machines=random.choice([None, None, 1]),
-        deadline_s=0.6,
-        machine_timeout_s=1.0,
+        deadline_s=0.6 * patience,
+        machine_timeout_s=1.0 * patience,
         checkpoint_every_s=random.choice([0.2, 300.0]),
-        keep_every=random.choice([None, None, 3]),
+        keep_every=random.choice([None, None, 11 if balance else 3]),
         self_test_new_job=random.random() < 0.6,
         recover=Recover.ORIGIN if random.random() < 0.1 else Recover.LATEST,
     )
@@ -285,9 +300,9 @@ def simulate(world, *, balance=False):
             coordinators=random.choice([1, 3, 3, 3, 5]),
             workers=[random.choice([1, 1, 2, 3]) for _ in range(machines + random.randint(0, 2))],
             policy=policy,
-            steps=random.choice([12, 25] if balance else [5, 7, 10]),
+            steps=random.choice([20, 30] if balance else [5, 7, 10]),
             slots=random.choice([None, None, 2, 7, 16][2 * balance :]),
-            compute_s=random.choice([0.002, 0.05, 0.2]),
+            compute_s=random.choice([0.002, 0.05, 0.05 if balance else 0.2]),
             stateless=random.random() < 0.15,
             zones=random.choice([("",), ("",), "ab", "aab"]),
         )
@@ -299,27 +314,28 @@ def simulate(world, *, balance=False):
         random.choice(list(job.homes.values())).slowness = random.choice([1, 2, 3])
         job.habits = program.Habits(
             period=random.choice([1, 1, 4]),
-            breaks_at=random.choice([None, None, 1, 4, 5 + 5 * balance]),
-            names_at=random.choice([None, 1, 4 + 5 * balance]),
+            breaks_at=random.choice([None, None, 15] if balance else [None, None, 1, 4, 5]),
+            names_at=random.choice([None, 9, 14] if balance else [None, 1, 4]),
             shares_update=random.random() < 0.3,
             knows_rank=random.random() < 0.1,
             forgets=random.choice([""] * 8 + ["compute", "update"]),
         )
         if job.start.settings.stateless and job.habits.forgets == "update":
             job.habits.forgets = ""
-        run_to_the_end(job)
+        kind = FollowerFaults if balance else JobFaults
+        run_to_the_end(job, kind)
         if job.referee.ending.code is Exit.FINISHED and random.random() < 0.2:
             job.extend(steps=3, machines=random.randint(1, len(job.homes)))
-            run_to_the_end(job)
+            run_to_the_end(job, kind)
 
 
-def run_to_the_end(job):
+def run_to_the_end(job, kind):
     world, random, history = job.world, job.world.random, job.referee.history
     if random.random() < 0.8:  # Or else most faults would hit a job that has yet to begin.
         step = random.randint(history.cursor, job.end)
         world.run(5, lambda: job.ended() or (history.begun and history.cursor >= step))
-    faults = JobFaults(job, budget=random.choice([2, 6, 15, 30]))
-    world.run(6, job.ended)
+    faults = kind(job, budget=random.choice([2, 6, 15, 30]))
+    world.run(6 * job.policy.machine_timeout_s, job.ended)
     faults.end()
     limit_s = 60 * max(job.start.limit // 10, 1)
     require(world.run(limit_s, job.ended), f"no end after the faults ended: {job.stuck()}")

@@ -52,6 +52,7 @@ def test_no_step_waits_for_a_time_out(fault, seed):
     assert world.run(60, lambda: job.referee.history.cursor == 59)
     gaps = [b.time - a.time for a, b in pairwise(job.referee.history.recent_commits)]
     assert max(gaps[20:]) < 4 * median(gaps)
+    assert job.referee.history.view.number <= 3
     assert before - workers_of(job) == ({worker} if fault == "killed worker" else set())
     assert not next(x for x in job.ledger.running() if x.leader).leader.term.directive.following
     assert world.run(10, job.ended) and job.referee.ending.code is Exit.FINISHED

@@ -43,6 +43,7 @@ class Cover:
         self._needs_all_at: int | None = None
         self._late_at: dict[int, int] = {}  # The step at which each follower was found late.
         self._check_until = -1
+        self._put_off_at: float | None = None  # Since when a checkpoint has waited for a follower.
         self._lingers_from, self._rest_steps = 0, 100
 
     def enter_view(self, view: View, *, needs_all: bool) -> None:
@@ -100,7 +101,8 @@ class Cover:
             self.following = ()
         if back := set(before) - set(self.following):
             self._check_until = step + 1
-            if any(step <= self._late_at.pop(each, -_SOON_STEPS) + _SOON_STEPS for each in [*back]):
+            late_at = [self._late_at.pop(each) for each in back & self._late_at.keys()]
+            if late_at and step <= max(late_at) + _SOON_STEPS:
                 self.lateness.guessed_wrong()
         if before != self.following:
             self._unusual_until = step
@@ -114,6 +116,11 @@ class Cover:
         """Whether a follower has a state, and so has yet to run passes that others have run."""
         heartbeats = map(self._roster.heartbeats.get, self.following)
         return any(each is None or any(each.trust) for each in heartbeats)
+
+    def has_held_up_checkpoint(self, date: float, *, due: bool) -> bool:
+        """Whether one has waited for a deadline, since a resume from it would skip owed passes."""
+        self._put_off_at = (self._put_off_at or date) if due and self.owes_passes else None
+        return date - (self._put_off_at or date) > self._roster.policy.deadline_s
 
     def must_check(self, step: int) -> bool:
         """Whether all states are compared at this step, since a rank is new or back."""

@@ -24,7 +24,6 @@ class Running:
         self._monitor = Monitor(term, view)
         self._admitting = self._stopping = self._resizing = False
         self._witness: int | None = None
-        self._put_off_at: float | None = None  # Since when a checkpoint has waited for a follower.
         self._untested = bool(view.needy) or (
             proofs.least_trust(term.member_heartbeats) <= Trust.COMPUTE_UNTESTED
         )
@@ -97,28 +96,22 @@ class Running:
     def pass_step(self) -> EndOfView | None:
         """The step is committed, or its replay matched.
 
-        Opens the next step, or ends the view for a resize.
+        Opens the next step, or ends the view if its machines are to change.
         """
-        term, following = self._term, self._term.directive.step + 1
+        term, cover, step = self._term, self._cover, self._term.directive.step + 1
         self._learn_from_step()
-        if self._resizing and following == term.history.cursor:
-            term.announce(replace(term.directive, step=following))
-            return EndOfView(f"resizing to {term.wanted_machines} machines", resize=True)
-        cover, followers = self._cover, self._cover.following
-        if lost := [each for each in followers if term.roster.lost(term.members[each])]:
-            term.announce(replace(term.directive, step=following))
-            return EndOfView(f"the machine at {term.members[lost[0]].address} went silent")
-        policy, date = term.roster.policy, term.port.date()
-        due = following == term.history.cursor and term.checkpoint_schedule.due(policy, date)
-        # A resume from a checkpoint would skip the passes that a follower has yet to run.
-        self._put_off_at = (self._put_off_at or date) if due and cover.owes_passes else None
-        overdue = self._put_off_at is not None and date - self._put_off_at > policy.deadline_s
+        if end := self._change_of_machines(step):
+            term.announce(replace(term.directive, step=step))
+            return end
+        followers, policy, date = cover.following, term.roster.policy, term.port.date()
+        due = step == term.history.cursor and term.checkpoint_schedule.due(policy, date)
         if term.balances:
             size = sum(spec.result_bytes for spec in self._tally.outcomes if not spec.members)
-            cover.next_step(following, size, needs_all=overdue or self._needs_all(following))
+            overdue = cover.has_held_up_checkpoint(date, due=due)
+            cover.next_step(step, size, needs_all=overdue or self._needs_all(step))
         if due and not cover.owes_passes:
-            term.checkpoint_schedule.begin(following, date, essential=False)
-        term.announce(self._open(following))
+            term.checkpoint_schedule.begin(step, date, essential=False)
+        term.announce(self._open(step))
         heads = vote_heads(among_contributors(self._view, cover.following))
         for agent in {*(machine.id for machine in heads), *followers, *cover.following}:
             term.port.send(agent, term.directive)
@@ -157,6 +150,16 @@ class Running:
             return EndOfView(reason, planned=True)
         self._admitting = True
         term.tell_all(replace(term.directive, admit=True))
+        return None
+
+    def _change_of_machines(self, step: int) -> EndOfView | None:
+        """Between two steps, a new view loses no work."""
+        term = self._term
+        if self._resizing and step == term.history.cursor:
+            return EndOfView(f"resizing to {term.wanted_machines} machines", resize=True)
+        for follower in map(term.members.__getitem__, self._cover.following):
+            if term.roster.lost(follower):
+                return EndOfView(f"the machine at {follower.address} went silent")
         return None
 
     def _needs_all(self, step: int) -> bool:
