@@ -131,12 +131,16 @@ def test_the_example_gives_one_model_at_any_size_and_through_resizes(make, tmp_p
     for step, machines in (20, 5), (40, 23):
         job.status(lambda status, step=step: status.committed_steps >= step)
         job.until(lambda job=job: len(job.agents) == job.status().machines, "the leavers to exit")
+        # Too many are paused to be covered, so the resize is still to come, and then under way, at
+        # each fault.
+        others = [job.pid_of(rank) for rank in (0, *range(4, job.status().world_size))]
         victim = job.pid_of(1)
-        job.pause(victim)  # So the resize is still to come, and then under way, at each fault.
+        job.pause(victim, *others)
         ask_for(job, machines)
         job.restart(job.leader())
         job.restart(job.agent_of(2))
         job.kill(victim)
+        job.resume(*others)
         job.status(lambda status, machines=machines: status.world_size == machines)
         job.kill(job.pid_of(machines - 1))
     outcomes.append(outcome(job))

@@ -172,6 +172,8 @@ class Referee:
         self._done[worker.agent.machine.id, task.step, task.rank, task.world_size] = worker.state
 
     def voted(self, agent, vote):
+        if vote.step < self.history.cursor:  # The ledger has the results to compare with.
+            self._followed.difference_update(agent.member.context.local_workers.all)
         is_back = agent.machine.id in agent.member.context.view.behind
         self._world.events["follower taken back"] += is_back
         ranks = {worker.rank for worker in agent.member.context.local_workers.present}
