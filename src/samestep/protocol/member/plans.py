@@ -59,7 +59,7 @@ class Plans:
         old, self._routing = self._routing, routing
         if (old.schedule, old.trial) != (routing.schedule, routing.trial):
             self._plans = {spec: plan for spec, plan in self._plans.items() if _is_tiny(spec)}
-        elif old.shares != routing.shares:
+        if old.shares != routing.shares:
             self._plans = {spec: plan for spec, plan in self._plans.items() if not plan.balanced}
 
     def plan(self, spec: Spec) -> Plan:
