@@ -51,9 +51,10 @@ worked the sooner it was turned off.
 
 Now the kernel says for how long each connection had bytes under way (`tcpi_busy_time`), and only a
 step that was sent plain is judged. Two slow steps turn packing on, for the slow links alone, so that
-a zone's own traffic stays plain. Slow means that those links together carried under 150 MB/s, and
-less than one core can pack. Every 32nd step is plain again, the same one on all machines, and data
-that shrinks by under 5% waits for that step too.
+a zone's own traffic stays plain. Slow means that those links together carried under 150 MB/s.
+Every 32nd step is plain again, the same one on all machines. Packing stops until that step if the
+data shrinks by under 5%, or if it cannot keep well ahead of the link. That is timed by the clock and
+not by CPU time, since on a machine with no core to spare the work is taken from the program.
 
 We did not choose by timing steps with and without. The search for a schedule times the same steps,
 and each would take the other's trials for its own.

@@ -5,6 +5,7 @@ import random
 import socket
 from contextlib import suppress
 from itertools import count
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -408,8 +409,9 @@ def test_compression_shrinks_gradients(autocast, most):
 class Steps:
     """Tells a compressor of one step after another, in which each peer is sent 8 MiB."""
 
-    def __init__(self, monkeypatch):
-        monkeypatch.setattr(compressor.time, "thread_time", lambda: 0.0)
+    def __init__(self, monkeypatch, chunk_s=0.0):
+        clock = count(0, chunk_s)
+        monkeypatch.setattr(compressor, "time", SimpleNamespace(monotonic=lambda: next(clock)))
         self._deciding, self._numbers = compressor.ChunkCompressor(), count(1)
 
     def after(self, *wire_s, data=None):
@@ -442,3 +444,8 @@ def test_data_that_does_not_shrink_is_tried_again_only_now_and_then(monkeypatch)
     steps, noise = Steps(monkeypatch), np.random.default_rng(0).bytes(1 << 18)
     tries = [steps.after(0.5, data=np.frombuffer(noise, np.uint8)) for _ in range(100)]
     assert sum(map(bool, tries)) == 4
+
+
+def test_a_machine_too_busy_to_keep_up_with_its_link_stops_compressing(monkeypatch):
+    steps = Steps(monkeypatch, chunk_s=0.015)  # The link takes 16 ms for a chunk.
+    assert [steps.after(0.5) for _ in range(10)] == [set(), {0}] + [set()] * 8

@@ -10,6 +10,7 @@ import threading
 import time
 from collections.abc import Mapping
 from contextlib import suppress
+from typing import NamedTuple
 
 import numpy as np
 
@@ -18,11 +19,10 @@ from samestep.system.zstd import zstd
 
 _MOST_RATIO = 0.95
 _FASTEST_LINK = 150e6  # Bytes a second. On a faster link, compression is not worth its CPU time.
-_WIRE_OVER_CPU = 1.5  # One core must keep up with the link, and expanding takes time too.
+_WIRE_OVER_WORK = 1.5  # One core must keep up with the link, and expanding takes time too.
 _LEAST_WIRE_S = 0.02  # The kernel's clock is too coarse to time less.
 _FAR_SOONER = 8  # Links that share a wire differ in their times, but by less than this factor.
 _PLAIN_EVERY = 32  # Steps. All machines leave the same ones plain, since a step waits for them all.
-_GUESSED_CPU_S_A_BYTE = 2e-9
 _Option = zstd.CompressionParameter
 # Planes have few repeats. Hardly looking for them doubles the speed, and costs 2% of the size.
 _OPTIONS: dict[int, int] = {_Option.compression_level: 1, _Option.hash_log: 6, _Option.min_match: 7}
@@ -44,6 +44,11 @@ def expand(compressed: memoryview, out: memoryview) -> None:
         words |= plane
 
 
+class _Links(NamedTuple):
+    peers: set[int]
+    s_a_byte: float
+
+
 class ChunkCompressor:
     """Compresses on the data threads, and decides for which peers that pays.
 
@@ -53,21 +58,18 @@ class ChunkCompressor:
 
     def __init__(self) -> None:
         self.peers: set[int] = set()  # The agents whose chunks are compressed in this step.
-        self._slow: set[int] = set()  # Those that the last plain step showed to be slow.
-        self._chosen: set[int] = set()
-        self._shrinks = True
-        self._cpu_s_a_byte = _GUESSED_CPU_S_A_BYTE
-        # For each chunk: its bytes before and after, and the CPU's seconds.
-        self._compressed: list[tuple[int, int, float]] = []
+        self._slow = self._chosen = _Links(set(), 0.0)  # `_slow` is as of the last plain step.
+        self._pays = True
+        self._compressed: list[tuple[int, int, float]] = []  # Bytes before and after, and seconds.
         # One thread compresses at a time, or they would waste time competing for the GIL.
         self._turn = threading.Lock()
 
     def compress(self, data: memoryview) -> bytes:
         """The result is used only if it is shorter than `data`."""
         with self._turn:
-            began = time.thread_time()
+            began = time.monotonic()  # On a machine with no core to spare, the waiting counts too.
             compressed = bytes(data) if len(data) % 4 else compress(data)
-            self._compressed.append((len(data), len(compressed), time.thread_time() - began))
+            self._compressed.append((len(data), len(compressed), time.monotonic() - began))
         return compressed
 
     def expand(self, compressed: memoryview, out: memoryview) -> None:
@@ -77,21 +79,22 @@ class ChunkCompressor:
     def review(self, sent: Mapping[int, Sent], step: int) -> None:
         """Chooses `peers` for a step, given what went to each agent in the one before."""
         compressed, self._compressed = self._compressed, []
-        before, after, cpu_s = map(sum, zip((0, 0, 0.0), *compressed, strict=True))
+        before, after, took_s = map(sum, zip((0, 0, 0.0), *compressed, strict=True))
         if before:
-            self._cpu_s_a_byte, self._shrinks = cpu_s / before, after <= _MOST_RATIO * before
-        else:  # Let a high cost fade, or one busy spell would turn compression off for ever.
-            self._cpu_s_a_byte += (_GUESSED_CPU_S_A_BYTE - self._cpu_s_a_byte) / 8
-            earlier, self._slow = self._slow, self._slow_peers(sent)
-            self._chosen = self._slow if earlier else set()  # One slow step may be chance.
+            keeps_up = _WIRE_OVER_WORK * took_s < before * self._chosen.s_a_byte
+            self._pays = keeps_up and after <= _MOST_RATIO * before
+        else:
+            earlier, self._slow = self._slow, _slow_links(sent)
+            self._chosen = self._slow if earlier.peers else earlier  # One slow step may be chance.
         plain = step % _PLAIN_EVERY == 0
-        self._shrinks |= plain  # The data may have changed.
-        self.peers = self._chosen if self._shrinks and not plain else set()
+        self._pays |= plain  # The data and the load may have changed.
+        self.peers = self._chosen.peers if self._pays and not plain else set()
 
-    def _slow_peers(self, sent: Mapping[int, Sent]) -> set[int]:
-        """Those whose links were at work for longest, if together they were slow enough."""
-        wire_s = max((each.wire_s for each in sent.values()), default=0.0)
-        peers = {agent for agent, each in sent.items() if each.wire_s >= wire_s / _FAR_SOONER}
-        worthwhile = max(1 / _FASTEST_LINK, _WIRE_OVER_CPU * self._cpu_s_a_byte)
-        size = sum(sent[agent].size for agent in peers)
-        return peers if wire_s > max(worthwhile * size, _LEAST_WIRE_S) else set()
+
+def _slow_links(sent: Mapping[int, Sent]) -> _Links:
+    """Those that were at work for longest, if together they were slow enough."""
+    wire_s = max((each.wire_s for each in sent.values()), default=0.0)
+    peers = {agent for agent, each in sent.items() if each.wire_s >= wire_s / _FAR_SOONER}
+    size = sum(sent[agent].size for agent in peers)
+    slow = wire_s > max(size / _FASTEST_LINK, _LEAST_WIRE_S)
+    return _Links(peers, wire_s / size) if slow else _Links(set(), 0.0)
