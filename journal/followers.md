@@ -87,6 +87,9 @@ mechanism for a number of steps that grows fourfold. Steps of under 20 ms do not
 - **Without `balance`.** A program may assume that its rank has a part, and a newcomer beside the
   old rank would run the same passes twice. So a spare only starts the program early, on an
   *invitation*, and the state is copied while the job waits.
+- **For a body that fails with no part.** The manual has always allowed that a rank has none, but with
+  enough slots it never happened, so such programs exist. The follower's workers are replaced, and if
+  the new ones fail there too, the leader warns and covers no more.
 - **For a swap, one step more than it should.** The view ends when all have voted, so that the
   leaving machine is in no pass. By then no worker lingers, and the step is computed again.
 

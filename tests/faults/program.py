@@ -32,6 +32,7 @@ parser.add_argument("--slot-ms", type=int, default=0)
 parser.add_argument("--evaluate", choices=["named", "alone"])
 parser.add_argument("--name-at", type=int)
 parser.add_argument("--break-at", type=int)
+parser.add_argument("--needs-parts", action="store_true")
 parser.add_argument("--seed", type=int, default=7)
 parser.add_argument("--floats", type=int, default=20_011)
 parser.add_argument("--map-reduce", action="store_true")
@@ -121,6 +122,8 @@ def body(step):
         for group in groups[:: -1 if step.rank % 2 else 1]:
             if part.slot in group:
                 part.contribute("mean", value["grad"], op="mean", group=group)
+    if args.needs_parts:
+        max(values)
     seen_now = step.result("seen")
     for slot, value in values.items():
         for group in groups:

@@ -83,6 +83,19 @@ def test_a_follower_does_in_its_passes_what_the_others_did(make, habit):
 
 
 @slow
+def test_a_body_that_fails_without_a_part_makes_the_job_wait_instead(make, fault_free):
+    job = balancing(make, program={"needs_parts": True})
+    trap = job.hold("committed", STRUCK, 3)
+    later = [job.trap("committed", STEPS - 10, rank) for rank in (0, 1, 4, 5)]
+    goes_on_to(job, STRUCK + 3)
+    trap.release()
+    job.logs("from now on the job waits")
+    for each in later:
+        each.release()
+    assert ends_as_without_faults(job, fault_free)
+
+
+@slow
 def test_a_stop_waits_for_a_follower_and_the_job_resumes(make, fault_free):
     job = balancing(make, until=30)
     trap = job.hold("committed", STRUCK, 0)

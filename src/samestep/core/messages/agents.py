@@ -189,6 +189,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     step: int = 0  # The step that its workers are at. A follower's may be below the directive's.
     joining: bool = False  # Its new workers have all called `join`, and wait for the state.
     passing: bool = False  # A worker is in the loop's pass, or is loading the state.
+    needs_parts: bool = False  # The program fails on a rank with no part, so it cannot follow.
     followed: bool = False  # It has followed, and has not had a vote committed since.
     caught_up: bool = False  # It follows, and all its workers wait for the results of `step`.
 

@@ -38,6 +38,7 @@ class Cover:
     def __init__(self, history: History, roster: Roster) -> None:
         self.following: tuple[int, ...] = ()  # Agents' ids.
         self.keep_from = 0
+        self.needs_parts = False  # See `Heartbeat`.
         self.lateness = Lateness(history)
         self._history, self._roster = history, roster
         self._needs_all_at: int | None = None
@@ -65,10 +66,14 @@ class Cover:
         ):
             self._check_until = step + 1
 
+    @property
+    def is_allowed(self) -> bool:
+        return not self.needs_parts and may_cover(self._history, self._roster.policy)
+
     def is_on(self, step: int) -> bool:
         """Whether this step may pass without a machine that is late or a worker that is new."""
         is_new = step == self._history.cursor != self._needs_all_at
-        return is_new and may_cover(self._history, self._roster.policy)
+        return is_new and self.is_allowed
 
     def lingers(self, step: int) -> bool:
         """Whether workers wait for slots to cover. See `protocol.member.assignments`."""

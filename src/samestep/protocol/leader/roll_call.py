@@ -17,7 +17,7 @@ from samestep.core.messages.agents import Action, Heartbeat, Trust, Vote
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import first_job_id
 from samestep.protocol.layout import ranks_by_place
-from samestep.protocol.leader.cover import Cover, may_cover
+from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.proofs import least_trust, rank_to_restart
 from samestep.protocol.leader.recovery import Recovery, plan_recovery
 from samestep.protocol.leader.term import Term
@@ -35,13 +35,18 @@ class RollCall:
 
     def __init__(self, term: Term, cover: Cover, end: EndOfView) -> None:
         self.waiting_for = ""
-        self._term, self._end, self._lateness = term, end, cover.lateness
+        self._term, self._end, self._cover = term, end, cover
         self._port, self._history, self._roster = term.port, term.history, term.roster
         self._members = members = term.members
         self._unanswered = {agent for agent, each in members.items() if not term.roster.lost(each)}
-        self._covers = may_cover(term.history, term.roster.policy)
+        if not cover.needs_parts and any(each.needs_parts for each in term.member_heartbeats):
+            cover.needs_parts = True
+            term.port.warn(
+                "the program's body fails on a rank that has no part, so from now on the job waits "
+                "for a machine that is late. With `balance`, `step.parts` may be empty"
+            )
         # The members whose answers are not waited for.
-        self._excused = {*end.late, *term.directive.following} if self._covers else set()
+        self._excused = {*end.late, *term.directive.following} if cover.is_allowed else set()
         self._agent_by_home = {each.home: agent for agent, each in members.items()}
         self._began_at = self._answered_at = term.port.now()
         self._complete_at: float | None = None
@@ -77,8 +82,8 @@ class RollCall:
         if not (review or self._unanswered <= self._excused):
             return None
         silent = len(self._unanswered)
-        patience_s = self._lateness.roll_call_s(silent, len(self._members) - silent)
-        if self._covers and self._port.now() - self._answered_at > patience_s:
+        patience_s = self._cover.lateness.roll_call_s(silent, len(self._members) - silent)
+        if self._cover.is_allowed and self._port.now() - self._answered_at > patience_s:
             self._excused = set(self._members)
         self._choose_policy()
         wanted, resize = self._term.wanted_machines, self._end.resize
@@ -128,7 +133,7 @@ class RollCall:
     ) -> tuple[Recovery, tuple[int, ...]] | None:
         """A plan to go on from live workers, with the machines that must catch up by following."""
         history, heartbeats, policy = self._history, self._roster.heartbeats, self._roster.policy
-        if not may_cover(history, policy) or any(x.rewind for x in self._term.member_heartbeats):
+        if not self._cover.is_allowed or any(x.rewind for x in self._term.member_heartbeats):
             return None
         heard = [
             each for each in machines if each.id not in self._members or self._answered(each.id)

@@ -121,7 +121,7 @@ class Assignments:
             idle = Assignment(step, Action.RUN, slots, worker.rank, world_size, False, shared=())
             if worker.step == step and not (worker.run and worker.run.assignment == idle):
                 self._runs += 1
-                worker.set_run(WorkerRun(self._runs, idle, ()))
+                worker.set_run(WorkerRun(self._runs, idle, (), follows=True))
                 go = Go(self._runs, idle, first=Slots(self._runs, (), last=True))
                 self._port.workers.send(worker.local_rank, go)
 

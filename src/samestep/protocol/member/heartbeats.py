@@ -133,6 +133,7 @@ class Heartbeats:
             step=context.step,
             joining=local_workers.joining,
             passing=any(x.busy and (x.in_pass or x.phase is Phase.READY) for x in present),
+            needs_parts=local_workers.needs_parts,
             followed=self.followed,
             caught_up=context.caught_up,
         )

@@ -27,6 +27,7 @@ class LocalWorkers:
         self.dealer = Dealer(0)
         self.cut_short: set[int] = set()  # The ranks that were replaced mid-pass in this view.
         self.rewind = False  # The program failed in a pass, so all workers must go back before it.
+        self.needs_parts = False  # The program's body has failed on a follower, for lack of a part.
         self._processes = processes
         self._started = False
         self._world_size = 0
@@ -138,6 +139,11 @@ class LocalWorkers:
         where = _where(worker)
         story = f"rank {worker.rank} {how} {where}"
         words = worker.last_words or Crashing("")
+        if worker.last_words and worker.run and worker.run.follows and not worker.in_pass:
+            # An older worker may have failed on the slots that it had before, so it shows nothing.
+            self.needs_parts |= worker.untested
+            self.replace(worker)
+            return story
         worker.exit()
         if words.code is not None:
             raise MustHalt(words.code, f"rank {worker.rank}, {where}: {words.detail}")

@@ -22,6 +22,7 @@ class WorkerRun:
     number: int
     assignment: Assignment
     slots: Spans  # With `balance`, these are the slots that it has claimed so far.
+    follows: bool = False  # Whether it has no slot because its machine follows.
     checks: bool = False  # Whether it was told to digest the state.
     claiming: bool = False  # Whether it will ask for more slots.
     lingering: bool = False  # It has asked, and gets its answer when `waiting` is delivered.
