@@ -86,3 +86,14 @@ def test_a_machine_that_stays_slow_changes_places_with_a_spare(shell):
 def test_a_body_that_leaves_slots_unclaimed_is_stopped(shell):
     error = start(shell, 1, 2, "unfinished", "--balance").ends_with(3).err
     assert "not from every slot" in error
+
+
+@slow
+def test_a_new_leader_keeps_a_slow_machines_count_of_slots(shell):
+    job = start(shell, 3, 1, "map_reduce", "--steps", 80, "--balance", "--slow", 1, folder="run")
+    seen = shell.status_when(lambda now: now.slow_machines and now.committed_steps > 20)
+    os.kill(next(each.pid for each in seen.coordinators if each.leader), signal.SIGKILL)
+    faults = shell.status_when(lambda now: any("leader" in x.reason for x in now.faults)).faults
+    digest(job)
+    first = next(fault.step for fault in faults if "leader" in fault.reason)
+    assert max(slots_by_rank(job, step)[1] for step in range(first, first + 3)) < 8

@@ -2,6 +2,7 @@
 
 import pytest
 
+from . import short_jobs
 from .short_jobs import KINDS, draw, judge
 
 pytestmark = pytest.mark.slow
@@ -61,6 +62,12 @@ def test_latent_state_never_gives_another_model(tmp_path, latent):
 @pytest.mark.parametrize("lost", LOST)
 def test_recover_origin_gives_the_twins_model_whatever_was_lost(tmp_path, lost):
     assert judge(tmp_path, LOST[lost]) == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_recover_origin_gives_the_twins_model_under_random_strikes(tmp_path, seed):
+    drawn = draw(seed, short_jobs.LATENT)
+    assert judge(tmp_path, drawn | {"options": [*drawn["options"], *EXACT]}) == 0
 
 
 def test_a_drift_in_the_pass_that_the_only_other_rank_dies_in_is_not_copied(tmp_path):
