@@ -43,9 +43,11 @@ From the third step on the chunks are compressed.
   has had bytes to send and has delivered none for all that time, so a cut is found as soon as before.
 - From half of that time on, new connections are tried to the same address. One that gets through
   gives the stuck one more time, four times at most, since a way may pass small packets alone.
-- A connection that sends a tenth of its bytes twice changes to Reno, until the next view. BBR stays
-  elsewhere, because it was faster on a clean network ([pacing](pacing.md)) and bears random loss.
-  Reno is the one algorithm that every program may choose.
+- A connection that sends a tenth of its packets twice changes to Reno, until it has long lost none.
+  BBR stays elsewhere, because it was faster on a clean network ([pacing](pacing.md)) and bears
+  random loss. Reno is the one algorithm that every program may choose. At first the sample was 64 KiB
+  and the change was for good. With packets of 60 kB one loss would then have decided, and in an hour
+  every connection has one.
 - The cap on the pause between tries gained nothing that we could measure. It stays, at 2 s so as to
   be above a full queue's round trip, because it bounds the wait after a cut has healed.
 - A new view resets its old connections. Closing them had left the kernel sending their old bytes.

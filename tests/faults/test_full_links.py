@@ -43,3 +43,14 @@ def test_a_slow_copy_of_the_state_outlasts_every_time_out(make, fault_free):
     restored.release()
     assert job.result() == fault_free(job)
     assert len(job.status().faults) == 1
+
+
+def test_a_link_that_dies_in_the_middle_of_a_large_sum_is_named(make, fault_free):
+    job = make(Narrow, machines=2, machine_timeout=2, program={"floats": 300_007, "steps": 7})
+    now, ends = job.hold("between", 5, 0), [job.agent_of(0), job.agent_of(1)]
+    job.cut(ends[:1], ends[1:])
+    now.release()
+    job.waits_for("the link between")
+    assert "nothing that is sent there arrives" in job.status().faults[0].reason
+    job.heal()
+    assert job.result() == fault_free(job)

@@ -7,6 +7,8 @@ import threading
 
 import pytest
 
+from samestep.transport import watch
+from samestep.transport.flow import Flow, flow_of, swap_congestion_control
 from samestep.transport.frames import encode
 from samestep.transport.link import Link
 from samestep.transport.tcp import Endpoint, RedialingLink
@@ -80,3 +82,43 @@ def test_a_stuck_connection_gets_more_time_only_while_new_ones_get_through(
             looks = next(looks for looks in range(1, 1000) if watched.look())
             watched.end_tests()
     assert least_looks <= looks < least_looks + 20
+
+
+def test_a_connection_uses_reno_only_while_it_loses_much(monkeypatch):
+    flows, names = [Flow()], [b"bbr"]
+
+    def swap(_sock, name):
+        names.append(name)
+        return names[-2]
+
+    def after(sent, resent):
+        last = flows[-1]
+        flows.append(Flow(False, 0, 0, last.sent_packets + sent, last.resent_packets + resent))
+        watched.look()
+        return names[-1]
+
+    monkeypatch.setattr(watch, "flow_of", lambda _: flows[-1])
+    monkeypatch.setattr(watch, "swap_congestion_control", swap)
+    watched = Watched(None, print)
+    assert [after(4, 2), after(100, 3), after(100, 20)] == [b"bbr", b"bbr", b"reno"]
+    assert {after(100, turn % 10 == 0) for turn in range(51)} == {b"reno"}
+    assert [after(100, 0) for _ in range(20)] == [b"reno"] * 15 + [b"bbr"] * 5
+
+
+def test_the_kernels_counters_are_read_from_the_right_places():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        ours = socket.create_connection(server.getsockname())
+        with ours, server.accept()[0] as theirs:
+            ours.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            before = flow_of(ours)
+            for _ in range(50):
+                ours.sendall(bytes(100))
+                theirs.sendall(theirs.recv(100))
+                ours.recv(100)
+            flow = flow_of(ours)
+            usual = swap_congestion_control(ours, b"reno")
+            assert swap_congestion_control(ours, usual).rstrip(b"\0") == b"reno"
+    assert not flow.waiting and flow.acknowledged_bytes - before.acknowledged_bytes == 5000
+    assert flow.sent_packets - flow.resent_packets == 50
+    assert flow.delivered - before.delivered >= 5050
+    assert 0 < flow.round_trip_s < 1 and 0 <= flow.wire_s < 60

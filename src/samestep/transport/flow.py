@@ -6,9 +6,9 @@ from contextlib import suppress
 from functools import cache
 from typing import NamedTuple
 
-# Of Linux's `struct tcp_info`: unacked, bytes_acked, notsent_bytes, min_rtt, busy_time,
-# rwnd_limited, delivered, bytes_sent and bytes_retrans.
-_TCP_INFO = struct.Struct("=24xI92xQ16xII16xQQ8xI4xQQ")
+# Of Linux's `struct tcp_info`: unacked, total_retrans, bytes_acked, notsent_bytes, min_rtt,
+# data_segs_out, busy_time, rwnd_limited and delivered.
+_TCP_INFO = struct.Struct("=24xI72xI16xQ16xII4xI8xQQ8xI")
 _NO_ROUND_TRIP = 2**32 - 1
 _TCP_RTO_MAX_MS = 44
 
@@ -17,15 +17,15 @@ class Flow(NamedTuple):
     waiting: bool = False  # Whether some byte has yet to be acknowledged.
     acknowledged_bytes: int = 0
     delivered: int = 0  # It rises with every packet that arrives, even one after a gap.
-    sent_bytes: int = 0
-    resent_bytes: int = 0
+    sent_packets: int = 0  # This and the next start again at 2**32.
+    resent_packets: int = 0
     round_trip_s: float = 0.0  # The shortest of late, so it leaves out the time in queues.
     wire_s: float = 0.0  # How long bytes have waited for the network, and not for the peer to read.
 
 
 def flow_of(sock: socket.socket) -> Flow:
     info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    unacked, acked, unsent, least_us, busy_us, unread_us, packets, sent, resent = _TCP_INFO.unpack(
+    unacked, resent, acked, unsent, least_us, sent, busy_us, unread_us, packets = _TCP_INFO.unpack(
         info.ljust(_TCP_INFO.size, b"\0")
     )
     round_trip_s, wire_s = least_us % _NO_ROUND_TRIP / 1e6, (busy_us - unread_us) / 1e6
@@ -44,10 +44,12 @@ def retry_steadily(sock: socket.socket) -> None:
         sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 2000)
 
 
-def yield_to_losses(sock: socket.socket) -> None:
-    """Makes the connection slow down when it loses packets, which BBR does not."""
-    with suppress(OSError):  # A route may lock its algorithm. Linux always has Reno.
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+def swap_congestion_control(sock: socket.socket, name: bytes) -> bytes:
+    """Returns the name of the algorithm that the connection had."""
+    former = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
+    with suppress(OSError):  # A route may lock its algorithm.
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
+    return former
 
 
 def limit_in_flight(sock: socket.socket, size: int) -> None:

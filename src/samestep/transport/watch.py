@@ -12,12 +12,19 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from samestep.transport.flow import Flow, drop_unsent, flow_of, is_connected, yield_to_losses
+from samestep.transport.flow import (
+    Flow,
+    drop_unsent,
+    flow_of,
+    is_connected,
+    swap_congestion_control,
+)
 
 _LOOKS = 20  # In each time-out.
 _MOST_PARDONS = 4  # Each adds half a time-out. A way may let a handshake through, and no chunk.
-_FLOODING = 0.1  # A connection floods its link if it sends more than this part of its bytes twice,
-_SAMPLE_BYTES = 64 << 10  # over this many at least.
+_SAMPLE_PACKETS = 64
+_FLOODING = 0.1  # A connection floods its link if it sends more than this part of a sample twice.
+_CALM_SAMPLES = 16  # So many in a row without a loss show that the link is no longer full.
 
 
 @dataclass(slots=True)
@@ -28,6 +35,8 @@ class Watched:
     awaits_answer: Callable[[], bool] = bool
     _last: Flow = field(default_factory=Flow)
     _sampled: Flow = field(default_factory=Flow)
+    _calm_samples: int = 0
+    _usual_control: bytes = b""  # Set while the connection uses another.
     _stuck_looks: int = 0
     _pardons: int = 0
     _tests: list[socket.socket] = field(default_factory=list)
@@ -56,10 +65,17 @@ class Watched:
             self._tests.pop().close()
 
     def _stop_flooding(self, flow: Flow) -> None:
-        if (sent := flow.sent_bytes - self._sampled.sent_bytes) >= _SAMPLE_BYTES:
-            if flow.resent_bytes - self._sampled.resent_bytes > _FLOODING * sent:
-                yield_to_losses(self.sock)
-            self._sampled = flow
+        """Uses Reno while the link is full. Unlike BBR, it slows down when it loses packets."""
+        sent = (flow.sent_packets - self._sampled.sent_packets) % 2**32
+        resent = (flow.resent_packets - self._sampled.resent_packets) % 2**32
+        if sent < _SAMPLE_PACKETS:
+            return
+        self._sampled, self._calm_samples = flow, 0 if resent else self._calm_samples + 1
+        if resent > _FLOODING * sent and not self._usual_control:
+            self._usual_control = swap_congestion_control(self.sock, b"reno")
+        elif self._calm_samples >= _CALM_SAMPLES and self._usual_control:
+            swap_congestion_control(self.sock, self._usual_control)
+            self._usual_control = b""
 
 
 class Watch:
