@@ -1,7 +1,9 @@
+import itertools
 import struct
 import subprocess
 import sys
 from collections import Counter, OrderedDict, defaultdict, deque
+from types import SimpleNamespace
 
 import ml_dtypes
 import numpy as np
@@ -206,3 +208,18 @@ def test_torch_is_never_imported():
         print("torch" in sys.modules, sorted(environment.describe()))"""
     output = subprocess.check_output([sys.executable, "-c", program], text=True)
     assert output == "False ['cpu', 'numpy', 'python', 'threads']\n"
+
+
+@pytest.mark.parametrize(("check_s", "period"), [(0.004, 1), (0.03, 8), (0.035, 8), (0.05, 16)])
+def test_ranks_whose_checks_cost_differently_still_check_at_the_same_steps(
+    monkeypatch, check_s, period
+):
+    wall, cpu, checked = itertools.count(), itertools.count(0, check_s), []
+    clocks = SimpleNamespace(monotonic=lambda: next(wall), thread_time=lambda: next(cpu))
+    monkeypatch.setattr("samestep.state.state.time", clocks)
+    state = State({"w": np.zeros(3)})
+    state.check()
+    monkeypatch.setattr(state, "_checked_layout", lambda _: checked.append(step))
+    for step in range(1, 50):
+        state.end_pass(step)
+    assert checked == list(range(period, 50, period))

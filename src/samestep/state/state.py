@@ -36,7 +36,7 @@ from samestep.state.tree import Builder, Flattener, Node, array_of, child_name, 
 Record = dict[str, Any]
 
 _VERSIONS = ("1", "2")
-_TIME_PER_CHECK_TIME = 200  # Checks between passes take about 0.5% of the time.
+_TIME_PER_CHECK_TIME = 200  # Checks between passes take at most 0.5% of the time.
 
 
 class State:
@@ -57,7 +57,7 @@ class State:
         self._memory = Aliasing(flat.sources)
         self._layout, self._modes = Structure(found, flat.code), Modes(found)
         self._guard: Guard | None = None
-        self._check_at = 0.0
+        self._check_s, self._pass_ended_at = 0.0, time.monotonic()
         self._is_checked = False  # Whether it has been checked since the loop's last pass.
 
     def begin_loop(self) -> None:
@@ -65,20 +65,24 @@ class State:
         self._modes.begin()
         self._guard, self._is_checked = Guard(self.values), False
 
-    def end_pass(self) -> None:
-        """Call after each pass of the loop, before any snapshot of the step that follows."""
+    def end_pass(self, step: int = 1) -> None:
+        """Call after each pass of the loop, before any snapshot of `step`, which follows it."""
         self._memory.end_pass()
         self._modes.note()
         self._lookups.settle()
         self._is_checked = False
-        if time.monotonic() >= self._check_at:
+        before, self._pass_ended_at = self._pass_ended_at, time.monotonic()
+        # A step waits for every rank that checks, so all ranks should check at the same steps. Each
+        # takes the multiples of some power of two, and those coincide even if the powers differ.
+        period_s = (step & -step) * (self._pass_ended_at - before)
+        if period_s >= _TIME_PER_CHECK_TIME * self._check_s:
             self.check()
 
     def check(self) -> None:
         """Raises `UsageError` if training has changed anything that a restore would miss."""
         began = time.thread_time()
         self._checked_layout(self._flatten()[1])
-        self._check_at = time.monotonic() + _TIME_PER_CHECK_TIME * (time.thread_time() - began)
+        self._check_s = time.thread_time() - began
 
     def moved(self, address: int, tensor: Any) -> None:
         """Notes that samestep has moved a tensor from `address`, so that snapshots ignore it."""

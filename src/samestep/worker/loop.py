@@ -79,7 +79,7 @@ class Loop:
                     yield committed.pop()
                     self.in_pass = False
                     self.self_check.end_pass()
-                    self._state.end_pass()
+                    self._state.end_pass(self._step)
                     self._session.pass_ended()
         except GeneratorExit:
             self._note_loop_left()
@@ -124,7 +124,7 @@ class Loop:
         keeps = os.environ.get("LOCAL_RANK") == "0"
         try:
             self.self_check.end_pass()
-            self._state.end_pass()
+            self._state.end_pass(self._step)
             self._state.check()
             self._session.tell(Leaving(can_donate=keeps))
             self._session.keep_state(self._state.snapshot(memory.allocate) if keeps else None)
