@@ -28,6 +28,8 @@ slow = pytest.mark.slow
         pytest.param("all", "loop", "sums", marks=slow),
         pytest.param("briefly", "body", "sums", marks=slow),
         pytest.param("page", "body", "sums", marks=slow),
+        pytest.param("briefly", "thread", "sums", marks=slow),
+        pytest.param("briefly", "thread", "train", marks=slow),
         pytest.param("all", "before", "train", marks=slow),
         pytest.param("page", "loop", "train", marks=slow),
     ],

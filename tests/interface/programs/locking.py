@@ -2,13 +2,14 @@
 
 import ctypes
 import sys
+import threading
 
 import numpy as np
 
 import samestep
 
 HOW, WHEN, LOOP = sys.argv[1:]
-LENGTH, STEPS = 1 << 16, 12
+LENGTH, STEPS = 1 << 19, 12  # `train` shares no smaller model.
 CURRENT, FUTURE = 1, 2
 libc = ctypes.CDLL(None)
 
@@ -22,9 +23,16 @@ def lock(array=None):
         assert libc.mlock(ctypes.c_void_p(array.ctypes.data + array.nbytes // 2), 4096) == 0
 
 
+def keep_locking():
+    while True:
+        lock()
+
+
 def join(state):
     if WHEN == "before":
         lock()
+    if WHEN == "thread":
+        threading.Thread(target=keep_locking, daemon=True).start()
     data = samestep.Manifest.from_counts([4 * STEPS])
     return samestep.join(data, seed=1, global_batch=4, slots=2, state=state)
 
