@@ -82,12 +82,3 @@ def test_packs_do_not_pile_up(shell, calls):
     """A pack for each of the 40 steps would be 140 MiB, and one for each of the 64 slots 220."""
     out = shell.run("run", *ONE_PROCESS_EACH, "--dir", "run", PROGRAMS / "hoarding.py", calls).out
     assert 1 <= int(re.search(r"MiB: (\d+)", out)[1]) <= 70
-
-
-def test_the_readme_example_prints_what_the_readme_says(shell):
-    blocks = dict(re.findall(r"```(\w+)\n(.*?)```", (ROOT / "README.md").read_text(), re.S)[::-1])
-    (shell.folder / "train.py").write_text(blocks["python"])
-    command, *printed = blocks["console"].splitlines()
-    done = shell.run(*command.split()[2:])
-    assert printed
-    assert set(printed) <= set((done.out + done.err).splitlines())

@@ -1,0 +1,63 @@
+# Object stores
+
+## The problem
+
+Teams keep corpora and checkpoints in S3, and samestep refused every URL. A request takes about
+30 ms, where a read from the page cache takes 5 µs, and a store has no rename, no lock and no
+`fsync`.
+
+## Checkpoints and the history
+
+The shared folder was already made of immutable files whose names hold their digests, so it needed
+little. `system/stores.py` has a `Url` with the eight methods of `Path` that this code uses. Three
+places tell the two apart: a write needs no draft, a claim is a conditional PUT, and there is no lock.
+
+Options that lost, on reading their code and not by measurement:
+
+- **`universal_pathlib`.** It would have saved the class. But its errors are each store's own, while
+  all our callers catch `OSError` and print `strerror`, so it needed a wrapper of the same size.
+- **fsspec's file objects for writing.** Leaving their `with` block by an exception closes the file,
+  which completes the upload with whatever has been written. One `pipe_file` call cannot do that.
+
+fsspec caches listings by default. That must be off, since other machines write to the folder.
+
+## The corpus
+
+A full shuffle makes each record a request, and a second one for its entry in the table. At the
+target that is 53,000 requests a step. So lines, tokens and tar get the block order too, by
+`index --in-blocks`. It is a property of the manifest, not of where the files lie, so moving a corpus
+to a store never changes a job's bits.
+
+The cache had to be bounded, shared by a machine's workers, and safe when any of them is killed.
+
+| Option | Verdict |
+| --- | --- |
+| fsspec's `blockcache` and `filecache` | They have no bound on their size |
+| A file for each page, pruned by age | Every worker would scan the folder, and the bound would be loose by the number of workers |
+| One file, with one place for each page | It needs no lock or scan. But at a load of a quarter, 22% of pages share a place, and each such pair would push each other out at every one of their 128 records |
+| The same with eight places to choose from | Chosen. At that load about one set in 4,000 overflows |
+
+A page's checksum is seeded by its key, so one comparison covers a race, a torn write and a wrong
+page. A wrong record empties the cache, or it would go on serving bad bytes after the object is mended.
+
+## Measurements
+
+`benchmarks/data/stores.py`: 400,000 documents of about 2 KB, 4 workers of 52 records and 8 lanes,
+steps that sleep for 100 ms, SeaweedFS behind a relay that adds 30 ms. The machine was busy, with a
+load of about 30 on 32 cores. Times are in ms.
+
+| Corpus | Read ahead | Local mean | Store mean | Store p99 | Requests in 400 steps |
+| --- | --- | --- | --- | --- | --- |
+| Parquet | 512 KB | 121.1 | 119.9 | 170 | 369 |
+| Lines in blocks | 512 KB | 118.9 | 139.7 | 327 | 820 |
+| Lines in blocks, after the first 20 steps | 16 MiB | 120.8 | 117.3 | 147 | 593 |
+
+I had expected the existing read-ahead to be enough. But all lanes begin their next blocks in the
+same step, so a worker wants 32 MB at once, with four steps' notice. The two rows for lines are not
+quite alike, since the first also counts the start. That start is still slow: the first 20 steps
+took 8.9 s against 2.5, because the cache is empty and the read-ahead doubles from one step.
+
+## Not done
+
+`samestep index` cannot read from a store. Discovery walks folders, follows links and maps files, so
+that is a piece of work of its own.
