@@ -69,6 +69,15 @@ class Agent(Process):
     def _tick(self):
         self.after(self.job.policy.heartbeat_s / 2, self._tick)
         self.member.tick()
+        self._check_nobody_is_forgotten()
+
+    def _check_nobody_is_forgotten(self):
+        """A deadline would end such a wait, so the job's result alone does not show it."""
+        for known in self.member.context.local_workers.all:
+            worker = self.local_workers.get(known.local_rank)
+            if worker and known.run and known.busy and worker.waits:
+                worker.idle_ticks += 1
+                require(worker.idle_ticks < 5, f"{worker.address} waits, and is taken to be busy")
 
     def _check_workers(self):
         context = self.member.context

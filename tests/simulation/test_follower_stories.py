@@ -14,14 +14,14 @@ from .job import Job
 from .world import World
 
 
-def balancing_job(seed, steps=60):
+def balancing_job(seed, steps=60, slots=32):
     job = Job(
         World(seed),
         coordinators=3,
         workers=[2] * 4,
         policy=Policy(4),
         steps=steps,
-        slots=32,
+        slots=slots,
         compute_s=0.1,
         stateless=steps > 100,  # The state would overflow.
     )
@@ -56,6 +56,15 @@ def test_no_step_waits_for_a_time_out(fault, seed):
     assert before - workers_of(job) == ({worker} if fault == "killed worker" else set())
     assert not next(x for x in job.ledger.running() if x.leader).leader.term.directive.following
     assert world.run(10, job.ended) and job.referee.ending.code is Exit.FINISHED
+
+
+def test_a_late_machine_that_had_no_slot_anyway_catches_up():
+    job = balancing_job(0, slots=2)
+    job.agents()[3].local_workers[0].pause(2)
+    before = workers_of(job)
+    assert job.world.run(30, job.ended)
+    assert job.referee.history.view.behind
+    assert job.world.events["eviction"] == 0 and not any(each.step < 60 for each in before)
 
 
 @pytest.mark.slow

@@ -43,10 +43,16 @@ class Worker(Process):
         self.left = self._forgot = False
         self._results = {}
         self._inbox = deque()
-        self._busy = False
+        self._busy, self.idle_ticks = False, 0
         self._work(self.world.duration(0.3), self._say, Joined(self.job.start))
 
+    @property
+    def waits(self):
+        """Whether its body needs a message from the agent to go on."""
+        return self._body is not None and not self._busy and self.backlog is None
+
     def hear(self, message, data):
+        self.idle_ticks = 0
         if isinstance(message, Met):  # All else waits until the update is over.
             self._met(message)
             return
@@ -60,7 +66,7 @@ class Worker(Process):
 
     def _work(self, duration_s, then, *arguments):
         def finish():
-            self._busy = False
+            self._busy, self.idle_ticks = False, 0
             then(*arguments)
             self._listen()
 

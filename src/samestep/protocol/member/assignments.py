@@ -119,7 +119,8 @@ class Assignments:
         """Starts the body with no slot, on each worker that does not run it so already."""
         for worker in self._local_workers.all:
             idle = Assignment(step, Action.RUN, slots, worker.rank, world_size, False, shared=())
-            if worker.step == step and not (worker.run and worker.run.assignment == idle):
+            run = worker.run
+            if worker.step == step and not (run and run.follows and run.assignment == idle):
                 self._runs += 1
                 worker.set_run(WorkerRun(self._runs, idle, (), follows=True))
                 go = Go(self._runs, idle, first=Slots(self._runs, (), last=True))
