@@ -5,7 +5,7 @@
 The bare 64 MiB step took 310 ms on 64 four-core machines, but a GPT of 16.4 million parameters took
 1,140 ms there, while the median machine used 2.4 of its 4 cores. Adding up the work gave about
 520 ms if it were shared evenly, so we aimed at twice the speed of 0.2.0. **We missed that by far.**
-[docs/scale.md](../docs/scale.md) has the final figures. This file says why, and what was tried.
+[earlier-figures.md](earlier-figures.md) has the final figures. This file says why, and what was tried.
 
 We had two clusters of 64 machines, A and B, one after the other. Both were slower than the one on which
 the goal was set: their median machine received 370 MB/s, not 598, and ran the bare PyTorch step in

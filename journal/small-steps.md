@@ -126,7 +126,7 @@ take 3.5 ms instead of 2.7. So a process whose yield is taken up now sleeps thro
 
 So a step lost about a fifth. On a busy machine `map_reduce` mostly meets the goal, and `part.buffer`
 misses it by a tenth, since a busy disk slows us and not Gloo. The final code was not timed here on
-a quiet machine; `docs/benchmarks.md` has the current figures. Packing small keys, which came at the
+a quiet machine; `earlier-figures.md` has the later figures. Packing small keys, which came at the
 same time, costs a lone key about 0.08 ms.
 
 ### Wrong guesses

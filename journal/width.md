@@ -20,7 +20,7 @@ handles two messages for each machine in each step, and it must also answer ever
 | 250 | 500 | 16 | 64 |
 | 1,000 | 2,000 | 64 | 64 |
 
-Real steps of 4 KiB, by the method of `docs/scale.md` on a slightly earlier version. Direct votes
+Real steps of 4 KiB, by the method of `earlier-figures.md` on a slightly earlier version. Direct votes
 are `VOTE_FAN_IN` set above the number of machines.
 
 | Agents | Votes | p50 ms | p99 ms | Leader's CPU |
