@@ -2,15 +2,17 @@
 
 from itertools import pairwise
 from statistics import median
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from samestep.core.entries import Policy
 from samestep.core.errors import Exit
+from samestep.protocol.leader import cover
 
 from . import program
-from .job import Job
+from .job import Job, shrunk
 from .world import World
 
 
@@ -87,3 +89,46 @@ def test_a_follower_that_returns_just_after_a_check_of_the_states_gets_its_witne
         job.world.run(apart_s)
     assert job.world.run(60, job.ended)
     assert not [view for view in job.referee.history.recent_views if "witness" in view.reason]
+
+
+def stalls_alone(seed):
+    """Returns how often a machine was covered."""
+    world = World(seed)
+    draw, machines = world.random, world.random.randint(2, 6)
+    policy = Policy(machines, checkpoint_every_s=draw.choice([1, 300]))
+    workers = [draw.randint(1, 3) for _ in range(machines)]
+    with shrunk(draw), patch.object(cover, "MOST_KEPT_STEPS", 10_000):
+        slots, compute_s = draw.choice([2, 7, 16]), draw.choice([0.002, 0.02])
+        job = Job(
+            world,
+            coordinators=1,
+            workers=workers,
+            policy=policy,
+            steps=40,
+            slots=slots,
+            compute_s=compute_s,
+        )
+        job.start, job.splits_grad = replace(job.start, balance=True), draw.random() < 0.3
+        job.habits = program.Habits(
+            period=draw.choice([1, 4]),
+            breaks_at=draw.choice([None, 30]),
+            names_at=draw.choice([None, 20]),
+            shares_update=draw.random() < 0.3,
+        )
+        history = job.referee.history
+        assert world.run(10, lambda: history.cursor == 4)
+        before = workers_of(job)
+        while not history.finished:
+            draw.choice([*job.agents(), *sorted(before, key=lambda x: x.address)]).pause(
+                draw.uniform(0.1, 1.5)
+            )
+            world.run(draw.uniform(0, 1.5), lambda: history.finished)
+            assert world.now < 60, job.stuck()
+        assert all(worker.step == job.end for worker in before)
+    assert all(view.planned for view in history.recent_views if view.number > 1)
+    return world.events["late machine covered"]
+
+
+@pytest.mark.slow
+def test_stalls_alone_restart_no_worker_and_meet_no_time_out():
+    assert sum(map(stalls_alone, range(100))) > 100

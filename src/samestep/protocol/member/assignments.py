@@ -130,10 +130,12 @@ class Assignments:
         """With `balance`, answers a worker that is ready for more slots."""
         if worker.run is not None and worker.run.number == claim.run:
             slots = self._grant(worker, self._port.now(), settle=claim.settle)
-            if claim.lingers and slots.lingers and not slots.spans:
-                worker.run.linger()
-            else:
+            if not (claim.lingers and slots.lingers and not slots.spans):
                 self._port.workers.send(worker.local_rank, slots)
+            elif worker.run.contributions:
+                worker.run.linger()
+            else:  # It may contribute only after its loop, so there is nothing to wait for.
+                self._port.workers.send(worker.local_rank, worker.run.close())
 
     def _deal(self, layout: MachineLayout) -> bool:
         """Shares out the slots that no run has.

@@ -70,8 +70,7 @@ class WorkerRun:
     def linger(self) -> None:
         """The result of its last contribution will show that no machine has slots to cover."""
         self.lingering = True
-        if self.contributions:
-            self.waiting = next(iter(specs_of(self.contributions[-1][0]))).name
+        self.waiting = next(iter(specs_of(self.contributions[-1][0]))).name
 
     def stop_lingering(self) -> None:
         self.lingering, self.waiting = False, None
