@@ -4,7 +4,7 @@ BIN := .venv/bin
 INSTALLED := .venv/installed
 WITH_TORCH := .venv/with-torch
 
-.PHONY: demo test test-slow lint
+.PHONY: bytecode demo test test-slow lint
 
 demo: $(INSTALLED)
 	rm -rf runs/demo
@@ -14,12 +14,16 @@ demo: $(INSTALLED)
 		examples/language_model.py --manifest runs/demo/corpus.json
 
 # The tests that need PyTorch are skipped until `make lint` or `make test-slow` has installed it.
-test: $(INSTALLED)
-	$(BIN)/pytest -n $$(( $$(nproc) / 4 + 2 ))
+test: bytecode
+	$(BIN)/pytest --dist worksteal -n $$(( $$(nproc) / 4 + 3 ))
 
 # A test may run a whole cluster, so each gets a few cores.
-test-slow: $(WITH_TORCH)
-	$(BIN)/pytest -m slow -n $$(( ($$(nproc) + 3) / 4 ))
+test-slow: $(WITH_TORCH) bytecode
+	$(BIN)/pytest -m slow --dist worksteal -n $$(( $$(nproc) / 3 + 1 ))
+
+# Under PYTHONDONTWRITEBYTECODE, each process that a test starts would compile the source again.
+bytecode: $(INSTALLED)
+	$(BIN)/python -m compileall -q src
 
 lint: $(WITH_TORCH)
 	$(BIN)/ruff check .

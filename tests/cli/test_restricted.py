@@ -36,6 +36,7 @@ def test_the_parent_of_the_checkpoint_folder_need_not_be_listable(shell, unprivi
     assert load_state(shell.folder / "scratch/mine")["total"] == shell.total
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("killed", [False, True])
 def test_a_run_that_is_read_only_can_be_read(shell, unprivileged, killed):
     run = shell.start(*RUN, shell.script, *["--gate", "never"] * killed)

@@ -179,6 +179,7 @@ def test_any_changed_byte_of_a_copy_is_noticed(corpus, indexed, everything, smal
             everything(manifest)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["a.parquet", "a.feather", "a.arrows"])
 @pytest.mark.usefixtures("quiet_crashes")
 def test_a_damaged_file_is_refused_or_can_be_read(corpus, indexed, everything, capfd, name):

@@ -141,6 +141,7 @@ print("sum", state["sum"])
 """
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("lines")
 def test_a_job_outlasts_a_brief_outage_and_stops_for_a_lasting_one(shell):
     (shell.folder / "job.py").write_text(JOB)

@@ -123,7 +123,6 @@ QUICK = {
     ("between reductions", "worker"),
     ("committed", "machine"),
     ("voted", "leader"),
-    ("replaying", "everything"),
 }
 
 

@@ -26,7 +26,9 @@ def slots_by_rank(command, step):
     return Counter(map(int, re.findall(rf"\[rank (\d+)\] computed {step} ", command.out)))
 
 
-@pytest.mark.parametrize("form", ["map_reduce", "rounds", pytest.param("listed", marks=slow)])
+@pytest.mark.parametrize(
+    "form", ["map_reduce", *(pytest.param(x, marks=slow) for x in ("rounds", "listed"))]
+)
 @pytest.mark.parametrize("machines", [1, pytest.param(3, marks=slow)])
 def test_balance_changes_no_bit_through_a_kill(shell, form, machines):
     balanced = start(shell, machines, 3, form, "--balance", "--slow", 1, "--die-at", 7)
@@ -34,6 +36,7 @@ def test_balance_changes_no_bit_through_a_kill(shell, form, machines):
     assert (shell.folder / "died").exists()
 
 
+@slow
 def test_a_slow_worker_computes_fewer_slots_only_with_balance(shell):
     fixed, balanced = (start(shell, 1, 3, "rounds", "--slow", 1, *on) for on in ([], ["--balance"]))
     assert digest(fixed) == digest(balanced)

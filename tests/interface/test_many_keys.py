@@ -29,9 +29,10 @@ def slow(*arguments):
     return pytest.param(*arguments, marks=pytest.mark.slow)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("machines", "workers", "flags"),
-    [(3, 1, "group"), (3, 3, ""), slow(4, 2, "group"), slow(2, 2, "group balance")],
+    [(3, 1, "group"), (3, 3, ""), (4, 2, "group"), (2, 2, "group balance")],
     ids=["a group", "an idle machine", "machines outside a group", "claimed slots"],
 )
 def test_keys_in_one_order_are_always_packed(shell, machines, workers, flags):
@@ -41,7 +42,7 @@ def test_keys_in_one_order_are_always_packed(shell, machines, workers, flags):
 @pytest.mark.parametrize(
     ("machines", "workers", "arguments"),
     [
-        (2, 2, "shuffled"),
+        slow(2, 2, "shuffled"),
         (1, 3, "interleaved"),
         slow(1, 1, "shuffled"),
         slow(1, 4, "interleaved"),
@@ -56,6 +57,7 @@ def test_keys_in_any_order_are_packed_from_the_second_step(shell, machines, work
     assert later == [{2}] * 4
 
 
+@pytest.mark.slow
 def test_a_new_worker_soon_packs_like_the_others(shell):
     assert results_by_step(shell, 2, 1, "shuffled", "crash")[3:] == [{2}] * 2
     assert (shell.folder / "crashed").exists()

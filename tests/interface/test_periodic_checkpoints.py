@@ -9,6 +9,7 @@ from .small_jobs import result, run, write
 LARGE = 'state["large"] = np.zeros(3_000_000)'
 
 
+@pytest.mark.slow
 def test_each_checkpoint_of_a_large_state_holds_its_own_step(shell):
     loop = """
         state["large"] += 1

@@ -56,6 +56,7 @@ def test_a_generator_that_is_first_used_at_the_step_of_a_kill(shell):
     assert result(struck) == result(run(shell, workers=4, folder="unbroken"))
 
 
+@slow
 @pytest.mark.parametrize("hidden", HIDDEN)
 def test_hidden_state_fails_a_resume(shell, hidden):
     write(shell, **HIDDEN[hidden])

@@ -30,6 +30,7 @@ class Launch:
         return "".join(machine.ends_with(code).out for machine in self.machines)
 
 
+@pytest.mark.slow
 def test_slurms_variables_place_every_role(shell):
     out = Launch(shell, 2, "--coordinators", 1, shell.script).ends_with(0)
     assert out.count(f"total {shell.total},") == 2

@@ -25,6 +25,7 @@ def contents(folder):
     return {path: path.read_bytes() for path in files if not path.name.endswith("-shm")}
 
 
+@pytest.mark.slow
 def test_a_fork_skips_steps_under_a_new_program(shell, train):
     train("run")
     shell.run("fork", "run", "--at", 5, "--dir", "fork", "--skip", "7:9")

@@ -116,6 +116,7 @@ with samestep.join(data, seed=1, global_batch=8, state={"x": 0}) as job:
 """
 
 
+@slow
 def test_a_rank_that_evaluates_in_the_last_pass_of_a_replay_still_gives_its_state(shell):
     """It hears the request and the order to finish together, and waits for nothing after them."""
     (shell.folder / "job.py").write_text(LAST_PASS_JOB)

@@ -160,9 +160,10 @@ def test_a_changed_program_gets_none_of_the_old_programs_sums(shell, start, env,
     assert totals == {(when, 48) for when in (4, 7, 11, "after")}
 
 
+@slow
 @pytest.mark.parametrize(
     "env",
-    [NAMED, pytest.param({}, marks=slow), pytest.param(NAMED | {"BREAK": "1"}, marks=slow)],
+    [NAMED, {}, NAMED | {"BREAK": "1"}],
     ids=["named", "unnamed", "break"],
 )
 def test_a_finished_job_may_be_run_again_to_evaluate_something_new(shell, start, env):

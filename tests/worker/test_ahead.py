@@ -39,6 +39,7 @@ def test_a_script_that_names_one_of_its_variables_starts_once_and_loads_it_itsel
     assert said(run) == [0, [False, "a"]] * 2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("change", "seen"),
     [

@@ -103,6 +103,7 @@ def test_an_import_that_holds_a_thread_or_a_file_is_not_shared(shell, holds):
     assert said(shell.run(*RUN, "--workers", 2, script, env=env)) == [True, True]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("value", ["'1'", "os.environ['RANK']"])
 def test_a_replacement_loads_nothing_ahead_of_the_program(shell, value):
     env = stand_in_for_torch(shell, "seen, early = os.getenv('SET'), b'RANK' not in os.environb")
@@ -123,6 +124,7 @@ def test_a_replacement_loads_nothing_ahead_of_the_program(shell, value):
     assert sorted(said(run.ends_with(75)))[1:] == [["1", "1", False]] * 2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("look", ["os.getenv('RANK')", "os.environ.copy().get('RANK')"])
 def test_a_replacement_has_its_rank_before_any_library_that_is_not_shared(shell, look):
     env = stand_in_for_torch(shell, "")
@@ -142,6 +144,7 @@ def test_a_replacement_has_its_rank_before_any_library_that_is_not_shared(shell,
     assert sorted(said(run.ends_with(75))) == [["0", False], ["1", False], ["1", False]]
 
 
+@pytest.mark.slow
 def test_a_rank_that_is_new_to_a_machine_sets_its_own_variables(shell):
     env = stand_in_for_torch(shell, "seen = os.getenv('SET')")
     program = """
@@ -170,6 +173,7 @@ def test_a_rank_that_is_new_to_a_machine_sets_its_own_variables(shell):
     assert {seen for rank, seen in said(run.ends_with(75)) if rank == "0"} == {"1"}
 
 
+@pytest.mark.slow
 def test_workers_outlive_their_template_and_leave_no_zombies(shell):
     program = """
         import subprocess, samestep

@@ -38,6 +38,7 @@ def stepping(shell, after=0):
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("victim", ["workers", "agents"])
 def test_a_replacement_runs_what_the_first_workers_did(shell, victim):
     files = [
@@ -67,6 +68,7 @@ def test_a_replacement_runs_what_the_first_workers_did(shell, victim):
     assert {value for values in said(run.ends_with(75)) for value in values} == {"old"}
 
 
+@pytest.mark.slow
 def test_own_code_has_the_same_names_wherever_it_lies(shell):
     program = """
         import json, numpy, samestep, installed, parts.model
