@@ -23,8 +23,8 @@ class Narrow(Network):
 
 
 def test_a_link_that_is_full_is_never_blamed(make, fault_free):
-    job = make(Narrow, machines=6, machine_timeout=3, program={"floats": 300_007, "steps": 2})
-    job.narrow("agent-0", "5mbit", "30k")
+    job = make(Narrow, machines=8, machine_timeout=2, program={"floats": 140_009, "steps": 2})
+    job.narrow("agent-0", "2mbit", "60k")
     assert job.start().result() == fault_free(job)
     assert not job.status().faults
 
