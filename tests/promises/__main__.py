@@ -14,12 +14,12 @@ from pathlib import Path
 
 from . import check, kept, network, workload
 from .cluster import Broken, Cluster
-from .nemesis import NOT_IN_VARIED, WEIGHTS, Nemesis
+from .nemesis import NOT_IN_VARIED, ON_REQUEST, WEIGHTS, Nemesis
 from .observer import SAMESTEP
 from .records import Recorder, Twin
 
 WORKER = Path(__file__).with_name("worker.py")
-PACE = {"varied": 1, "layers": 0.2, "brief": 10}  # Steps in the time of a varied one.
+PACE = {"varied": 1, "layers": 0.2, "brief": 10, "buckets": 0.3}  # Steps in the time of a varied one.
 
 
 def write_corpus(folder, spec):
@@ -79,7 +79,7 @@ def run_twin(cluster, folder, pace):
     for trap in cluster.traps.iterdir():
         trap.unlink()
     program = [*cluster.program, "--steps", cluster.steps, "--records", folder / "twin-records"]
-    program.append("--no-balance")
+    program += ["--no-balance", "--stall-every", 0]
     run = [*SAMESTEP, "run", "--workers", "4", "--dir", folder / "twin", *map(str, program)]
     subprocess.run(run, check=True, capture_output=True, timeout=60 + cluster.steps / 5 / pace)
     status = [*SAMESTEP, "status", "--json", "--dir", folder / "twin"]
@@ -87,14 +87,33 @@ def run_twin(cluster, folder, pace):
     Recorder(cluster.records, "twin")(Twin(answer["committed_steps"], answer["digest"]))
 
 
-def main():
+def run_calmly(cluster, pace):
+    cluster.steps = round(300 * pace)
+    cluster.revive(cluster.nodes)
+    cluster.observe()
+    cluster.wait_for_finish()
+
+
+def parse_arguments():
     parser = argparse.ArgumentParser(prog="python -m tests.promises", description=__doc__)
     parser.add_argument("--seed", type=int, default=0, help="odd seeds fix the slots")
     parser.add_argument("--seconds", type=float, default=60, help="how long faults keep coming")
     parser.add_argument("--mix", choices=workload.MIXES, default="varied", help="what a step does")
     parser.add_argument("--faults", nargs="+", choices=WEIGHTS, help="default: those of the mix")
     parser.add_argument("--dir", type=Path, help="a new folder, to keep the logs and records in")
-    args = parser.parse_args()
+    for name, meaning in {
+        "followers": "`balance`, workers that stall, and faults aimed at followers",
+        "wide": "8 or 9 machines and two spares, in zones if the seed is even or leaves 1 by 4",
+        "prepare": "records come through `prepare=`",
+        "origin": "`--recover origin`",
+        "calm": "no faults and the default time-outs, so nothing may be run twice",
+    }.items():
+        parser.add_argument(f"--{name}", action="store_true", help=meaning)
+    return parser.parse_args()
+
+
+def main():
+    args = parse_arguments()
     network.isolate(__package__)
     if args.dir:
         args.dir.mkdir(parents=True)
@@ -103,7 +122,11 @@ def main():
     rng = random.Random(args.seed)
     counts = [7, 12, 13, 16] if args.mix == "layers" else [3, 7, 8, 12]  # Idle ranks stop packs.
     slots = rng.choice(counts) if args.seed % 2 else 0
-    options = ["--deadline", 2, "--machine-timeout", 2, "--checkpoint-every", rng.choice([0.5, 3])]
+    timeout = 2
+    if args.followers:  # With longer time-outs, a machine follows for longer.
+        slots, timeout = rng.choice([7, 12, 16, 24]), rng.choice([2, 6])
+    options = [] if args.calm else ["--deadline", timeout, "--machine-timeout", timeout]
+    options += ["--checkpoint-every", rng.choice([0.5, 3])] + ["--recover", "origin"] * args.origin
     keep_every, name_every = round(97 * PACE[args.mix]), round(43 * PACE[args.mix])
     options += ["--keep-every", keep_every]
     ballast = 3_000_000 if args.seed % 4 >= 2 and args.mix != "brief" else 0
@@ -114,19 +137,31 @@ def main():
         "options": options + rng.choice([[], ["--min-machines", 1]]),
         "shared_checkpoints": rng.random() < 0.25,
     }
+    if args.wide:
+        shape["machines"], slots = rng.choice([8, 9]), slots and rng.choice([11, 16, 19])
+        shape["workers"] = rng.choices([1, 1, 1, 2], k=shape["machines"] + 2)
     print(f"seed {args.seed} in {folder}: slots {slots or 'by rank'}, {shape}")
     cluster = Cluster(folder, **shape)
+    if args.wide and args.seed % 4 != 3:
+        zones = rng.choice(["ab", "ab", "aab", "abcd"])
+        cluster.zones = dict(zip(cluster.agents, itertools.cycle(zones)))
     manifest = write_corpus(folder, workload.Spec(args.seed, slots, 0))
     cluster.program = [WORKER, "--records", cluster.records, "--manifest", manifest]
     cluster.program += ["--seed", args.seed, "--slots", slots, "--traps", cluster.traps]
     cluster.program += ["--mix", args.mix, "--ballast", ballast, "--name-every", name_every]
-    cluster.program += ["--balance"] * (args.seed % 6 == 1)
+    cluster.program += ["--metrics"] + ["--prepare"] * args.prepare + ["--origin"] * args.origin
+    cluster.program += ["--balance"] * (args.seed % 6 == 1 and not args.calm)
+    cluster.program += ["--balance", "--stall-every", rng.choice([4, 15])] * args.followers
     kinds = [kind for kind in WEIGHTS if args.mix != "varied" or kind not in NOT_IN_VARIED]
+    kinds = [kind for kind in kinds if args.followers or args.wide or kind not in ON_REQUEST]
     nemesis = Nemesis(cluster, random.Random(args.seed), args.faults or kinds)
     finished = False
     try:
-        torment(cluster, nemesis, rng, args.seconds, PACE[args.mix])
-        end_by_break(cluster, nemesis, rng, PACE[args.mix])
+        if args.calm:
+            run_calmly(cluster, PACE[args.mix])
+        else:
+            torment(cluster, nemesis, rng, args.seconds, PACE[args.mix])
+            end_by_break(cluster, nemesis, rng, PACE[args.mix])
         cluster.verify()
         finished = True
     except Broken as error:
@@ -135,10 +170,11 @@ def main():
         node.kill()
     if finished:
         kept.record(cluster.records, cluster.saved, cluster.steps, keep_every, name_every)
+        kept.record_metrics(cluster.records, folder, cluster.steps)
     if finished and slots:
         run_twin(cluster, folder, PACE[args.mix])
-    if not (check.report(cluster.records, finished=finished) and finished):
-        sys.exit(f"Logs are in {folder}. Again: {parser.prog} {' '.join(sys.argv[1:])}")
+    if not (check.report(cluster.records, finished=finished, calm=args.calm) and finished):
+        sys.exit(f"Logs are in {folder}. Again: python -m {__package__} {' '.join(sys.argv[1:])}")
     if not args.dir:
         shutil.rmtree(folder)
 

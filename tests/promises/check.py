@@ -31,7 +31,7 @@ class History:
         return [pair for kind in kinds for pair in self._events[kind]]
 
 
-def check(files, *, skew_s=0.0, finished=True):
+def check(files, *, skew_s=0.0, finished=True, calm=False):
     """Every (rule, explanation) that the record breaks. Clocks may differ by `skew_s`."""
     history = History(files)
     specs = {event.spec for _, event in history.of(Joining)}
@@ -47,6 +47,9 @@ def check(files, *, skew_s=0.0, finished=True):
         *check_not_lost(history, skew_s),
         *check_replayed_passes(history, skew_s),
         *check_kept(history, steps),
+        *check_passes(history, *specs),
+        *check_metrics(history, steps),
+        *(check_calm(history) if calm else ()),
     ]
 
 
@@ -219,6 +222,36 @@ def check_kept(history, steps):
             yield "kept", f"{event.label}, of step {event.step}, is {event.state}, not {expected}"
 
 
+def check_passes(history, spec):
+    """A process runs each pass once, whole and in order. Under `--recover origin`, from step 0."""
+    for who, events in history.files.items():
+        passes = [(type(e), e.step) for e in events if isinstance(e, Yielded | records.Passed)]
+        first = passes[0][1] if passes and not spec.origin else 0
+        due = ((kind, n) for n in itertools.count(first) for kind in (Yielded, records.Passed))
+        for seen, expected in zip(passes, due, strict=False):
+            if seen != expected:
+                yield "passes", f"{who} was at pass {seen[1]}, when {expected[1]} was due"
+                break
+
+
+def check_metrics(history, steps):
+    for _, event in history.of(records.Listed):
+        if event.value != (expected := steps[event.step].metric):
+            yield "metrics", f"step {event.step}'s metric is {event.value}, not {expected}"
+
+
+def check_calm(history):
+    """Without faults, each rank has one process, and no body or slot is run twice."""
+    starts, ranks = len(history.of(Joining)), {event.rank for _, event in history.of(Began)}
+    if starts != len(ranks):
+        yield "calm", f"{starts} workers were started for {len(ranks)} ranks"
+    calls = collections.Counter((e.step, f"rank {e.rank}") for _, e in history.of(Began))
+    calls.update((e.step, f"slot {e.slot}") for _, e in history.of(Read))
+    for (step, whose), count in calls.items():
+        if count > 1:
+            yield "calm", f"{whose} was run {count} times in step {step}"
+
+
 def report(folder, **options):
     """Prints the verdict, and returns whether every promise held."""
     files = records.load(folder)
@@ -229,13 +262,17 @@ def report(folder, **options):
     replays = {event.step for _, event in history.of(Began) if event.replayed}
     proofs = len(history.of(Began)) - len(list(as_own_rank(history, Began)))
     loaded = [bool(event.state) for _, event in history.of(records.Loaded)]
+    answers = [event for _, event in history.of(Answered)]
+    followed = {event.step for _, event in history.of(Began) if not event.held}
     print(
         f"{history.length} steps ({len(replays)} replayed) by {len(history.of(Joining))} workers, "
         f"at world sizes {sorted({event.world_size for _, event in history.of(Began)})}: "
         f"{len(history.of(Sent))} contributions, {len(history.of(Got))} results, "
         f"{len(history.of(Began)) - len(history.of(Yielded))} bodies never yielded, "
         f"{proofs} calls as another rank, {sum(loaded)} of {len(loaded)} kept checkpoints loaded, "
-        f"{len(history.of(Answered))} status answers, {len(history.of(records.Fault))} faults"
+        f"{len(followed)} steps in which a rank had no slot, "
+        f"{len(answers)} status answers ({sum(bool(a.following) for a in answers)} with followers, "
+        f"{len({a.schedule for a in answers} - {''})} schedules), {len(history.of(records.Fault))} faults"
     )
     for rule, explanations in broken.items():
         print(f"BROKEN: {rule}, {len(explanations)} times", *explanations[:4], sep="\n  ")

@@ -73,6 +73,7 @@ class Cluster:
         self.nodes = self.coordinators + self.agents
         self.workers, self.machines, self.options = workers, machines, options
         self.program, self.steps = [], 0
+        self.zones = {}  # By agent.
         self.records = folder / "records"
         self.traps = folder / "traps"
         self.traps.mkdir()
@@ -95,6 +96,7 @@ class Cluster:
             node.start(["coordinator", "--listen", self.address(node), *common])
         else:
             size = ["--machines", self.machines, "--workers", self.workers[self.agents.index(node)]]
+            size += ["--zone", self.zones[node]] if self.zones else []
             node.start(
                 ["agent", *common, *size, *self.options, *self.program, "--steps", self.steps]
             )

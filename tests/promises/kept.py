@@ -1,9 +1,26 @@
-"""Records what `load_state` gives for each checkpoint that a finished job must have kept."""
+"""Records the checkpoints and the metrics that a finished job must have kept."""
+
+import csv
+import subprocess
 
 import samestep
 
-from .records import Loaded, Recorder, fingerprint
+from .observer import SAMESTEP
+from .records import Listed, Loaded, Recorder, fingerprint
 from .workload import Spec
+
+
+def table(run):
+    """The rows of `samestep steps`, by step."""
+    text = subprocess.check_output([*SAMESTEP, "steps", "--csv", "--dir", run], text=True)
+    return {int(row["step"]): row for row in csv.DictReader(text.splitlines())}
+
+
+def record_metrics(records, run, steps):
+    recorder, rows = Recorder(records, "metrics"), table(run)
+    for step in range(steps):
+        cell = rows.get(step, {}).get("metric")
+        recorder(Listed(step, float(cell) if cell else None))
 
 
 def record(records, run, steps, keep_every, name_every):

@@ -33,7 +33,11 @@ WEIGHTS = {
     "roll_back_every_disk": 0,
     "strike_idlers": 5,
     "slow_link": 4,
+    "hiccups": 8,
+    "strike_followers": 8,
+    "narrow_link": 5,
 }
+ON_REQUEST = "hiccups", "strike_followers", "narrow_link"  # Of `--followers` and `--wide`.
 NOT_IN_VARIED = "strike_idlers", "slow_link"  # Its seeds keep the faults that they always drew.
 
 
@@ -184,6 +188,41 @@ class Nemesis:
         for agent in self.cluster.agents:
             agent.host.cap(mbit_s if agent is slow else 100_000)
         yield f"{slow} sends {mbit_s} Mbit/s"
+
+    def narrow_link(self):
+        """Slow enough that the job should compress, and look for another schedule."""
+        slow, mbit_s = self._some(self.cluster.agents), self.rng.choice([60, 200])
+        for agent in slow:
+            agent.host.cap(mbit_s)
+        yield f"{slow} send {mbit_s} Mbit/s"
+        for agent in slow:
+            agent.host.cap(100_000)
+
+    def hiccups(self):
+        """Brief pauses of one machine after another, so that stand-ins are covered in turn."""
+        victims = self.rng.choices(self.cluster.agents, k=6)
+        for agent in victims:
+            family = agent.family()
+            with _paused(self.rng.choice([family, family[:1], family[-1:]])):
+                time.sleep(self.rng.choice([0.1, 0.2, 0.4, 0.8]))
+            time.sleep(self.rng.choice([0, 0.02, 0.2]))
+        yield str(victims)
+
+    def strike_followers(self):
+        """Makes a machine follow, and strikes it, another or the leader while it catches up."""
+        late, other = self.rng.sample(self.cluster.agents, 2)
+        with _paused(late.family()):
+            time.sleep(self.rng.choice([0.5, 1.5]))
+        time.sleep(self.rng.choice([0, 0.05, 0.3]) * self.rng.random())
+        rest = [agent for agent in self.cluster.agents if agent is not late]
+        victims = self.rng.choice([[late], [other], rest, [self.cluster.leader()]])
+        whole = self.rng.random() < 0.5 or victims[0] not in self.cluster.agents
+        if whole:
+            self._kill(victims)
+        else:
+            send([p for node in victims for p in node.family()[1:]], signal.SIGKILL)
+        yield f"{late} was paused, and then {'' if whole else 'the workers of '}{victims} killed"
+        self.cluster.revive(victims)
 
     def trap(self):
         """Has a worker kill or pause itself or its agent, at an exact point of its program."""

@@ -23,7 +23,8 @@ def ask(record, target, prefix=()):
     if done.returncode:
         raise RuntimeError(f"status exited {done.returncode}: {done.stderr}")
     status = json.loads(done.stdout)
-    record(Answered(asked, status["state"], status["committed_steps"], status["digest"]))
+    answer = status["state"], status["committed_steps"], status["digest"]
+    record(Answered(asked, *answer, len(status["following"]), str(status["teams"] or "")))
     return status
 
 

@@ -110,6 +110,15 @@ class Answered(Event):
     state: str
     committed_steps: int
     digest: str
+    following: int = 0
+    schedule: str = ""
+
+
+class Listed(Event):
+    """`samestep steps` gave this for a step's metric."""
+
+    step: int
+    value: float | None
 
 
 class Twin(Event):
@@ -140,7 +149,7 @@ class Fault(Event):
 
 _InBody = Began | Read | Sent | Got | Returning
 _InLoop = Yielded | Evaluated | Passed | Breaking
-_FromOutside = Answered | Twin | Loaded | Destroyed | Fault
+_FromOutside = Answered | Listed | Twin | Loaded | Destroyed | Fault
 _decoder = msgspec.json.Decoder(Joining | _InBody | _InLoop | Ended | _FromOutside)
 
 

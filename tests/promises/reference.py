@@ -24,6 +24,7 @@ class Step(NamedTuple):
     value: str
     state_after: str
     evaluation: str | None
+    metric: int
 
 
 def cut(items, pieces):
@@ -109,4 +110,5 @@ def run(spec, slot_counts):
         before, value = fingerprint(state), fingerprint(shared)
         workload.update(state, shared, value)
         evaluation = evaluate(state) if spec.evaluates_after(step) else None
-        yield Step(epoch, size, ids, before, sent, results, value, fingerprint(state), evaluation)
+        after, metric = fingerprint(state), workload.metric(state)
+        yield Step(epoch, size, ids, before, sent, results, value, after, evaluation, metric)

@@ -20,6 +20,7 @@ from pathlib import Path
 
 import samestep
 
+from . import kept
 from .check import DRIFT_STEPS
 from .cluster import Broken
 from .observer import SAMESTEP
@@ -43,6 +44,7 @@ ON_ONE_RANK = "drift", "lonely break"
 KINDS = [*CORRECT, *HIDDEN, *STOPPED, "nan"]
 POINTS = ["function", "before the update", "after the update", "at the break", "after the loop"]
 VICTIMS = ["worker", "every worker", "exception", "agent", "leader", "everything", "stop"]
+DELAYS = {"stall", "pause"}  # These are shorter than any time-out, so they end no process.
 KEEP_EVERY = 7
 
 
@@ -82,6 +84,34 @@ def draw(seed, kinds):
         ],
         # With hidden state, even the twin's model would depend on who took which slot.
         "balance": rng.random() < 1 / 3 and kind not in HIDDEN + LATENT,
+    }
+
+
+def draw_with_followers(seed, kinds):
+    """Under `balance`, a rank falls behind some steps before the turn, and follows through it."""
+    rng, plan = random.Random(f"{seed} followers"), draw(seed, kinds)
+    machines, workers = rng.choice([(2, 1), (2, 1), (3, 1), (4, 1), (2, 2)])
+    shift = rng.randint(8, 12)
+    turn, ranks = plan["turn"] + shift, range(machines * workers)
+    strikes = [
+        each | {"step": each["step"] and each["step"] + shift, "rank": rng.choice(ranks)}
+        for each in plan["strikes"][: rng.randrange(3)]
+    ]
+    odd = rng.choice(ranks)
+    for _ in range(rng.choice([1, 1, 2])):
+        late = {"point": rng.choice(POINTS[:3]), "step": turn - rng.randrange(4)}
+        late |= {"victim": rng.choice(["stall", "stall", "pause", "worker"])}
+        strikes.append(late | {"rank": rng.choice([odd, *ranks]), "seconds": rng.choice([0.4, 1])})
+    return plan | {
+        "turn": turn,
+        "steps": plan["steps"] + shift,
+        "named": [step + shift for step in plan["named"][: rng.randrange(3)]],
+        "odd rank": odd,
+        "strikes": strikes,
+        "options": ["--machines", machines, "--workers", workers, *plan["options"][4:]],
+        "balance": True,
+        "slot seconds": 0.005,
+        "restart seconds": rng.choice([0, 0.5]),
     }
 
 
@@ -125,12 +155,14 @@ class Job:
 
     def outcome(self, plan):
         status = self.status()
-        kept = [None, *range(KEEP_EVERY, status["committed_steps"], KEEP_EVERY)]
+        names = [None, *range(KEEP_EVERY, status["committed_steps"], KEEP_EVERY)]
+        names += ["best"] * bool(plan["named"])
         return {
             "the steps": status["committed_steps"],
             "the digest": status["digest"],
             "the models after the loop": self.marked("ended"),
-            **{f"load_state({k!r})": self.saved(k) for k in kept + ["best"] * bool(plan["named"])},
+            "the metrics": [row.get("steps") for row in kept.table(self.folder / "run").values()],
+            **{f"load_state({name!r})": self.saved(name) for name in names},
         }
 
 
@@ -144,7 +176,8 @@ def judge(folder, plan):
     kind, job = plan["kind"], Job(folder / "struck", plan)
     code = job.run()
     # A fault may undo what one rank does alone, by replacing that rank before another notices.
-    undone = kind in ON_ONE_RANK and plan["strikes"]
+    victims = {each["victim"] for each in plan["strikes"]}
+    undone = kind in ON_ONE_RANK and victims - DELAYS
     if kind in STOPPED and not (undone and code == 0):
         check_stopped(job, plan, code)
         if not undone:
@@ -195,12 +228,13 @@ def check_finished(job, twin, plan):
 def check_passes(job, twin, plan):
     if missing := sorted(twin.marked("passed") - job.marked("passed")):
         victims = {each["victim"] for each in plan["strikes"]}
-        expect(victims - {"exception"}, f"an exception cost {missing}")
-        expect("may not have finished" in job.output, f"it lost {missing} in silence")
+        expect(victims - {"exception", *DELAYS}, f"an exception or a delay cost {missing}")
+        if not plan.get("balance"):  # With it, steps go by while a new worker starts.
+            expect("may not have finished" in job.output, f"it lost {missing} in silence")
 
 
-def attempt(folder, seed, kinds):
-    plan = draw(seed, kinds)
+def attempt(folder, seed, kinds, followers):
+    plan = (draw_with_followers if followers else draw)(seed, kinds)
     try:
         verdict = f"exit {judge(folder / str(seed), plan)}"
         shutil.rmtree(folder / str(seed))
@@ -220,12 +254,15 @@ def main():
         "--kinds", nargs="+", choices=KINDS + LATENT, default=KINDS, help="taken in turn"
     )
     parser.add_argument("--jobs", type=int, default=2, help="how many run at once")
+    parser.add_argument("--followers", action="store_true", help="with a rank that falls behind")
     args = parser.parse_args()
+    kinds = [kind for kind in args.kinds if not (args.followers and kind in HIDDEN + LATENT)]
     folder = Path(tempfile.mkdtemp(prefix="short-jobs-"))
     print(f"in {folder}", flush=True)
     with ThreadPoolExecutor(args.jobs) as pool:
         seeds = range(args.first, args.first + args.seeds)
-        counts = collections.Counter(pool.map(lambda s: attempt(folder, s, args.kinds), seeds))
+        verdicts = pool.map(lambda seed: attempt(folder, seed, kinds, args.followers), seeds)
+        counts = collections.Counter(verdicts)
     for (kind, verdict), count in sorted(counts.items()):
         print(f"{count:4} {kind}: {verdict}")
     if any(verdict == "BROKEN" for _, verdict in counts):

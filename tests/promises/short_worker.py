@@ -9,6 +9,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -43,6 +44,12 @@ def strike(point, step):
         match each["victim"]:
             case "worker" | "every worker":
                 os.kill(os.getpid(), signal.SIGKILL)
+            case "stall":
+                time.sleep(each["seconds"])
+            case "pause":  # The agent, and this worker too.
+                pids = f"{os.getppid()} {os.getpid()}"
+                script = f"kill -STOP {pids}; sleep {each['seconds']}; kill -CONT {pids}"
+                subprocess.run(["sh", "-c", script])
             case "exception":
                 raise RuntimeError("an error that does not come again")
             case "agent":
@@ -60,6 +67,7 @@ def strike(point, step):
 
 def gradient(part):
     strike("function", state["step"])
+    time.sleep(plan.get("slot seconds", 0))
     grad = np.sin(state["weights"] * part.ids.sum() + np.arange(16))
     draws = {
         "generator": True,
@@ -104,6 +112,8 @@ def mark_model():
 
 data = samestep.Manifest.from_counts([211])
 settings = {"steps": plan["steps"], "balance": plan.get("balance", False)}
+if not first_time(f"started-{os.environ['RANK']}"):
+    time.sleep(plan.get("restart seconds", 0))
 with samestep.join(data, seed=1, global_batch=8, slots=4, state=state, **settings) as job:
     for step, total in job.map_reduce(gradient):
         strike("before the update", step.number)
@@ -111,6 +121,7 @@ with samestep.join(data, seed=1, global_batch=8, slots=4, state=state, **setting
             strike("at the break", step.number)
             break
         update(total["grad"])
+        step.metrics["steps"] = state["step"]
         if step.number == turn:
             if kind == "drift" and job.rank == plan["odd rank"]:
                 state["ballast"][-7] += 1

@@ -18,16 +18,17 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 import psutil
 import torch
 
 import samestep
 
+from . import kept
 from .cluster import Broken, send
 from .observer import SAMESTEP
 from .short_jobs import expect
 
-WORKER = Path(__file__).with_name("training_worker.py")
 PATIENCE_S = 120
 OPTIMIZERS = [
     ("AdamW", {"fused": True}),
@@ -72,10 +73,14 @@ def draw(seed, steps):
             [(rng.randrange(steps - 10), rng.choice(FAULTS)) for _ in range(steps // 10)]
             + [(steps // 2, "change loops"), (steps // 2 + 8, "change loops")]
         ),
+        "balance": seed % 3 != 0,
+        "prepare": seed % 2 == 1,
     }
 
 
 class Job:
+    worker = Path(__file__).with_name("training_worker.py")
+
     def __init__(self, folder, plan):
         self.folder, self.plan, self.process = folder, plan, None
         (folder / "marks").mkdir(parents=True)
@@ -85,7 +90,7 @@ class Job:
         command = [
             *(*SAMESTEP, "run", "--dir", "run", "--machines", machines, "--workers", workers),
             *("--checkpoint-every", self.plan["checkpoint every"], "--verbose", *options),
-            *(WORKER, "plan.json", "marks", loop),
+            *(self.worker, "plan.json", "marks", loop),
         ]
         self.note(f"{loop} on {machines} machines of {workers}")
         with (self.folder / "log").open("a") as log:
@@ -129,12 +134,20 @@ class Job:
         except subprocess.TimeoutExpired:
             raise Broken("it hung") from None
 
+    def status(self):
+        command = [*SAMESTEP, "status", "--json", "--dir", self.folder / "run"]
+        return json.loads(subprocess.check_output(command))
+
     def outcome(self):
         expect(self.exit_code() == 0, f"{self.folder.name} exited {self.process.returncode}")
-        command = [*SAMESTEP, "status", "--json", "--dir", self.folder / "run"]
-        status = json.loads(subprocess.check_output(command))
-        state = samestep.load_state(self.folder / "run")
-        return {"steps": status["committed_steps"], "digest": status["digest"], **dict(bits(state))}
+        status, state = self.status(), samestep.load_state(self.folder / "run")
+        metrics = {
+            f"step {step}'s {name}": row.get(name)
+            for step, row in kept.table(self.folder / "run").items()
+            for name in ("loss", "lr", "ids/0", "ids/1", "ids/2")
+        }
+        outcome = {"steps": status["committed_steps"], "digest": status["digest"]}
+        return outcome | metrics | dict(bits(state))
 
     def close(self):
         if self.process:
@@ -150,6 +163,8 @@ def bits(value, name="state"):
     elif isinstance(value, torch.Tensor):
         flat = value.contiguous().view(-1).view(torch.uint8)
         yield name, (value.dtype, value.shape, flat.numpy().tobytes())
+    elif isinstance(value, np.ndarray):
+        yield name, (value.dtype, value.shape, value.tobytes())
     else:
         yield name, repr(value)
 
@@ -211,14 +226,23 @@ def judge(folder, plan):
     ):
         twin.start("backward", 1, 1, "--no-self-test")
         struck = run_with_faults(job, random.Random(plan["seed"]))
-        wanted, outcome = twin.outcome(), job.outcome()
-    expect(outcome["steps"] == plan["steps"], f"it ended after {outcome['steps']} steps")
+        compare(job, twin)
+    return struck
+
+
+def compare(job, twin):
+    wanted, outcome = twin.outcome(), job.outcome()
+    expect(outcome["steps"] == job.plan["steps"], f"it ended after {outcome['steps']} steps")
     differing = [key for key in wanted | outcome if wanted.get(key) != outcome.get(key)]
     expect(not differing, f"it differs in {differing}")
     right = {step: seen for _, step, seen in twin.passes()}
     wrong = sorted((step, pid) for pid, step, seen in job.passes() if seen != right[step])
     expect(not wrong, f"these steps and workers saw another loss or model: {wrong}")
-    return struck
+    by_worker = collections.defaultdict(list)
+    for pid, step, _ in job.passes():
+        by_worker[pid].append(step)
+    for pid, steps in by_worker.items():
+        expect(steps == list(range(steps[0], steps[-1] + 1)), f"{pid} ran the passes {steps}")
 
 
 def attempt(folder, seed, steps):

@@ -6,7 +6,9 @@ the update of one large table, so that a fault at a random time often meets a ha
 
 import json
 import os
+import random
 import sys
+import time
 import zlib
 from pathlib import Path
 
@@ -52,16 +54,33 @@ average = torch.zeros_like(model.turned)
 state = {"model": model, "optimizer": optimizer, "scheduler": scheduler, "average": average}
 
 
+def stall():
+    """Now and then a worker is late, so that others cover for it. The twin's never is."""
+    if plan["balance"] and job.world_size > 1 and whim.random() < 0.01:
+        time.sleep(whim.choice([0.3, 1]))
+
+
+def load(part):
+    return torch.tensor(part.ids.tolist()) + torch.randint(3, (len(part.ids),))
+
+
+whim = random.SystemRandom()
+preparing = {"prepare": load, "preparers": 1} if plan["prepare"] else {}
+
+
 def mean_loss(part):
-    ids = torch.tensor(part.ids.tolist())
-    return nn.functional.cross_entropy(model(ids).float(), ids.repeat_interleave(5) % 301)
+    stall()
+    ids = part.prepared if preparing else load(part)
+    loss = nn.functional.cross_entropy(model(ids).float(), ids.repeat_interleave(5) % 301)
+    return loss, {f"ids/{part.ids[0] % 3}": int(part.ids.sum())}
 
 
 def updated_steps(job):
     if loop == "train":
-        yield from samestep.torch.train(job, model, optimizer, mean_loss, clip=plan["clip"])
+        options = {"clip": plan["clip"], **preparing}
+        yield from samestep.torch.train(job, model, optimizer, mean_loss, **options)
         return
-    for step, loss in samestep.torch.backward(job, model, mean_loss):
+    for step, loss in samestep.torch.backward(job, model, mean_loss, **preparing):
         if plan["clip"]:
             nn.utils.clip_grad_norm_(model.parameters(), plan["clip"])
         optimizer.step()
@@ -95,12 +114,15 @@ def checksum(*tensors):
 
 
 data = samestep.Manifest.from_counts([1009])
+settings = {"steps": plan["steps"], "balance": plan["balance"]}
 with (
-    samestep.join(data, seed=1, global_batch=13, slots=6, steps=plan["steps"], state=state) as job,
+    samestep.join(data, seed=1, global_batch=13, slots=6, state=state, **settings) as job,
     (marks / f"{os.getpid()}.jsonl").open("a", buffering=1) as record,
 ):
     for step, loss in updated_steps(job):
         seen = checksum(loss, *model.state_dict().values())
         print(json.dumps([step.number, seen]), file=record)
+        stall()
+        step.metrics["lr"] = scheduler.get_last_lr()[0]
         scheduler.step()
         meddle(step.number, job.rank)

@@ -24,6 +24,10 @@ from promises import records, workload
 from promises.records import fingerprint
 
 ENDS = "limit", "break", "guarded-break"
+STALL_POINTS = [
+    *(records.Began, records.Read, records.Sent, records.Got, records.Returning),
+    *(records.Yielded, records.Evaluated, records.Passed),
+]
 
 
 class Program:
@@ -109,8 +113,11 @@ class Program:
 
     def read(self, step, part):
         ids = part.ids.tolist()
-        contents = [int(record) for record in part.records]
-        self.record(records.Read(step.number, part.slot, ids, contents, part.seed))
+        if self.spec.prepare and ids:
+            contents, seed = part.prepared["contents"].tolist(), part.seed ^ part.prepared["draw"]
+        else:
+            contents, seed = [int(record) for record in part.records], part.seed
+        self.record(records.Read(step.number, part.slot, ids, contents, seed))
         return workload.slot_key(self.state, step.number, part.slot, ids)
 
     def send(self, part, reduction, value):
@@ -153,6 +160,8 @@ class Program:
             records.Yielded(step.number, step.slots, step.replayed, before, value, draws, step.rank)
         )
         workload.update(self.state, results, value)
+        if self.spec.metrics:
+            step.metrics["metric"] = workload.metric(self.state)
         while len(self.kept) > 5:
             number, name, old = self.kept.popleft()
             self.record(records.Got(number, name, fingerprint(old)))
@@ -179,6 +188,11 @@ class Program:
         name = self.spec.name_after(step.number)
         if name and not (step.replayed and step.number // self.spec.name_every // 2 % 2):
             job.checkpoint(name)
+
+
+def prepare(part):
+    contents = np.array([int(record) for record in part.records])
+    return {"contents": contents, "draw": random.getrandbits(30) ^ part.step}
 
 
 def measure(state, part, label):
@@ -211,6 +225,22 @@ def with_traps(record, folder):
     return record_then_strike
 
 
+def with_stalls(record, every_s):
+    """Stalls for a moment at random points, as a busy machine does, and often while starting."""
+    whim, due = random.Random(), time.monotonic() + random.Random().expovariate(1 / every_s)
+
+    def record_then_stall(event):
+        nonlocal due
+        record(event)
+        # Past its time, a stall waits for an event of a random kind, so rare kinds get their share.
+        late = time.monotonic() > due and type(event) is whim.choice(STALL_POINTS)
+        if late or isinstance(event, records.Joining):
+            time.sleep(whim.choice([0.12, 0.2, 0.4, 1.2]))
+            due = time.monotonic() + whim.expovariate(1 / every_s)
+
+    return record_then_stall
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--records", required=True, help="the folder to record in")
@@ -227,6 +257,10 @@ def main():
     )
     parser.add_argument("--end", choices=ENDS, default="limit", help="what ends it after --steps")
     parser.add_argument("--balance", action=argparse.BooleanOptionalAction, default=False)
+    parser.add_argument("--metrics", action="store_true", help="record a metric in every pass")
+    parser.add_argument("--prepare", action="store_true", help="read the records by `prepare=`")
+    parser.add_argument("--origin", action="store_true", help="the job has `--recover origin`")
+    parser.add_argument("--stall-every", type=float, default=0, help="seconds, in each worker")
     args = parser.parse_args()
     spec = workload.Spec(
         args.seed,
@@ -236,10 +270,15 @@ def main():
         args.ballast,
         args.name_every,
         args.balance,
+        args.metrics,
+        args.prepare,
+        args.origin,
     )
     record = records.Recorder(args.records, "worker")
     if args.traps:
         record = with_traps(record, args.traps)
+    if args.stall_every:
+        record = with_stalls(record, args.stall_every)
     program = Program(spec, record)
     if os.environ["RANK"] != "0":
         program.state["weights"] += 1  # Rank 0's initial state must replace this.
@@ -254,7 +293,8 @@ def main():
         slots=spec.slots,
         **({"balance": True} if spec.balance else {}),  # A release may not know the option.
     ) as job:
-        for step, results in job.steps(program.body):
+        preparing = {"prepare": prepare} if spec.prepare else {}
+        for step, results in job.steps(program.body, **preparing):
             program.apply(step, results)
             program.evaluate(job, step)
             program.checkpoint(job, step)

@@ -16,8 +16,8 @@ import xxhash
 RECORDS = 4999  # A prime, so that every epoch ends in a short step.
 WEIGHTS = 1021
 HELD_OUT, HELD_OUT_BATCH = 211, 10
-# A few reductions of every kind, a model's many arrays, or as little as a step can do.
-MIXES = "varied", "layers", "brief"
+# A few reductions of every kind, a model's many arrays, as little as a step can do, or buckets.
+MIXES = "varied", "layers", "brief", "buckets"
 INTEGERS = [np.bool_, np.int8, np.uint8, np.int32, np.uint32, np.int64, np.uint64]
 _SPECIALS = [np.nan, -np.nan, np.inf, -np.inf, -0.0, 0.0, -0.0, 1e-40, -3e-45, 6e-8, 3e38]
 
@@ -30,6 +30,9 @@ class Spec(msgspec.Struct, frozen=True):
     ballast: int = 0  # Further floats in the state, which make it too large to digest in one step.
     name_every: int = 0  # Steps between calls of `job.checkpoint`, or 0 for none.
     balance: bool = False
+    metrics: bool = False  # Every pass puts `metric` into `step.metrics`.
+    prepare: bool = False  # Records reach the body through `prepare=`.
+    origin: bool = False  # The job runs under `--recover origin`.
 
     def evaluates_after(self, step):
         return step % (300 if self.mix == "brief" else 6) == 0
@@ -88,7 +91,9 @@ def plan(spec, step, slots):
         first.append(_any_reduction(rng, "x", group, members))
         if rng.random() < 0.5:
             second.append(_any_reduction(rng, "y", group, members)._replace(needs=(f"{group}/x",)))
-    if rng.random() < 0.15:
+    if spec.mix == "buckets":
+        first += _buckets(spec, step, everyone)
+    elif rng.random() < 0.15:
         like = rng.choice(first)
         op, size = rng.choice(["sum", "mean"]), rng.randint(spec.large // 3, spec.large)
         first.append(Reduction("large", op, like.group, like.members, np.float32, (size,)))
@@ -101,6 +106,16 @@ def plan(spec, step, slots):
     # Only members see a group's result, so it reaches the state through this sum.
     grouped = tuple(r.name for r in first + second if r.group)
     return [first, second, [Reduction("seal", "sum", None, everyone, np.int64, (), needs=grouped)]]
+
+
+def _buckets(spec, step, everyone):
+    """Large vectors, which stay the same for long enough that the job tries other schedules."""
+    rng = random.Random(f"{spec.seed} buckets {step // 60}")
+    count, buckets = rng.choice([1, 1, 2, 3]), []
+    for number in range(count):
+        op, size = rng.choice(["sum", "mean"]), rng.randint(spec.large, 2 * spec.large) // count
+        buckets.append(Reduction(f"bucket{number}", op, None, everyone, np.float32, (size,)))
+    return buckets
 
 
 def _layers(spec, step, everyone):
@@ -170,6 +185,10 @@ def update(state, results, results_fingerprint):
     state["chain"] = _hash(f"{state['chain']} {results_fingerprint}")
     if "ballast" in state:
         state["ballast"][state["chain"] % 1009 :: 1009] += results["all/grad"][0]
+
+
+def metric(state):
+    return state["chain"] % 100_000
 
 
 def measure(state, ids):
