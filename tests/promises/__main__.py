@@ -106,7 +106,7 @@ def parse_arguments():
         "wide": "8 or 9 machines and two spares, in zones if the seed is even or leaves 1 by 4",
         "prepare": "records come through `prepare=`",
         "origin": "`--recover origin`",
-        "calm": "no faults and the default time-outs, so nothing may be run twice",
+        "calm": "no faults and long time-outs, so no worker may be restarted",
     }.items():
         parser.add_argument(f"--{name}", action="store_true", help=meaning)
     return parser.parse_args()
@@ -125,7 +125,9 @@ def main():
     timeout = 2
     if args.followers:  # With longer time-outs, a machine follows for longer.
         slots, timeout = rng.choice([7, 12, 16, 24]), rng.choice([2, 6])
-    options = [] if args.calm else ["--deadline", timeout, "--machine-timeout", timeout]
+    if args.calm:
+        timeout = 15
+    options = ["--deadline", timeout, "--machine-timeout", timeout]
     options += ["--checkpoint-every", rng.choice([0.5, 3])] + ["--recover", "origin"] * args.origin
     keep_every, name_every = round(97 * PACE[args.mix]), round(43 * PACE[args.mix])
     options += ["--keep-every", keep_every]

@@ -49,7 +49,7 @@ def check(files, *, skew_s=0.0, finished=True, calm=False):
         *check_kept(history, steps),
         *check_passes(history, *specs),
         *check_metrics(history, steps),
-        *(check_calm(history) if calm else ()),
+        *(check_calm(history, *specs) if calm else ()),
     ]
 
 
@@ -240,11 +240,13 @@ def check_metrics(history, steps):
             yield "metrics", f"step {event.step}'s metric is {event.value}, not {expected}"
 
 
-def check_calm(history):
+def check_calm(history, spec):
     """Without faults, each rank has one process, and no body or slot is run twice."""
     starts, ranks = len(history.of(Joining)), {event.rank for _, event in history.of(Began)}
     if starts != len(ranks):
         yield "calm", f"{starts} workers were started for {len(ranks)} ranks"
+    if spec.balance:  # A late machine is covered, which repeats calls but ends no process.
+        return
     calls = collections.Counter((e.step, f"rank {e.rank}") for _, e in history.of(Began))
     calls.update((e.step, f"slot {e.slot}") for _, e in history.of(Read))
     for (step, whose), count in calls.items():

@@ -65,13 +65,14 @@ def run_with_faults(job, rng, store):
         options += ["--checkpoint-dir", f"s3://bucket/{plan['seed']}"]
         faults += STORE_FAULTS * 2
 
-    def start(committed):
+    def start():
         plan["phases"] = replan(plan["phases"], committed, rng)
         (job.folder / "plan.json").write_text(json.dumps(plan))
         job.note(f"with {committed} steps committed, the phases are {plan['phases']}")
         job.start("", *rng.choice(training.SHAPES), *options)
 
-    start(0)
+    committed = 0  # The most ever, though the loss of every disk takes some back.
+    start()
     for step in sorted(rng.sample(range(plan["steps"] - 10), plan["steps"] // 12)):
         if not job.reaches(step):
             break
@@ -81,10 +82,10 @@ def run_with_faults(job, rng, store):
             code = job.exit_code()
             expect(code in (0, 75, -signal.SIGKILL), f"it exited {code} after step {step}")
             time.sleep(0.3)  # For the run's processes to die with it.
-            committed = job.status()["committed_steps"]
+            committed = max(committed, job.status()["committed_steps"])
             if fault == "lose every disk":
                 (job.folder / "run").rename(job.folder / f"lost-{step}")
-            start(committed)
+            start()
         elif fault == "cut an upload":
             store.cut_uploads += 1
         elif fault == "lose the store":

@@ -211,7 +211,7 @@ def check_stopped(job, plan, code):
     latest = plan["turn"] + 1 + later
     reached = job.status()["committed_steps"]
     if plan["kind"] in ON_ONE_RANK and plan["strikes"]:  # It may have come back in a replay.
-        reached = int(re.findall(r"samestep: step (\d+)", job.output)[-1])
+        reached = int(re.findall(r"samestep: (?:before )?step (\d+)", job.output)[-1])
     expect(reached <= latest, f"it ran past step {latest}")
 
 

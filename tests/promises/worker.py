@@ -225,20 +225,21 @@ def with_traps(record, folder):
     return record_then_strike
 
 
-def with_stalls(record, every_s):
-    """Stalls for a moment at random points, as a busy machine does, and often while starting."""
-    whim, due = random.Random(), time.monotonic() + random.Random().expovariate(1 / every_s)
+class Stalling:
+    """Stalls for a moment at random points, as a busy machine does, and always while starting."""
 
-    def record_then_stall(event):
-        nonlocal due
-        record(event)
-        # Past its time, a stall waits for an event of a random kind, so rare kinds get their share.
-        late = time.monotonic() > due and type(event) is whim.choice(STALL_POINTS)
+    samestep_scratch = True
+
+    def __init__(self, record, every_s):
+        self.record, self.every_s, self.whim, self.due = record, every_s, random.Random(), 0
+
+    def __call__(self, event):
+        self.record(event)
+        # A stall that is due waits for an event of a random kind, so rare kinds get their share.
+        late = time.monotonic() > self.due and type(event) is self.whim.choice(STALL_POINTS)
         if late or isinstance(event, records.Joining):
-            time.sleep(whim.choice([0.12, 0.2, 0.4, 1.2]))
-            due = time.monotonic() + whim.expovariate(1 / every_s)
-
-    return record_then_stall
+            time.sleep(self.whim.choice([0.12, 0.2, 0.4, 1.2]))
+            self.due = time.monotonic() + self.whim.expovariate(1 / self.every_s)
 
 
 def main():
@@ -278,7 +279,7 @@ def main():
     if args.traps:
         record = with_traps(record, args.traps)
     if args.stall_every:
-        record = with_stalls(record, args.stall_every)
+        record = Stalling(record, args.stall_every)
     program = Program(spec, record)
     if os.environ["RANK"] != "0":
         program.state["weights"] += 1  # Rank 0's initial state must replace this.
