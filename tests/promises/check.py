@@ -197,7 +197,8 @@ def check_not_lost(history, skew_s):
                     if event.step < floor and replaying != event.step:
                         yield "not lost", f"{who} committed step {event.step} anew after {floor}"
                     ended = event.step < floor - doubt and not spec.evaluates_after(event.step)
-                    if ended and not event.replayed:
+                    # A pass that a follower has yet to run is in doubt, however old it is.
+                    if ended and not (event.replayed or spec.balance):
                         yield "replayed", f"{who} took pass {event.step} for new after {floor}"
                     floor = max(floor, event.step + 1)
 

@@ -19,8 +19,8 @@ from pathlib import Path
 from unittest.mock import patch
 
 import samestep
+from tests.stores.server import s3_server
 
-from ..stores.server import s3_server
 from . import training
 from .cluster import Broken
 from .observer import SAMESTEP
@@ -113,8 +113,9 @@ def judge(folder, corpus, seed, steps, store=None):
     expect(best[0] == best[1], "the named checkpoint differs")
     verified = subprocess.run([*SAMESTEP, "verify", "--dir", run], capture_output=True, text=True)
     expect(verified.returncode == 0, f"verify said {verified.stdout}{verified.stderr}")
-    # In the block order, a mixture's passes run side by side, so its source has no such rule.
-    uneven = [step for _, step, (spreads, *_) in twin.passes() if max(spreads[:2]) > 1]
+    # Once a source is mixed with one in the block order, its passes run side by side.
+    mixed = min([steps] + [first for first, name, _ in job.plan["phases"] if name == "02.json"])
+    uneven = [n for _, n, (spreads, *_) in twin.passes() if n < mixed and max(spreads[:2]) > 1]
     expect(not uneven, f"a source's pass repeated or skipped a record by steps {uneven}")
 
 
