@@ -19,12 +19,8 @@ from .observer import SAMESTEP
 from .records import Recorder, Twin
 
 WORKER = Path(__file__).with_name("worker.py")
-PACE = {
-    "varied": 1,
-    "layers": 0.2,
-    "brief": 10,
-    "buckets": 0.3,
-}  # Steps in the time of a varied one.
+# Steps in the time of a varied one.
+PACE = {"varied": 1, "layers": 0.2, "brief": 10, "buckets": 0.3}
 
 
 def write_corpus(folder, spec):

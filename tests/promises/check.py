@@ -192,7 +192,8 @@ def check_not_lost(history, skew_s):
                         yield "not lost", f"{who} heard {event.committed_steps} steps after {floor}"
                     floor = max(floor, event.committed_steps)
                 case Began():
-                    replaying = event.step if event.replayed else None
+                    follows = spec.balance and not event.held
+                    replaying = event.step if event.replayed or follows else None
                 case Yielded():
                     if event.step < floor and replaying != event.step:
                         yield "not lost", f"{who} committed step {event.step} anew after {floor}"
@@ -275,7 +276,8 @@ def report(folder, **options):
         f"{proofs} calls as another rank, {sum(loaded)} of {len(loaded)} kept checkpoints loaded, "
         f"{len(followed)} steps in which a rank had no slot, "
         f"{len(answers)} status answers ({sum(bool(a.following) for a in answers)} with followers, "
-        f"{len({a.schedule for a in answers} - {''})} schedules), {len(history.of(records.Fault))} faults"
+        f"{len({a.schedule for a in answers} - {''})} schedules), "
+        f"{len(history.of(records.Fault))} faults"
     )
     for rule, explanations in broken.items():
         print(f"BROKEN: {rule}, {len(explanations)} times", *explanations[:4], sep="\n  ")
