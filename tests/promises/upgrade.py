@@ -26,10 +26,10 @@ OTHER_SHAPE = "--machines", 1, "--workers", 2
 SETTING = """
 import numpy as np, samestep, torch
 shape, model = (8,), torch.nn.Linear(1, 1).requires_grad_(False)
-state = {"weights": np.ones(shape, np.float32)}
+state = {"weights": np.ones(shape, np.float32), "best": float("inf"), "misses": 0}
 def compute(weights, records): return weights / sum(map(len, records))
 def compute_into(out, records): out[...] = compute(state["weights"], records)
-def gradient(part): return {"grad": compute(state["weights"], part.records)}
+def gradient(part): return {"grad": (g := compute(state["weights"], part.records)), "loss": g[0]}
 def update(total): state["weights"] -= total["grad"]
 def loss_of_each(model, records): return torch.tensor([len(each) / 3 for each in records])
 job = samestep.join("mix.json", seed=7, global_batch=12, steps=1000, slots=4, state=state)
@@ -97,6 +97,7 @@ def prepare(release, old, folder):
         "readme": (["readme.py"], 245),
         **{f"manual{n}": ([f"manual{n}.py"], 1000) for n in range(len(manual))},
         "varied": ([*recorded, "--steps", 100], 100),
+        "balanced": ([*recorded, "--steps", 100, "--balance", "--name-every", 9], 100),
         "layers": ([*recorded, "--mix", "layers", "--steps", 20], 20),
         "language_model": ([examples / "language_model.py", "--steps", 100], 100),
         "gpt": ([examples / "gpt.py", "--steps", 10, "--layers", 1], 10),
