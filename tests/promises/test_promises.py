@@ -36,14 +36,16 @@ def honest(tmp_path_factory):
     ]
     program = [HERE / "worker.py", "--records", folder / "records", "--seed", 1, "--slots", 7]
     program += ["--steps", STEPS, "--large", 9000, "--name-every", NAME_EVERY, "--end", "break"]
+    program += ["--metrics", "--prepare"]
     subprocess.run([*observer.SAMESTEP, *map(str, run + program)], check=True)
     kept.record(folder / "records", folder / "run", STEPS, KEEP_EVERY, NAME_EVERY)
+    kept.record_metrics(folder / "records", folder / "run", STEPS)
     observer.ask(records.Recorder(folder / "records", "status"), ["--dir", folder / "run"])
     return records.load(folder / "records")
 
 
 def broken_rules(files):
-    return {rule for rule, _ in check(files)}
+    return {rule for rule, _ in check(files, calm=True)}
 
 
 def falsified(files, kind, change):
@@ -57,7 +59,7 @@ def falsified(files, kind, change):
 
 
 def test_an_honest_record_passes(honest):
-    assert check(honest) == []
+    assert check(honest, calm=True) == []
 
 
 @pytest.mark.parametrize(
@@ -88,6 +90,12 @@ def test_an_honest_record_passes(honest):
         ("replayed", Yielded, lambda e: replace(e, step=1)),
         ("kept", records.Loaded, lambda e: replace(e, state=None)),
         ("kept", records.Loaded, lambda e: replace(e, step=e.step - 1)),
+        ("passes", records.Passed, lambda e: None),
+        ("passes", records.Passed, lambda e: replace(e, step=e.step - 1)),
+        ("metrics", records.Listed, lambda e: replace(e, value=None)),
+        ("metrics", records.Listed, lambda e: replace(e, step=e.step - 1)),
+        ("calm", Read, lambda e: replace(e, slot=(e.slot + 1) % 7)),
+        ("calm", Began, lambda e: replace(e, rank=4, world_size=5)),
         ("complete", Yielded, lambda e: replace(e, step=STEPS + 1)),
     ],
 )
@@ -138,6 +146,16 @@ def namespaces():
 )
 def test_promises_hold_under_random_faults(seed, mix):
     done = run_module("tests.promises", "--seed", seed, "--mix", mix, "--seconds", 40)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.slow
+@pytest.mark.usefixtures("namespaces")
+@pytest.mark.parametrize(
+    "line", ["--seed 11 --followers --seconds 20", "--seed 9 --wide --mix buckets --calm"]
+)
+def test_promises_hold_with_followers_and_through_changes_of_schedule(line):
+    done = run_module("tests.promises", *line.split())
     assert done.returncode == 0, done.stdout + done.stderr
 
 
