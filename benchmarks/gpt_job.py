@@ -31,9 +31,9 @@ def main(args: argparse.Namespace) -> None:
             optimizer.step()
             yield step, mean
 
-    def marking_results(steps, body):
+    def marking_results(steps, body, **options):
         """Both loops run on `job.steps`, and `train` shows a step only after the update."""
-        for step, outcome in steps(body):
+        for step, outcome in steps(body, **options):
             timeline.mark("result", step.number)
             yield step, outcome
 
