@@ -1,5 +1,7 @@
 # Direct exchange, or rounds
 
+The fixed choice below has since given way to [a search by the job itself](finding-the-schedule.md).
+
 ## Problem
 
 Each slice of the vector has an owner, which must add up every machine's part and send the sum

@@ -1,5 +1,7 @@
 # Who owns each slice
 
+[finding-the-schedule.md](finding-the-schedule.md) extends this to nested teams, buckets and any width.
+
 ## Problem
 
 Every machine owns an equal slice, so each sends and receives about twice the vector, and the
