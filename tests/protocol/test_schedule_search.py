@@ -51,7 +51,7 @@ def run(search, seconds, steps, *, noise=0.0, compute_s=0.0, seed=0):
 def test_a_flat_network_gets_the_direct_exchange_at_once():
     search = started()
     assert search.best == candidates.safe(64)
-    assert run(search, network(), 10)[-1] == 0.5
+    assert run(search, network(), 11)[-1] == 0.5
     assert mean(run(search, network(), 3000)) < 1.01 * 0.5
     assert search.best == DIRECT
 

@@ -41,8 +41,8 @@ def rivals(best: Schedule, zones: tuple[str, ...]) -> list[Schedule]:
 def probes(rival: Schedule, best: Schedule, zones: tuple[str, ...]) -> list[Trial]:
     """Trials on growing parts of the vectors, to be passed before the rival gets the whole.
 
-    The first crosses any link a few times at most, and each is a quarter of the next. So no step of
-    a trial takes more than a few times as long as a usual one.
+    The first crosses any link a few times at most, and each is at least a quarter of the next. So
+    no step of a trial takes more than a few times as long as a usual one.
     """
     if not form(best, zones).parts:
         return []  # Nothing is wider than one team of all.
@@ -50,4 +50,6 @@ def probes(rival: Schedule, best: Schedule, zones: tuple[str, ...]) -> list[Tria
     while width > _SAFE_WIDTH * parts:
         parts *= 4
         found.append(Trial(rival, parts))
+    if len(found) > 1:  # A link that a quarter only just fills would make the whole ruinous.
+        found.insert(0, Trial(rival, 2))
     return found[::-1]
