@@ -94,7 +94,36 @@ in one job, each with shares of its own:
 That is no steady gain, and on a model of 16 equal but noisy machines the worst of four cost 8%. The
 median stays.
 
-RESULTS
+## The results
+
+One cluster, at 978b424, with no option set, in this order over 12 minutes. The figure is the median
+from step 12 on. `benchmarks/wire.py` gave the median machine 312 to 328 MB/s throughout, so two
+vectors take it about 415 ms. But the slowest machine went from 79 to 157 MB/s, and it must move the
+vector once even with no share. That floor fell from 850 to 430 ms, and the steps fell with it.
+
+| Network | The floor | Now | Its teams | 1f57569 | Gloo, sharded |
+| --- | --- | --- | --- | --- | --- |
+| Flat | 850 | 1,054 | 64 | 1,224 | 5,995 |
+| Flat, 8 buckets; with 400 ms of sleep on every other step | 550 to 850 | 1,166; 1,353 | 64, forced | 1,236; 1,222 | |
+| Two zones, 1 Gbit/s | 537 | 1,071 | 32, 2 | It stalls | 4,295 |
+| Two zones, 5 Gbit/s | 510 | 824 | 32, 2 | 3,765 | |
+| Two zones, a round trip of 30 ms | 430 to 510 | 726 | 64 | 904 | No step in 65 s |
+| Flat again | 430 | 648 | 64 | | |
+
+An earlier cluster had a median of 320 MB/s, and its slowest machine 129 to 153. There one key took 656
+and 8 buckets 659, against 860 for the buckets at 1f57569 in the next minute. Two zones at 1 Gbit/s
+took 871.
+
+**A flat network stays at 1.55 times the median machine's wire,** where the goal was 1.25. In a step of
+650 ms the median pair of machines is done at 460, and nine in ten by 540. The rest is the last
+machine, which is another one at nearly every step. Shares cannot foresee that. About one step in
+seven also has a single connection that ends 200 ms after all others, which looks like a lost packet.
+
+**128 machines** of 4 workers took 903 in one team, 936 in two of 64, 1,012 in four of 32 and 998 in
+eight of 16, in one job. Minutes before, 64 of them took 872 to 909 for 8 buckets. The wire gave a
+median of 274 MB/s and a least of 91 at 128 machines, and 259 to 298 and 80 to 113 at 64. So width
+costs little, and the slowest machine is the limit. We could not reproduce the 1,904 ms of 1f57569's
+teams of 16. Those had no shares, and a slower network may explain the rest.
 
 ## One machine
 
