@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from samestep.core.errors import DataError, UsageError
 from samestep.state import safetensors_file
 from samestep.state.tensors import ALIGNMENT, imported_torch, tensor_view
-from samestep.state.tree import Builder, Flattener
+from samestep.state.tree import Builder, Flattener, raw_bytes
 from samestep.system.linux import memfd_create
 
 _LEAST_MAPPED_BYTES = 1 << 20  # A smaller array is copied, since a mapping holds a descriptor.
@@ -39,13 +39,22 @@ def written(function: Callable[[], Any]) -> FileIO:
         trace = "".join(traceback.format_exception(error))
         outcome = {"error": [type(error).__name__, str(error), trace]}
     file = FileIO(memfd_create("samestep"), "r+")
+    mapped = np.empty(0, np.uint8)
 
     def allocate(size: int) -> NDArray[np.uint8]:
-        os.posix_fallocate(file.fileno(), 0, size)  # Or a lack of memory would crash the copy.
-        flags = mmap.MAP_SHARED | mmap.MAP_POPULATE
-        return np.frombuffer(mmap.mmap(file.fileno(), size, flags), np.uint8)
+        nonlocal mapped
+        file.truncate(size)
+        return (mapped := np.frombuffer(mmap.mmap(file.fileno(), size), np.uint8))
 
-    safetensors_file.write(flat.arrays, {"outcome": json.dumps(outcome)}, allocate)
+    def copy(pairs: safetensors_file.Pairs) -> None:
+        # A copy into the mapping would have Linux clear each page first, and then map it.
+        for target, source in pairs:
+            rest, offset = raw_bytes(source), target.ctypes.data - mapped.ctypes.data
+            while rest.size:
+                count = os.pwrite(file.fileno(), rest.data, offset)
+                rest, offset = rest[count:], offset + count
+
+    safetensors_file.write(flat.arrays, {"outcome": json.dumps(outcome)}, allocate, copy)
     return file
 
 
