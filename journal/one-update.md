@@ -9,6 +9,8 @@ that was busy with other work. CPU times are from `time.thread_time`.
 
 ## Private mappings
 
+`safe-sharing.md` tells how correct programs got past the checks below, and what replaced them.
+
 The danger of one copy is the program's own loop. `weight.mul_(0.99)` in 8 workers would be applied
 8 times, in a race. A read-only mapping would crash that program, and a copy of the weights for each
 worker would give up half of the gain. So the program's tensors lie in a private mapping of the

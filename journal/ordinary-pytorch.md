@@ -47,6 +47,11 @@ optimizers still get dense gradients, which keeps their digests and lets `clip_g
 
 ## Values that a forward pass leaves behind
 
+The trial that this section describes was later deleted. It called the loss again in a live worker,
+37 times in 20 steps, and a run without faults must repeat no call. Of its four test programs, three
+are now stopped by the proof after a kill. The fourth, a running maximum, passes that proof and ends
+in other bits, unless the job has `--recover origin`.
+
 | Option | Verdict |
 | --- | --- |
 | Refuse any change to a buffer with `persistent=False` | Refuses the usual rotary cache |

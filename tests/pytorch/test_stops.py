@@ -28,6 +28,10 @@ with samestep.join(manifest, seed=0, global_batch=2, slots=2, state=state) as jo
 print("exported")
 """
 SOUND = {"before": "", "forward": "pass", "update": "optimizer.step()"}
+KILL = """optimizer.step()
+        if (step.number, step.rank) == (30, 1) and not os.path.exists("died"):
+            pathlib.Path("died").touch()
+            os.kill(os.getpid(), 9)"""
 
 
 def stop_message(shell, changes, workers=2, code=2):
@@ -66,12 +70,23 @@ def test_one_nan_is_named_with_its_step(shell, name, index, step):
     ids=["in place", "only grows", "acts late"],
 )
 def test_an_unsaved_value_that_feeds_the_loss_stops_the_job_after_a_kill(shell, before, forward):
-    update = """optimizer.step()
-        if (step.number, step.rank) == (30, 1) and not os.path.exists("died"):
-            pathlib.Path("died").touch()
-            os.kill(os.getpid(), 9)"""
-    message = stop_message(shell, {"before": before, "forward": forward, "update": update}, code=4)
+    message = stop_message(shell, {"before": before, "forward": forward, "update": KILL}, code=4)
     assert "other bits" in message
+
+
+def test_a_value_that_no_proof_shows_is_rebuilt_by_recovering_from_the_origin(shell):
+    """The witness's largest input so far happens to give the new worker's bits."""
+    changes = {
+        "before": "first.register_buffer('most', torch.tensor(0.01), persistent=False)",
+        "forward": "first.most = first.most.maximum(x.max()); x = x / first.most",
+        "update": KILL,
+    }
+    (shell.folder / "train.py").write_text(PROGRAM.format(**changes))
+    options = "--workers", 2, "--recover", "origin", "train.py"
+    killed, unbroken = (shell.run("run", "--dir", name, *options) for name in "ab")
+    assert (shell.folder / "died").exists()
+    assert killed.out.splitlines()[-1] == unbroken.out.splitlines()[-1]
+    assert "digest" in killed.out.splitlines()[-1]
 
 
 @pytest.mark.parametrize(

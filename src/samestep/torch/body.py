@@ -29,6 +29,8 @@ LossFunction = Callable[
     [Part],
     Tensor | tuple[Tensor, float | Tensor | Sums] | tuple[Tensor, float | Tensor, Sums],
 ]
+WantsWhole = Callable[[list[Tensor]], bool]
+"""Given the model's parameters, whether the update will need every gradient whole."""
 
 # These keys follow a prefix, which tells a step's second pass from its first.
 _TOTALS = "tally"  # A slot's weight, and its loss times that weight.
@@ -45,10 +47,10 @@ class Body:
     """The function that `job.steps` calls for each run of a step."""
 
     def __init__(
-        self, model: nn.Module, loss: LossFunction, state: dict[Any, Any], *, whole_gradients: bool
+        self, model: nn.Module, loss: LossFunction, state: dict[Any, Any], wants_whole: WantsWhole
     ) -> None:
         self.model, self.loss, self.state = model, loss, state
-        self.whole_gradients = whole_gradients
+        self.wants_whole = wants_whole
         self.unshared = UnsharedLeaves()
 
     def __call__(self, step: Step) -> PendingUpdate:
@@ -104,7 +106,9 @@ class _Pass:
         has_sums, counts = np.divmod(flags, _HAS_SUMS)
         further = sums.add_up(step, self._prefix + "sums.", self._sums) if has_sums[0] else {}
         step.metrics = {sums.LOSS: mean_loss} | further
-        means = Means(total_weight or 1.0, ahead=self._body.whole_gradients)
+        means = Means(
+            total_weight or 1.0, ahead=self._body.wants_whole(self._inventory.model_parameters)
+        )
         means.receive(step, self._buckets)
         extras = StepExtras()
         if has_extras[0]:

@@ -10,13 +10,13 @@ from torch.optim import Optimizer
 
 from samestep.core.errors import UsageError
 from samestep.state.tensors import parameters_of
-from samestep.torch.body import Body, LossFunction
+from samestep.torch.body import Body, LossFunction, WantsWhole
 from samestep.torch.checks import LostGradientCheck, NanCheck
 from samestep.torch.inventory import Inventory
 from samestep.torch.outcome import PendingUpdate
 from samestep.torch.placeholders import AppliedGradients
 from samestep.torch.shared.sharing import Sharing
-from samestep.torch.shared.update import Update
+from samestep.torch.shared.update import Update, is_never_shared
 from samestep.torch.sums import GRAD_NORM
 from samestep.worker.job import Job
 from samestep.worker.one_loop import one_loop
@@ -46,7 +46,7 @@ def train(
     Their gradients are gone by then, and a loop that uses one is stopped.
     `step.metrics["grad_norm"]` is their norm before clipping.
     """
-    body = _body(model, loss, whole_gradients=False)
+    body = _body(model, loss, is_never_shared)
     if not isinstance(optimizer, Optimizer):
         raise UsageError(
             f"optimizer must be a torch.optim.Optimizer, not a {type(optimizer).__name__}; "
@@ -92,16 +92,16 @@ def backward(
         outcome.set_gradients()
         return lost_gradients.around_update(step.number, outcome.loss, outcome.trained)
 
-    body = _body(model, loss, whole_gradients=True)
+    body = _body(model, loss, lambda _: True)
     return _steps(job.steps(body, prepare=prepare, preparers=preparers), hand_over)
 
 
-def _body(model: nn.Module, loss: LossFunction, *, whole_gradients: bool) -> Body:
+def _body(model: nn.Module, loss: LossFunction, wants_whole: WantsWhole) -> Body:
     if not isinstance(model, nn.Module):
         raise UsageError(f"model must be a torch.nn.Module, not a {type(model).__name__}")
     state = session().state
     assert state is not None
-    return Body(model, loss, state.values, whole_gradients=whole_gradients)
+    return Body(model, loss, state.values, wants_whole)
 
 
 def _limit(clip: Any) -> float | None:

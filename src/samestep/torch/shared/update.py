@@ -25,6 +25,12 @@ _PIECE = 1 << 18  # In elements. Smaller ones cost more in calls than they gain 
 _LEAST_ELEMENTS = 1 << 18  # A smaller model is updated in less time than the meetings take.
 
 
+def is_never_shared(parameters: list[Tensor]) -> bool:
+    """Whether this model's update is the plain one, with no meeting."""
+    is_small = sum(each.numel() for each in parameters) < _LEAST_ELEMENTS
+    return is_small or any(map(cuda.holds, parameters))
+
+
 class Update:
     """The update of one step."""
 
@@ -41,9 +47,8 @@ class Update:
     def run(self, step: int, *, is_first: bool) -> float:
         """Returns the norm of the model's gradient. Pass `is_first` in the worker's first step."""
         outcome, optimizer, parameters = self._outcome, self._optimizer, self._parameters
-        is_large = sum(each.numel() for each in parameters) >= _LEAST_ELEMENTS
         shared: set[Tensor] | None = None
-        if not is_large or any(map(cuda.holds, parameters)):
+        if is_never_shared(parameters):
             self._sharing.stay_away()
         elif can_share() and is_elementwise(optimizer) and not outcome.touched:
             shared = self._update_shared(step)
