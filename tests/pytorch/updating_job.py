@@ -17,6 +17,7 @@ import threading
 import time
 import warnings
 from contextlib import suppress
+from types import SimpleNamespace
 
 import numpy as np
 import torch
@@ -396,7 +397,7 @@ def set_trap(program):
     setattr(owner, name, trapped)
 
 
-def count_shared(counts):
+def count_shared(notes):
     real = update.Update._update_shared
 
     def counted(self, step):
@@ -407,7 +408,7 @@ def count_shared(counts):
         for each in shared:
             state = [x for key, x in self._optimizer.state.get(each, {}).items() if key != "step"]
             inside += [each] * followed.issuperset(x.data_ptr() for x in [each, *state])
-        counts[step] = [sum(each.numel() for each in these) for these in (shared, inside)]
+        notes.counts[step] = [sum(each.numel() for each in these) for these in (shared, inside)]
         return shared
 
     update.Update._update_shared = counted
@@ -423,8 +424,8 @@ def plain_loop(job, model, optimizer, loss, clip):
 
 def main(loop, name, steps=12):
     torch.manual_seed(0)
-    program, counts = globals()[name](), {}
-    count_shared(counts)
+    program, notes = globals()[name](), SimpleNamespace(counts={}, samestep_scratch=True)
+    count_shared(notes)
     if "TRAP" in os.environ:
         set_trap(program)
     run = samestep.torch.train if os.environ.get("LOOP", loop) == "train" else plain_loop
@@ -435,7 +436,7 @@ def main(loop, name, steps=12):
             program.scheduler.step()
             if program.after_update(step.number, job.rank) == "break":
                 break
-    shared, inside = counts.get(int(steps) - 1, (0, 0))
+    shared, inside = notes.counts.get(int(steps) - 1, (0, 0))
     print(f"shared at the last step: {shared}, in one copy: {inside}")
 
 

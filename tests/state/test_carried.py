@@ -89,6 +89,10 @@ CARRIED = {
     "a generator": ("rng = np.random.default_rng(0)", "rng.random()", "", ["rng"]),
     "Python's generator": ("rng = random.Random(0)", "rng.random()", "", ["rng"]),
     "an iterator": ("rates = iter(range(99))", "next(rates)", "", ["rates"]),
+    "an array's iterator": ("rates = iter(np.ones(99))", "next(rates)", "", ["rates"]),
+    "a cycle": ("rates = itertools.cycle([1, 2])", "next(rates)", "", ["rates"]),
+    "a typed list": ("import array; log = array.array('d')", "log.append(n)", "", ["log"]),
+    "a buffer": ("import io; best = io.BytesIO()", "np.save(best, state['w'])", "", ["best"]),
     "a schedule": (
         "def f():\n  for k in range(99): yield k\ng = f()",
         "next(g)",
@@ -167,7 +171,11 @@ def test_a_torch_program_s_copies_and_caches_are_named(tmp_path):
         import torch
         model = state["model"] = torch.nn.Sequential(torch.nn.Linear(1, 1), torch.nn.Dropout())
         model[0].register_buffer("most", torch.zeros(1), persistent=False)
-        optimizer = state["optimizer"] = torch.optim.Adam(model.parameters())
+        optimizer = state["optimizer"] = torch.optim.Adam(
+            groups := [{"params": [each]} for each in model.parameters()]
+        )
+        state["schedule"] = torch.optim.lr_scheduler.StepLR(optimizer, 1)
+        first, moments, optimizer.misses = groups[0], optimizer.state, 0
         average, weights = [p.detach().clone() for p in model.parameters()], model.state_dict()
     """
     inside = """
@@ -175,10 +183,13 @@ def test_a_torch_program_s_copies_and_caches_are_named(tmp_path):
         model[0].most += 1; model[1].p = n / 10; model.train(n % 2 == 0)
         for group in optimizer.param_groups: group["lr"] /= 2
         for mean, p in zip(average, model.parameters()): mean.data.lerp_(p.data, 0.5)
+        state["schedule"].step(); optimizer.misses += 1; model[0].bias.last = n
         if n == 3: model.features = None; best = copy.deepcopy(model)
     """
-    found = names(tmp_path, before, inside, "best, weights", in_function=True)
-    assert found == ["average", "best", "model.0.most"]
+    found = names(
+        tmp_path, before, inside, "best, weights, groups, first, moments", in_function=True
+    )
+    assert found == ["average", "best", "model.0.bias.last", "model.0.most", "optimizer.misses"]
 
 
 UNDISTURBED = {

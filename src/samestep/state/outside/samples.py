@@ -8,6 +8,7 @@ calls none of the program's properties, iterators or operators.
 import gc
 import random
 from argparse import Namespace
+from array import ArrayType
 from collections import UserDict, deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -15,8 +16,8 @@ from datetime import date, timedelta
 from decimal import Decimal
 from fractions import Fraction
 from functools import lru_cache, partial
-from io import IOBase
-from itertools import count, islice
+from io import BytesIO, IOBase
+from itertools import count, cycle, islice
 from logging import Handler
 from mmap import mmap
 from pathlib import PurePath
@@ -40,8 +41,8 @@ from samestep.state.torch.modules import unsaved_attributes
 from samestep.system.own_code import is_own
 
 _PLAIN = int, float, complex, str, bytes, np.number, np.bool_, date, timedelta, Decimal, Fraction
-_CONTAINERS = dict, list, tuple, deque, set, frozenset, bytearray
-_POSITIONS: tuple[type, ...] = count, type(iter([])), type(iter(())), type(iter(range(1)))
+_CONTAINERS = dict, list, tuple, deque, set, frozenset, bytearray, ArrayType
+_POSITIONS: set[type] = {count, *map(type, map(iter, ([], (), range(1), np.empty(0))))}
 _END_ITEMS = 32  # From each end of a container.
 _MOST_VALUES = 256  # Under one name.
 _RUNS, _RUN_LENGTH = 16, 1024  # The elements of a large array that are read.
@@ -96,7 +97,10 @@ class Sampler:
         self._note(name, base.__hash__(value))
 
     def position(self, value: Any, name: str) -> None:
-        self._note(name, repr(value) if type(value) is count else value.__length_hint__())
+        self._note(name, repr(value) if type(value) is count else _place_of_iterator(value))
+
+    def buffer(self, value: Any, name: str) -> None:
+        self.ndarray(np.frombuffer(value.getvalue(), np.uint8), name)
 
     def generator(self, value: Any, name: str) -> None:
         torch = imported_torch()
@@ -120,7 +124,7 @@ class Sampler:
         if len(self._sample.outside) > before:  # A list of threads is no more data than one thread.
             self._note(name, length)
 
-    def array(self, value: Any, name: str) -> None:
+    def ndarray(self, value: Any, name: str) -> None:
         owner = array = np.ndarray.view(value, np.ndarray)
         while is_a(owner, np.ndarray):
             owner = np.ndarray.base.__get__(owner)
@@ -147,7 +151,7 @@ class Sampler:
         self._note(name, piece, saved=self._saved.has_address(address))
 
     def holder(self, value: Any, name: str) -> None:
-        """A method, a partial or a paused generator function. It has no names for what it holds."""
+        """A method, a partial or a paused iterator. It has no names for what it holds."""
         paused = type(value) is not GeneratorType or not value.gi_running
         if paused and (type(value) is not GeneratorType or is_own(value.gi_code)):
             for item in gc.get_referents(value):
@@ -183,27 +187,32 @@ class Sampler:
         for base in own:
             self.code(base, base.__name__)
         if torch and is_a(value, torch.nn.Module):
-            for key, layer in attributes["_modules"].items():
-                if layer is not None and not is_scratch(layer):
-                    self._enter(layer, f"{name}.{key}")
-            found = unsaved_attributes(value).items()
-            return {key: item for key, item in found if own or not key.startswith("_")}
-        if not has_state_dict(type(value)):
+            inner, found = attributes["_modules"], unsaved_attributes(value)
+            for label, parameter in attributes["_parameters"].items():
+                added = attributes_of(parameter).items()
+                found |= {f"{label}.{key}": x for key, x in added if not key.startswith("_")}
+        elif has_state_dict(type(value)):
+            inner, found = attributes, _unlisted(attributes, value.state_dict())
+        else:
             return attributes
-        if not any("state_dict" in vars(base) for base in own):
-            return {}
-        listed = value.state_dict()
-        inner = (x for key, x in listed.items() if type(x) is dict and key not in attributes)
-        pairs = [pair for each in (listed, *inner) for pair in each.items()]
-        keys, ids = {key for key, _ in pairs}, {id(item) for _, item in pairs}
-        for key, item in attributes.items():
+        for key, item in inner.items():
             if has_state_dict(type(item)) and not is_scratch(item):
                 self._enter(item, f"{name}.{key}")
-        return {
-            key: item
-            for key, item in attributes.items()
-            if key.strip("_") not in keys and id(item) not in ids
-        }
+        # What a library's object keeps to itself is not the program's data.
+        return {key: x for key, x in found.items() if own or not key.startswith("_")}
+
+
+def _place_of_iterator(iterator: Any) -> Any:
+    _, (source,), *index = iterator.__reduce__()
+    return source if type(source) is range else None, *index
+
+
+def _unlisted(attributes: dict[str, Any], listed: dict[Any, Any]) -> dict[str, Any]:
+    """The attributes whose names and values are both missing from a `state_dict`."""
+    sections = (x for key, x in listed.items() if type(x) is dict and key not in attributes)
+    pairs = [pair for each in (listed, *sections) for pair in each.items()]
+    keys, ids = {key for key, _ in pairs}, {id(item) for _, item in pairs}
+    return {k: x for k, x in attributes.items() if k.strip("_") not in keys and id(x) not in ids}
 
 
 @lru_cache(4096)
@@ -218,11 +227,12 @@ def _visitor(kind: type) -> Callable[[Sampler, Any, str], None] | None:
         (kind.__module__.startswith("samestep."), None),
         (issubclass(kind, (*_PLAIN, PurePath)), Sampler.plain),
         (issubclass(kind, _CONTAINERS), Sampler.container),
-        (issubclass(kind, np.ndarray), Sampler.array),
+        (issubclass(kind, np.ndarray), Sampler.ndarray),
         (torch and kind in (torch.Tensor, torch.nn.Parameter), Sampler.tensor),
         (kind in randoms, Sampler.generator),
         (kind in _POSITIONS, Sampler.position),
-        (kind in (MethodType, partial, GeneratorType), Sampler.holder),
+        (kind is BytesIO, Sampler.buffer),
+        (kind in (MethodType, partial, cycle, GeneratorType), Sampler.holder),
         (issubclass(kind, type | ModuleType | FunctionType), Sampler.code),
         (is_plain_object or has_state_dict(kind), Sampler.instance),
     ]

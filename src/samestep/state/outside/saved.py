@@ -7,6 +7,8 @@ from typing import Any
 
 from numpy.lib.array_utils import byte_bounds
 
+from samestep.state.contents import parts
+from samestep.state.tensors import is_optimizer
 from samestep.state.tree import Flattener, Node
 
 
@@ -19,6 +21,9 @@ class Saved(Flattener):
             for each in objects:
                 self._note_next_call(each, undo)
             self.flatten(values, "")
+        # An optimizer's `state_dict` has copies of these, but a restore fills them in place.
+        for each in filter(is_optimizer, (part.get() for part in parts(values))):
+            self._met |= {id(x): x for x in (each.state, each.param_groups, *each.param_groups)}
         self._ends: list[int] = []  # Where saved memory begins and ends, in turns.
         for low, high in sorted(map(byte_bounds, self.arrays.values())):
             if self._ends and low <= self._ends[-1]:
