@@ -1,5 +1,8 @@
 # One rule for objects that are left out of the state
 
+[outside-the-state.md](outside-the-state.md) says why the exceptions below were deleted, and what
+replaced the collector's list.
+
 ## The problem
 
 The guard of 0.2.0 knew four kinds of object, and patched torch's classes to see each one's first

@@ -14,7 +14,7 @@ job whose digest is right. A program ran unbroken, with rank 0 killed in the pas
 stopped at step 11 and resumed. The 14 programs aimed at the rule on model copies ran unbroken and
 then again as a finished job. Under 0.2.0, those and the 11 on iterators were not killed or resumed.
 
-`tests/programs/bare.py` runs a PyTorch program with plain autograd in one process. Of 18 programs,
+A stand-in, now `tests/programs/plain.py`, runs a PyTorch program with plain autograd in one process. Of 18 programs,
 15 came within 1.2e-7 of their result under 0.2.0. A GAN differed by 2e-3, and passed a limit of 1e-5
 once it had no biases whose true gradient is zero, and a smooth activation. A BERT with Adafactor
 differed by 1e-4, and experts under bfloat16 autocast by 5e-4. Those two were not traced.
