@@ -162,6 +162,7 @@ with samestep.join(
             name = "held out" if args.evaluate == "named" else None
             sums = job.evaluate(manifest, lambda part: {"x": weights[part.ids].sum()}, name=name)
             weights[1] = sums["x"] / args.records
+        step.metrics["rank"] = -job.rank
         if step.number == args.name_at:
             job.checkpoint("best")
         if step.number == args.break_at:

@@ -5,8 +5,9 @@ Every time-out here is far longer than the test, so none of them can be what mov
 
 import pytest
 
-from samestep.core.entries import Checkpoint, View
+from samestep.core.entries import Checkpoint, Commit, View
 from samestep.core.errors import Exit
+from samestep.postmortem.series import rows_of
 
 from .cluster import HERE, Cluster
 
@@ -93,6 +94,19 @@ def test_a_body_that_fails_without_a_part_makes_the_job_wait_instead(make, fault
     for each in later:
         each.release()
     assert ends_as_without_faults(job, fault_free)
+
+
+@slow
+@pytest.mark.parametrize("back_by", [STRUCK + 5, STEPS - 1])
+def test_a_followers_metrics_are_recorded_when_it_is_back(make, back_by):
+    job = balancing(make)
+    trap = job.hold("committed", STRUCK, 0)
+    goes_on_to(job, back_by)
+    trap.release()
+    job.result()
+    job.close()
+    rows = rows_of(job.ledger(Commit | Checkpoint))
+    assert [rows[step]["rank"] for step in range(STEPS)] == [0] * STEPS  # The largest is rank 0's.
 
 
 @slow

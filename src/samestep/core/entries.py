@@ -175,8 +175,12 @@ class Pacing(Record, frozen=True):
     counts: tuple[int, ...] = ()  # and its slots. Empty means an even split.
 
 
+LateMetrics = dict[int, dict[str, float]]
+"""By step, what the passes of a machine that was following left in `step.metrics`."""
+
+
 class Commit(Record, frozen=True, tag=3):
-    """One saved step. Its size is bounded, apart from `keys` and `pacing`, which seldom change."""
+    """One saved step. Its size is bounded, apart from the fields that are seldom filled."""
 
     step: int
     slots: int
@@ -194,6 +198,7 @@ class Commit(Record, frozen=True, tag=3):
     state: StateCheck | None = None  # A large state is not checked at every step.
     pacing: Pacing | None = None  # None: as at the step before.
     metrics: dict[str, float] = {}  # What the loop's pass left in the step before's `metrics`.
+    late_metrics: LateMetrics = {}
 
 
 class Checkpoint(Record, frozen=True, tag=4):
@@ -206,6 +211,7 @@ class Checkpoint(Record, frozen=True, tag=4):
     names: tuple[str, ...] = ()  # Given by `job.checkpoint`.
     lasting: bool = False  # `--keep-every` asked for it.
     metrics: dict[str, float] = {}  # As in `Commit`, since no commit may follow.
+    late_metrics: LateMetrics = {}
 
 
 class Finish(Record, frozen=True, tag=5):

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from samestep.core.entries import Checkpoint, Commit, Entry
+from samestep.protocol.tally import largest
 
 Rows = dict[int, dict[str, int | float]]
 """By step, then by name."""
@@ -18,6 +19,8 @@ def rows_of(ledger: Iterable[Entry]) -> Rows:
             rows[entry.step] = {keys[place]: value for place, value in entry.scalars.items()}
         if isinstance(entry, Commit | Checkpoint) and entry.step - 1 in rows:
             rows[entry.step - 1] |= entry.metrics
+            for step in entry.late_metrics.keys() & rows.keys():
+                rows[step] |= largest(rows[step], entry.late_metrics[step])
     return rows
 
 

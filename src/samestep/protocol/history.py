@@ -136,7 +136,7 @@ class History:
                 self.step_in_view = self.cursor
                 self.slots, self.chain = entry.next_slots, entry.chain
                 self.recent_commits.append(entry)
-                self._note_metrics(entry.metrics)
+                self._note_metrics(entry)
                 self.pacing = entry.pacing or self.pacing
                 timing = entry.timing
                 busy_us = timing.read_us + timing.compute_us
@@ -177,7 +177,8 @@ class History:
             case Checkpoint():
                 self.checkpoints[entry.step] = entry
                 self.named |= dict.fromkeys(entry.names, entry.step)
-                self._note_metrics(entry.metrics if entry.step == self.cursor else {})
+                if entry.step == self.cursor:
+                    self._note_metrics(entry)
                 self._note_state(entry.step, entry.state)
             case Trial():
                 self.trial, self.trial_begun = entry, False
@@ -229,10 +230,12 @@ class History:
             refused = code is Exit.USAGE or (changed and code is Exit.NOT_REPRODUCIBLE)
             self.halt = self._clean_halt if refused or self.finished else self.halt
 
-    def _note_metrics(self, metrics: dict[str, float]) -> None:
-        self.metrics |= metrics
+    def _note_metrics(self, entry: Commit | Checkpoint) -> None:
+        for _, late in sorted(entry.late_metrics.items()):
+            self.metrics |= late
+        self.metrics |= entry.metrics
         if len(self.metrics) > MAX_METRICS:  # The program keeps making new names.
-            self.metrics = dict(metrics)
+            self.metrics = dict(entry.metrics)
 
     def _note_state(self, step: int, state: StateCheck | None) -> None:
         if state is not None and step >= self.cursor - 1:  # A checkpoint may be recorded later.

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from samestep.core.entries import MAX_METRICS, Timing
+from samestep.core.entries import MAX_METRICS, LateMetrics, Timing
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Findings, ResultDigest, Vote
 from samestep.core.reduce.spec import Spec, label
@@ -22,6 +22,7 @@ class Tally:
         self.timing: Timing | None = None
         self.arrivals: dict[int, dict[int, float]] = {}
         self.busy_s: dict[int, float] = {}
+        self.late_metrics: LateMetrics = {}
         self._ranks: dict[str, int] = {}
 
     def add(self, vote: Vote) -> None:
@@ -40,6 +41,8 @@ class Tally:
         self.machines.update(vote.machines)
         self.arrivals.update(vote.arrivals)
         self.busy_s.update(vote.busy_s)
+        for step, metrics in vote.late_metrics.items():
+            self.late_metrics[step] = largest(self.late_metrics.get(step, {}), metrics)
         self.checked &= vote.checked
         self.dispute = self.dispute or vote.dispute
         self.timing = _slower(self.timing, vote.timing) if self.timing else vote.timing
@@ -64,6 +67,7 @@ class Tally:
             self.dispute,
             self.arrivals,
             self.busy_s,
+            self.late_metrics,
         )
 
     def _merge(self, theirs: Findings, ranks: dict[str, int]) -> None:
@@ -101,7 +105,7 @@ class Tally:
             ours.work | theirs.work,
             ours.modes or theirs.modes,
             tuple(sorted({*ours.unsaved, *theirs.unsaved})[:_MOST_UNSAVED]),
-            metrics=_largest(ours.metrics, theirs.metrics),
+            metrics=largest(ours.metrics, theirs.metrics),
         )
 
 
@@ -109,7 +113,7 @@ def _differing(ours: dict[str, int], theirs: dict[str, int]) -> str | None:
     return next((key for key, digest in theirs.items() if ours.get(key, digest) != digest), None)
 
 
-def _largest(ours: dict[str, float], theirs: dict[str, float]) -> dict[str, float]:
+def largest(ours: dict[str, float], theirs: dict[str, float]) -> dict[str, float]:
     """Each name's larger value. NaN counts as the largest, so that no rank can hide another's."""
     if ours == theirs or not ours:
         return theirs

@@ -10,7 +10,7 @@ from enum import IntEnum
 
 from msgspec import field
 
-from samestep.core.entries import Machine, Policy, Record, Start, Timing, View
+from samestep.core.entries import LateMetrics, Machine, Policy, Record, Start, Timing, View
 from samestep.core.errors import Exit
 from samestep.core.messages.evaluation import Answer, Ask, Grant
 from samestep.core.reduce.spec import Name, Spec
@@ -127,6 +127,7 @@ class Vote(Record, frozen=True, tag=True):
     # When results arrived. See `protocol.leader.routing.slice_shares`.
     arrivals: dict[int, dict[int, float]] = field(default_factory=dict)
     busy_s: dict[int, float] = field(default_factory=dict)  # By place, its slowest worker's time.
+    late_metrics: LateMetrics = field(default_factory=dict)
 
 
 class Stall(Record, frozen=True):

@@ -8,7 +8,7 @@ from bisect import bisect_right
 from collections import Counter
 from collections.abc import Mapping
 
-from samestep.core.entries import Checkpoint, Commit, Entry, Policy, StateCheck, View
+from samestep.core.entries import Checkpoint, Commit, Entry, LateMetrics, Policy, StateCheck, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat
 from samestep.protocol.halt import MustHalt
@@ -24,7 +24,7 @@ class CheckpointSchedule:
         self._agreed = self._lasting = False
         self._state: StateCheck | None = None
         self._names: tuple[str, ...] = ()
-        self._metrics: dict[str, float] = {}
+        self._metrics: tuple[dict[str, float], LateMetrics] = {}, {}
         self._tried_at = 0.0
         self._synced_at: float | None = None  # When the first copy was synced.
         self._kept: set[int] | None = None
@@ -38,7 +38,7 @@ class CheckpointSchedule:
     def begin(self, step: int, date: float, *, essential: bool) -> None:
         self.step, self.essential, self._tried_at = step, essential, date
         self._agreed, self._synced_at = step == 0, None
-        self._state, self._names, self._metrics, self._lasting = None, (), {}, False
+        self._state, self._names, self._metrics, self._lasting = None, (), ({}, {}), False
 
     def insist(
         self,
@@ -72,7 +72,7 @@ class CheckpointSchedule:
         step: int,
         state: StateCheck | None,
         names: tuple[str, ...],
-        metrics: dict[str, float],
+        metrics: tuple[dict[str, float], LateMetrics],
         *,
         lasting: bool,
     ) -> None:
@@ -136,7 +136,7 @@ class CheckpointSchedule:
         # some ranks do without effect, such as keeping a reference to an array. Any of them serves.
         digest = digests.most_common(1)[0][0]
         return Checkpoint(
-            step, digest, date, self._state or old.state, names, lasting, self._metrics
+            step, digest, date, self._state or old.state, names, lasting, *self._metrics
         )
 
 

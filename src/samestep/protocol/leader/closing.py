@@ -79,7 +79,8 @@ def _must_save_first(term: Term, tally: Tally) -> bool:
         schedule.insist(step, term.roster.heartbeats, term.port.date(), names)
     if schedule.step != step:
         return False
-    schedule.agreed(step, state_check(tally), names, tally.findings.metrics, lasting=lasting)
+    metrics = tally.findings.metrics, tally.late_metrics
+    schedule.agreed(step, state_check(tally), names, metrics, lasting=lasting)
     if not term.directive.save:
         term.tell_all(replace(term.directive, save=True))
     return schedule.essential

@@ -47,6 +47,7 @@ def make_commit(
         time,
         state_check(tally),
         metrics=tally.findings.metrics,
+        late_metrics=tally.late_metrics,
     )
 
 

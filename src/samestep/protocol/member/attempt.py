@@ -139,6 +139,7 @@ class Attempt:
         own = Tally(self._tally.view, self.step)
         own.machines.add(self.layout.place)
         own.outcomes, own.arrivals = self._outcomes, self.exchange.arrivals
+        own.late_metrics = dict(self._local_workers.late_metrics)
         own.busy_s[self.layout.place] = max(each.read_us + each.compute_us for each in dones) / 1e6
         reduce_us = max(0, round((self._completed_at - self._contributed_at) * 1e6))
         try:

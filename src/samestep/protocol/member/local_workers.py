@@ -5,8 +5,9 @@ when one of them keeps dying at the same step.
 """
 
 from collections import Counter
+from functools import reduce
 
-from samestep.core.entries import Start, StateSource, View
+from samestep.core.entries import LateMetrics, Start, StateSource, View
 from samestep.core.errors import Exit, with_traceback
 from samestep.core.messages.workers import Crashing
 from samestep.core.reduce.tree import Spans, joined
@@ -16,9 +17,11 @@ from samestep.protocol.leader.proofs import Evidence
 from samestep.protocol.member.dealer import Dealer
 from samestep.protocol.member.worker import Worker
 from samestep.protocol.ports import Workers
+from samestep.protocol.tally import largest
 
 MAX_CRASHES = 3  # The job halts when one rank has crashed this often at one step.
 MAX_KILLS = 20  # A kill from outside says little about the step, so more of those are allowed.
+MAX_LATE_METRICS = 20_000  # Values. They go into one entry of the ledger.
 
 
 class LocalWorkers:
@@ -28,6 +31,7 @@ class LocalWorkers:
         self.cut_short: set[int] = set()  # The ranks that were replaced mid-pass in this view.
         self.rewind = False  # The program failed in a pass, so all workers must go back before it.
         self.needs_parts = False  # The program's body has failed on a follower, for lack of a part.
+        self.late_metrics: LateMetrics = {}  # They go with the next vote.
         self._processes = processes
         self._started = False
         self._world_size = 0
@@ -158,8 +162,16 @@ class LocalWorkers:
         self.replace(worker)
         return story
 
+    def keep_metrics(self, step: int) -> None:
+        """A follower has no vote, so it keeps what its workers report of the pass for `step`."""
+        dones = (worker.run.done for worker in self.all if worker.run and worker.run.done)
+        metrics: dict[str, float] = reduce(largest, (each.findings.metrics for each in dones), {})
+        if metrics and len(self.late_metrics) * len(metrics) < MAX_LATE_METRICS:
+            self.late_metrics[step] = metrics
+
     def progressed(self) -> None:
-        """Forgets earlier deaths. A new step is committed, so they have not stopped the job."""
+        """A new step is committed with its vote, so earlier deaths have not stopped the job."""
+        self.late_metrics.clear()
         if self._deaths and not any(worker.absent for worker in self.all):
             self._deaths.clear()
 

@@ -95,6 +95,7 @@ class Steps:
             self._transfer(view).advance(admit=context.directive.admit)
             if (results := follower.run()) is None:
                 return
+            context.local_workers.keep_metrics(context.step - 1)
             self._move_on(context.local_workers.present, results, voted=False)
         else:
             if not follower.fetcher.asked_for_state:
