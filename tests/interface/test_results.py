@@ -17,6 +17,7 @@ def digest_of_run(shell, machines, workers, program, *arguments, options=()):
     return shell.run("status", "--dir", folder, "--json").json["digest"]
 
 
+@pytest.mark.slow
 def test_twelve_workers_give_one_digest_however_they_are_placed(shell):
     address = shell.address()
     common, secret = ("--coordinators", address), {"SAMESTEP_SECRET": shell.secret}
@@ -53,18 +54,21 @@ def test_every_collective_gives_the_reference_bits(shell, machines, workers):
     assert digest_of_run(shell, machines, workers, "collectives.py") == "e76906fde80f7aac"
 
 
+@pytest.mark.slow
 def test_packing_small_keys_changes_no_digest(shell):
     packed = digest_of_run(shell, 2, 1, "layers.py", "map_reduce")
     assert digest_of_run(shell, 1, 1, "layers.py", "explicit") == packed
     assert digest_of_run(shell, 1, 6, "layers.py", "explicit") == packed  # One rank is idle.
 
 
+@pytest.mark.slow
 def test_slots_that_call_in_another_order_give_the_same_digest(shell):
     """The odd slot shares a worker in the first job, and has a machine to itself in the second."""
     shuffled = digest_of_run(shell, 1, 2, "layers.py", "shuffled")
     assert digest_of_run(shell, 4, 1, "layers.py", "shuffled") == shuffled
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("size", [600_000, 30_000], ids=["alone", "packed"])
 def test_nothing_that_a_program_does_to_its_arrays_reaches_a_result(shell, size):
     program = "meddling.py", size
@@ -77,6 +81,7 @@ def test_many_slots_on_one_worker_need_few_buffers(shell):
     assert 1 <= int(re.search(r"buffers: (\d+)", out)[1]) <= 8 + 2  # log2(256), and the result.
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("calls", ["in order", "rotated"])
 def test_packs_do_not_pile_up(shell, calls):
     """A pack for each of the 40 steps would be 140 MiB, and one for each of the 64 slots 220."""
