@@ -40,7 +40,16 @@ class Program:
         self.kept = collections.deque()
 
     def body(self, step):
-        held = self.claim(step)
+        waves = workload.plan(self.spec, step.number, step.slots)
+        # A body that contributes as it claims may be given a late machine's slots on top.
+        eager = self.spec.balance and random.Random(step.number).random() < 0.7
+        held, keys = [], {}
+        for part in self.claim(step):
+            held.append(part.slot)
+            keys[part.slot] = self.read(step, part)
+            sends = [(r, part) for r in waves[0] if eager and part.slot in r.members]
+            for reduction, _ in self.arrange(step, sends):
+                self.contribute(step, part, reduction, keys[part.slot], [])
         self.record(
             records.Began(
                 step.number,
@@ -53,8 +62,6 @@ class Program:
                 fingerprint(self.state),
             )
         )
-        keys = {part.slot: self.read(step, part) for part in step.parts}
-        waves = workload.plan(self.spec, step.number, step.slots)
         mine = {
             r.name: r for wave in waves for r in wave if not r.group or set(r.members) & set(held)
         }
@@ -67,14 +74,10 @@ class Program:
 
         for wave in waves:
             sends = [(r, part) for r in wave for part in step.parts if part.slot in r.members]
-            for reduction, part in self.arrange(step, sends):
+            for reduction, part in self.arrange(step, [] if eager and wave is waves[0] else sends):
                 needs = [n for n in reduction.needs if n in mine and part.slot in mine[n].members]
                 needed = [fingerprint(result(name)) for name in needs]
-                value = workload.contribution(reduction, keys[part.slot], len(part.ids), needed)
-                self.record(
-                    records.Sent(step.number, reduction.name, part.slot, fingerprint(value))
-                )
-                self.send(part, reduction, value)
+                self.contribute(step, part, reduction, keys[part.slot], needed)
                 if self.manner(step) == "impatient" and settled and self.whim.random() < 0.02:
                     result(self.whim.choice(settled))
             settled += [r.name for r in wave if r.name in mine]
@@ -84,13 +87,17 @@ class Program:
         return {name: value for name, value in results.items() if not mine[name].group}
 
     def claim(self, step):
-        """The worker's slots. With `balance`, one that dawdles loses some to the others."""
-        held, dawdles = [], self.spec.balance and self.whim.random() < 0.3
+        """The worker's parts. With `balance`, one that dawdles loses some to the others."""
+        dawdles = self.spec.balance and self.whim.random() < 0.3
         for part in step.parts:
-            held.append(part.slot)
+            yield part
             if dawdles:
                 time.sleep(0.002)
-        return held
+
+    def contribute(self, step, part, reduction, key, needed):
+        value = workload.contribution(reduction, key, len(part.ids), needed)
+        self.record(records.Sent(step.number, reduction.name, part.slot, fingerprint(value)))
+        self.send(part, reduction, value)
 
     def manner(self, step):
         """How the ranks call in this step. They agree on that, but not on who departs from it."""
