@@ -16,7 +16,7 @@ SHORT_STEP_S = 0.01
 _OFFER_S = 0.0001
 # The pause after another thread has taken the core. Once means little, since the kernel's own
 # threads come by, so the pause grows only while that keeps happening.
-_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.002, 0.032
+_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.002, 2.0
 _FORGETTING = 0.95  # With each offer that nobody takes.
 
 
@@ -35,7 +35,7 @@ class PollingLimit:
             os.sched_yield()
             if getrusage(RUSAGE_THREAD).ru_nivcsw != switches:
                 self._crowded_until = now + self._pause_s
-                self._pause_s = min(self._pause_s * 8, _LONGEST_PAUSE_S)
+                self._pause_s = min(self._pause_s * 7, _LONGEST_PAUSE_S)
             else:
                 self._pause_s = max(self._pause_s * _FORGETTING, _FIRST_PAUSE_S)
         return self._crowded_until < now < until

@@ -203,7 +203,10 @@ class Loop:
             why = "A body may run twice"
             now = self_check.require_unchanged("the body", why) if thorough else self_check.look()
         busy_s = time.perf_counter() - self._resumed_at - session.waited_s
-        computed = go.assignment.action is Action.RUN and self._has_records(run)
+
+        def computed() -> bool:
+            return go.assignment.action is Action.RUN and self._has_records(run)
+
         run.finish(
             self_check.findings(now, work.digests if work else None, computed=computed), busy_s
         )

@@ -1,5 +1,7 @@
 """What a worker checks of its own state, and reports for the ranks to compare."""
 
+from collections.abc import Callable
+
 from samestep.core.errors import UsageError
 from samestep.core.messages.agents import Findings
 from samestep.state.digest import StateDigests, changed_names, survey
@@ -95,7 +97,7 @@ class SelfCheck:
         now: StateDigests | None,
         work: dict[str, int] | None = None,
         *,
-        computed: bool = False,
+        computed: Callable[[], bool] = bool,
     ) -> Findings:
         """What this worker reports with its vote on a step.
 
@@ -113,6 +115,7 @@ class SelfCheck:
                     f"the state's key {changed[0]!r} changed after job.checkpoint({name!r}). That "
                     "saves the state as the loop's pass leaves it, so call it after the update"
                 )
-        modes = self._state.mode_digests() if computed else {}
+        modes = self._state.mode_digests()
+        modes = modes if modes and computed() else {}
         unsaved = self._carried.names if self._carried else ()
         return Findings(now.digests, now.nans, names, work or {}, modes, unsaved, self._metrics)
