@@ -194,3 +194,42 @@ ranks there are, the more steps wait for one. We aimed all ranks' looks at the s
 wall clock (`experiments/aligned_checks.patch`). In the two calm pairs of five, p99 was still 1.7 to
 2.2 times p50, and in the others both versions had tails of 8 to 16 ms. With no gain to show, we took
 it out. The idea may still pay with hundreds of ranks, where we have not tried it.
+
+## Getting the small step back: the goal of 3.3 ms was missed
+
+All figures are p50 in ms, for `benchmarks/main_job.py --size 4KiB` with 8 workers, on a quiet 32-core
+virtual machine. The variants took turns, and each builds on the one above.
+
+| Variant | Four runs | Median |
+| --- | --- | --- |
+| `6cfad21`, eight runs | 2.82 to 3.87 | 3.11 |
+| Before | 4.50, 4.30, 4.41, 3.70 | 4.36 |
+| Poll after steps of up to 10 ms, not 4 | 3.46, 4.18, 3.61, 3.57 | 3.59 |
+| Pause for 2 ms, not 20, when another thread takes the core | 2.77, 2.88, 2.87, 3.49 | 2.87 |
+| Digest the state only every 64 steps | 2.71, 2.90, 2.74, 2.87 | 2.80 |
+
+So half of the loss was a threshold. A step of 4.1 ms never began to poll, and so never got below
+4 ms. And one of the kernel's threads, passing any of twelve processes, put that one to sleep for five
+steps. The digest, which we had suspected, costs 2% and stays.
+
+A short pause hurts where cores really are scarce. So it starts at 2 ms and grows sevenfold with each
+taken offer. With a longest pause of 32 ms, 8 workers on 4 cores took 7.3 ms for 2 MiB, against 5.9
+before: they now polled in such steps, and each offer lost them their turn. The longest is now 2 s.
+
+| As it is now, four runs each | `1f57569` | Now |
+| --- | --- | --- |
+| 4 KiB | 4.40 (3.18 to 4.75) | 3.69 (3.58 to 3.88) |
+| 4 KiB, on 4 cores | 4.82 (4.36 to 6.53) | 5.25 (4.18 to 5.64) |
+| 8 MiB | 6.63 (6.38 to 6.89) | 6.72 (6.40 to 7.33) |
+| 2 MiB, on 4 cores | 6.18 (5.32 to 8.19) | 6.51 (5.87 to 7.41) |
+
+The ranges overlap in every row. The fixed pause of 2 ms gave 2.87, so the growing one seems to give
+up much of the gain, though the two were not timed together. Still open is a rule that knows whether
+the machine has a core for every process, and need not find out by losing turns. A worker also makes
+about 590 calls in a step, where `6cfad21` made 375, and no one of them is large. On 4 cores the p99
+of these short runs is 12.7 ms against 9.2. We take that for the looks outside the state, which are
+frequent in a job's first few hundred steps, but did not check it.
+
+Each rank used to time its own checks of the state's layout. With hundreds of ranks nearly every step
+would have waited for one. They now fall on multiples of a power of two, so they coincide. That was
+not measured at such a width.

@@ -9,7 +9,7 @@ import time
 from asyncio import AbstractEventLoop
 from resource import RUSAGE_THREAD, getrusage
 
-# It is well above the shortest step that there is without polling, or polling could never begin.
+# It must be well above the shortest step without polling, or polling could never begin.
 SHORT_STEP_S = 0.01
 # The least time between two offers of the core to other threads. Each takes microseconds, during
 # which a message would wait.
