@@ -77,3 +77,8 @@ By the stand-in's timeline, the device would stand idle for about 8 ms of each s
 bucket's trip, the commit, the start of the optimizer, the wait in the check for NaN, and 2 ms of
 listing the model before the next forward pass. If that is too much, read the check for NaN one step
 late, and list the model while the step commits.
+
+The CPU's path pays nothing that we could measure. Before and after the change to contributions, in
+three alternating runs of two workers on a busy machine, the median step of 4 KiB took 6.9 to 8.4
+and 7.1 to 7.9 ms, and one of 500 keys 25 to 30 and 22 to 29 ms. Asking each array where it lies did
+slow the view of a small tensor, from 5.5 to 8.2 microseconds, so that is skipped where there is no GPU.
