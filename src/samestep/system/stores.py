@@ -6,6 +6,7 @@ that may pass are retried. An object appears whole or not at all, so a write nee
 
 import errno
 import io
+import os
 import posixpath
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -116,9 +117,14 @@ class RangeFile(io.RawIOBase):
         return len(data)
 
 
-@cache
 def file_system(scheme: str) -> Any:
     """Raises `UsageError` if no installed library serves the scheme."""
+    return _client(scheme, os.getpid())
+
+
+@cache
+def _client(scheme: str, _pid: int) -> Any:
+    """A fork needs a client of its own, and must not close its parent's connections."""
     try:
         import fsspec
 
