@@ -48,7 +48,7 @@ option, and needs no message and no knowledge of the network's speed, which a pa
 ## What it costs
 
 A machine sends at most about 4 MiB a round trip: 4 GB/s at 1 ms, but 50 MB/s between regions
-80 ms apart. The budget does not grow with the round trip, and no such network was measured.
+80 ms apart. So the budget was later made to grow with the round trip: see [full-links.md](full-links.md).
 
 On 64 one-core machines with no cap, a paced step took 2,261 ms and an unpaced one 1,917. Those were
 3 and 7 steps, six minutes apart, so it may be drift. It may also be that a small buffer runs dry

@@ -138,7 +138,7 @@ struct engine {
 #define LOCK(engine) pthread_mutex_lock(&(engine)->lock)
 #define UNLOCK(engine) pthread_mutex_unlock(&(engine)->lock)
 #define APPEND(first, last, item) ((first) ? ((last)->next = (item)) : ((first) = (item)), (last) = (item))
-#define UNLINK(first, item)                                               \
+#define UNLINK(first, item)                                                       \
     do {                                                                          \
         __typeof__(item) before = (first);                                        \
         while (before != (item) && before->next != (item)) before = before->next; \
