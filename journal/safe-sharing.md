@@ -118,3 +118,5 @@ on a busy machine gave a worker 10.2 ms of CPU a step, against 7.7 under 6cfad21
 one thing is to blame. The digest of the whole state at every step adds 0.8, the checks after a pass
 0.3, the NaN check 0.2, and dividing each gradient by itself 0.4. Only that last was waste, and a
 model that is never shared now divides whole buckets. The others find wrong results, so they stay.
+That change came after the table. It gave 8.8 (8.4 to 11.7) against 14.1 (11.8 to 15.1) just before
+it, which is more than it can explain: the host was busier in the slower runs.
