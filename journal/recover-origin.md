@@ -20,7 +20,7 @@ needs a test, so the test belongs after a resume.
 | --- | --- |
 | Drop it | Every other check still holds, but a counter that a resume resets goes unseen |
 | An extra worker with no slot, which is restarted in place of a real one | It runs the script's start and its passes once more, so it can overwrite the program's files |
-| Two steps after the restore, as in a new job | Built first, on paper. After a stop the job replays one step, so the rank would lose one new pass, and a best value that was set in it |
+| Two steps after the restore, as in a new job | Our first plan. After a stop the job replays one step, so the rank would lose one new pass, and a best value that was set in it |
 | At the first new step | Kept. The rank loses only replayed passes, so it is like a worker resumed from a later checkpoint |
 
 The last needed a change that also simplified the rule. A resumed worker used to be trusted only after
@@ -32,6 +32,10 @@ checkpoint at the cursor and the case for a fork all went. What is left is the t
 
 A failure in the loop's pass leads to a resume, and the restarted rank may be the one that fails. To keep
 that from repeating at every step, one set of agents is tested once.
+
+A run can be killed while the test holds a step's results. The independent check showed that those results
+then forbade a change to that uncommitted step, such as a new batch size. A change of program or plan now
+drops them.
 
 The price: the ranks' hidden counters differ by the length of the replay, often one step. A counter
 whose period divides that length is missed. The test finds mistakes, and proves nothing.
@@ -86,6 +90,10 @@ goes on trial, and the job ends with the unbroken run's model.
 
 The stand-in always sorts its small keys. A worker that has seen packs differ sorts them, a new one does
 not, and unsorted packs that differ travel as smaller sums, which would hash otherwise.
+
+The simulator then found a hole that 1f57569 has too, in one seed of 3,000. A disputed step's noted results
+come from a restored worker. If that worker died during the trial, its successor lost the same state,
+reproduced them, and they were committed. Such a worker now needs a witness as well.
 
 With `balance` a worker's slots are not known ahead, so the proof is on slot 0, which the witness hashes
 as it computes it.

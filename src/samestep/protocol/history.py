@@ -168,6 +168,8 @@ class History:
                 if old := self._proven or self.start:
                     self.edited &= self._proven is None
                     self.edited |= old.command != entry.command or bool(edited_files(old, entry))
+                if self.start and (self.edited or plan_of(self.start) != plan_of(entry)):
+                    self.trial = None  # Its step is not committed, and may now come out otherwise.
                 self.refuted |= self._change_refuted and entry != self._proven
                 self.start, self.last_recorded, self.previous_start = entry, entry, old
                 self.first_start = self.first_start or entry
