@@ -294,11 +294,12 @@ def simulate(world, *, balance=False):
         self_test_new_job=random.random() < 0.6,
         recover=Recover.ORIGIN if random.random() < 0.1 else Recover.LATEST,
     )
+    sizes = random.choice([[1, 1, 2, 3], [1, 1, 2, 3], [2]])  # A swap needs equal sizes.
     with shrunk(random):
         job = Job(
             world,
             coordinators=random.choice([1, 3, 3, 3, 5]),
-            workers=[random.choice([1, 1, 2, 3]) for _ in range(machines + random.randint(0, 2))],
+            workers=[random.choice(sizes) for _ in range(machines + random.randint(0, 2))],
             policy=policy,
             steps=random.choice([20, 30] if balance else [5, 7, 10]),
             slots=random.choice([None, None, 2, 7, 16][2 * balance :]),
@@ -311,7 +312,7 @@ def simulate(world, *, balance=False):
         job.start = replace(
             job.start, balance=balance or (bool(job.slots) and random.random() < 0.5)
         )
-        random.choice(list(job.homes.values())).slowness = random.choice([1, 2, 3])
+        job.homes[f"a{random.randrange(machines)}"].slowness = random.choice([1, 2, 3, 3])
         job.habits = program.Habits(
             period=random.choice([1, 1, 4]),
             breaks_at=random.choice([None, None, 15] if balance else [None, None, 1, 4, 5]),

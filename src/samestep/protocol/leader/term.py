@@ -62,7 +62,10 @@ class Term:
         machines = roster.choose_machines(members, self.wanted_machines, resize=resize)
         if isinstance(machines, str):
             return False
+        before = self.invitations.open
         self.invitations.invite(machines, self.members, self.port.now())
+        for agent, _ in self.invitations.open.items() - before.items():
+            self.reply(roster.heartbeats[agent], None)
         return self.invitations.are_ready(roster.heartbeats, roster.policy)
 
     # What the ledger holds about a step.
