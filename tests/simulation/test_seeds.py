@@ -82,7 +82,11 @@ def test_a_seed_replays_exactly(scenario, capsys):
 def test_a_planted_bug_is_caught(scenario, bug):
     with plant(*bug), pytest.raises(Violation, match=r"Violation: .*\nreplay: python -m "):
         for seed in range(20_000):
-            run_seed(scenario, seed)
+            try:
+                run_seed(scenario, seed)
+            except Violation as found:
+                if isinstance(found.__cause__, Violation):  # A mere crash does not count.
+                    raise
 
 
 def test_fixed_slots_give_one_digest_on_any_machines():
