@@ -107,7 +107,7 @@ vector once even with no share. That floor fell from 850 to 430 ms, and the step
 | Flat, 8 buckets; with 400 ms of sleep on every other step | 550 to 850 | 1,166; 1,353 | 64, forced | 1,236; 1,222 | |
 | Two zones, 1 Gbit/s | 537 | 1,071 | 32, 2 | It stalls | 4,295 |
 | Two zones, 5 Gbit/s | 510 | 824 | 32, 2 | 3,765 | |
-| Two zones, a round trip of 30 ms | 430 to 510 | 726 | 64 | 904 | No step in 65 s |
+| Two zones, a round trip of 30 ms | 430 to 510 | 726 | 64 | 904 | Three steps did not end in 65 s |
 | Flat again | 430 | 648 | 64 | | |
 
 An earlier cluster had a median of 320 MB/s, and its slowest machine 129 to 153. There one key took 656
@@ -122,8 +122,21 @@ seven also has a single connection that ends 200 ms after all others, which look
 **128 machines** of 4 workers took 903 in one team, 936 in two of 64, 1,012 in four of 32 and 998 in
 eight of 16, in one job. Minutes before, 64 of them took 872 to 909 for 8 buckets. The wire gave a
 median of 274 MB/s and a least of 91 at 128 machines, and 259 to 298 and 80 to 113 at 64. So width
-costs little, and the slowest machine is the limit. We could not reproduce the 1,904 ms of 1f57569's
-teams of 16. Those had no shares, and a slower network may explain the rest.
+costs little, and the slowest machine is the limit. We did not run 1f57569 there, which once took
+1,904 ms. Its teams of 16 had no shares, and a slower network may explain the rest.
+
+**Smaller waves gain nothing.** At 1 Gbit/s a step takes about 300 ms more than the link needs. We
+guessed that the link idles while the first of four waves is added up, and while the last is handed
+round. So three cuts took turns step by step, in teams of 32 on a third cluster
+(`experiments/tapered_waves.patch`). These are medians of 11 to 15 steps:
+
+| Network | Four equal waves | Small first and last waves | Twelve equal waves |
+| --- | --- | --- | --- |
+| Two zones, 1 Gbit/s | 817 | 845 | 831 |
+| Flat, the next minute | 686 | 697 | 726 |
+
+The guess was wrong. The narrow link adds only 130 ms to the flat network's step, so the last machine
+probably sets the pace there too.
 
 ## One machine
 
