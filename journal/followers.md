@@ -113,3 +113,8 @@ and past that bound the machine's other workers would be lost too. The log warns
   did: 39 covers in 400 seeds. With longer ones, and faults that last a few steps, there are 117.
 - A brief roll call let a new leader go on with whichever machines had answered first. The wait now
   grows with the work that the silent ones would leave.
+- A late machine that had no slot anyway kept its run, whose last claim only an attempt answers. A
+  deadline ended the wait, so the simulator saw a right result. An independent check with stalls
+  alone found it. Simulated jobs that only stall must now meet no time-out and keep every worker.
+- Metrics travel with votes, so a rank that was late *because* it evaluated lost that very result.
+  A follower now keeps its metrics for its next vote.
