@@ -50,7 +50,7 @@ the leader's disk wiped and only laggards left to talk to. The defects were in o
 
 ## A whole epoch
 
-This was the first run. [The current figures](../docs/scale.md#a-whole-epoch) are from the second round.
+This was the first run. [The current figures](earlier-figures.md#a-whole-epoch) are from the second round.
 
 `python -m tests.promises.epoch`, once, at commit e7379b3, on a 32-core AMD EPYC that other work
 kept overloaded. 3,200,031,111 ids in 48,000 files of log-normal sizes, 120,000 steps, 8 slots, 4 KiB
@@ -95,7 +95,7 @@ ran at once on the 32-core machine, and nothing was run twice. Both findings are
 | Run | Size | Result |
 | --- | --- | --- |
 | `tests.promises`, seeds 101 to 124, 60 to 90 s each | 901 faults, 33,632 steps, 1.35 million results, 4,925 `status` answers | Every promise held |
-| `tests.promises.epoch` | [The figures](../docs/scale.md#a-whole-epoch) | Passed. From step 11,700 on, a coordinator stayed at 36 to 38 MiB |
+| `tests.promises.epoch` | [The figures](earlier-figures.md#a-whole-epoch) | Passed. From step 11,700 on, a coordinator stayed at 36 to 38 MiB |
 | `tests.simulation job --first 1000000 --seeds 100000` | 768,019 commits, 404 s on 10 cores | No seed failed |
 | `tests.soak --faults 1000 --seed 21` | 458 views, 2,266 steps | **Failed** at its final stop |
 | Over 100 short jobs and commands, to try the manual's claims | | **One broken promise** |
@@ -472,3 +472,44 @@ other changes were looked at closely:
   left to `tests/faults/test_data_path.py`.
 - The simulator's referee lets a worker finish if the job has ever finished at that step, and no
   longer only if it is finished now. It has a new rule that the worker took the `break` itself.
+
+## The twelfth round
+
+This round is about followers, changes of schedule, metrics, `prepare=`, phases and object stores. It
+ran while those were landing, at load averages of 30 to 80 on 32 cores. Its verdicts are model-labelled,
+and come from the manual alone.
+
+**What had to change in the check.** The old nemesis struck every few seconds, and its time-outs of
+2 s ended most spells of following at once. Now the workers also stall by themselves, at any point of
+a step, and `--calm` runs such a job with no other fault and long time-outs. That matters because a
+deadline heals a hang: the first finding below ended in the right bits, and showed only as one worker
+too many. The recorded body also used to claim all its slots before it contributed, so no stand-in
+ever added to work that it had sent. In seven steps of ten it now contributes as it claims.
+
+| Finding | How it showed | Now |
+| --- | --- | --- |
+| A worker that was late, on a covered machine that had no slot anyway, never got an answer to its claim. The job stood for two deadlines, and killed that healthy worker | Seed 802 of `--followers --mix brief`, in a stretch with no fault | Fixed in 3e96f21 |
+| A run that was killed in the self-test kept that step's results, though it was not committed. A resume that changed the step, by a phase, a batch or an edit, exited 4 | The first seed of `phases.py` | FINDING2 |
+| The metrics of a follower's passes were dropped. An evaluation on rank 0 alone made that rank late, and so lost its own result | A program written from the manual, with no fault | Fixed in 99d1e66 |
+| A list of parameter groups that an optimizer in `state` uses was named as carried data, and cost a replay from step 0 | The log of a job of `training.py` that held | Fixed in f2912f4 |
+| With `prepare=`, no record could be read from an object store, since the store's client does not survive a fork | Every odd seed of `phases.py --store` | FINDING5 |
+
+None gave other bits. Each needs two features at once, so the jobs now draw `balance`, `prepare=` and
+the store independently.
+
+**Three wrong verdicts of the check's own.** A new worker on a machine that follows gets its state from
+its neighbours, and runs old steps with `step.replayed` false, which looked like a lost commit. It holds
+no slot, and the rule now asks for that. A pass that a follower has yet to run does not count as
+replayed, however old it is. And a source that is mixed with one in the block order reads up to three
+passes side by side, which looked like repeats at a change of phase. All are made up later. The manual
+now says the last two.
+
+| Commits | Run | Size | Result |
+| --- | --- | --- | --- |
+RUNS
+
+**No fault test had been eased since 1f57569**, beyond what the new guarantee removes: the self-test in
+a new job, the guesses about hidden state, and the doubt of a lone survivor. The five expected failures
+now pass under `--recover origin`. One message's step changed from 7 to 6 with the message itself, and the
+test of polling follows its constant from 4 to 10 ms. The simulator's referee accepts a commit without every
+rank only under `balance`, and has new rules for followers in return.

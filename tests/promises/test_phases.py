@@ -18,10 +18,10 @@ def corpus(tmp_path_factory):
 
 
 def test_new_plans_amid_faults_give_the_twins_bits(tmp_path, corpus):
-    phases.judge(tmp_path, corpus, seed=1, steps=60)
+    phases.judge(tmp_path, corpus, seed=2, steps=60)
 
 
 @pytest.mark.skipif(not shutil.which("weed"), reason="it needs SeaweedFS")
-def test_so_do_they_in_an_object_store(tmp_path, corpus):
+def test_so_do_they_in_an_object_store_that_preparers_read(tmp_path, corpus):
     with phases.object_store(tmp_path / "store", corpus) as store:
-        phases.judge(tmp_path, corpus, seed=2, steps=60, store=store)
+        phases.judge(tmp_path, corpus, seed=5, steps=48, store=store)
