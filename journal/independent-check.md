@@ -489,10 +489,10 @@ ever added to work that it had sent. In seven steps of ten it now contributes as
 | Finding | How it showed | Now |
 | --- | --- | --- |
 | A worker that was late, on a covered machine that had no slot anyway, never got an answer to its claim. The job stood for two deadlines, and killed that healthy worker | Seed 802 of `--followers --mix brief`, in a stretch with no fault | Fixed in 3e96f21 |
-| A run that was killed in the self-test kept that step's results, though it was not committed. A resume that changed the step, by a phase, a batch or an edit, exited 4 | The first seed of `phases.py` | FINDING2 |
+| A run that was killed in the self-test kept that step's results, though it was not committed. A resume that changed the step, by a phase, a batch or an edit, exited 4 | The first seed of `phases.py` | Fixed in 0fd372f |
 | The metrics of a follower's passes were dropped. An evaluation on rank 0 alone made that rank late, and so lost its own result | A program written from the manual, with no fault | Fixed in 99d1e66 |
 | A list of parameter groups that an optimizer in `state` uses was named as carried data, and cost a replay from step 0 | The log of a job of `training.py` that held | Fixed in f2912f4 |
-| With `prepare=`, no record could be read from an object store, since the store's client does not survive a fork | Every odd seed of `phases.py --store` | FINDING5 |
+| With `prepare=`, no record could be read from an object store, since the store's client does not survive a fork | Every odd seed of `phases.py --store` | Fixed in 9d82333 |
 
 None gave other bits. Each needs two features at once, so the jobs now draw `balance`, `prepare=` and
 the store independently.
@@ -506,7 +506,12 @@ now says the last two.
 
 | Commits | Run | Size | Result |
 | --- | --- | --- | --- |
-RUNS
+| 2e4c287 to 4b07622 | `--followers`, 10 seeds in all four mixes, two of them `--wide` and two `--calm` | 176 faults, 8,097 steps | The first finding, in seeds 802 and 811. The reference's bits in all |
+| 2e4c287 to 29b72f2 | `--wide` with and without faults, and `--origin` | 34 faults, 517 steps, up to 3 schedules a job | Every promise held |
+| 3782d98, 4b07622 | `short_jobs`, 66 with `--followers` and 32 without | 98 jobs | All held |
+| 7cedfe4, 4b07622 | `training`, with and without `balance` and `prepare=` | 7 jobs, about 70 faults | The twin's bits and metrics |
+| 2e4c287 to 4b07622 | `phases.py`, half of them in a store | 14 jobs | The second finding twice, and the last three times |
+| bb6df12, 4b07622 | The upgrade from 1f57569, without `finetune` | 10 programs, 6 histories each | The release's digests |
 
 **No fault test had been eased since 1f57569**, beyond what the new guarantee removes: the self-test in
 a new job, the guesses about hidden state, and the doubt of a lone survivor. The five expected failures

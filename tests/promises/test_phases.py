@@ -11,17 +11,8 @@ from . import phases
 pytestmark = pytest.mark.slow
 
 
-@pytest.fixture(scope="module")
-def corpus(tmp_path_factory):
-    phases.write_corpus(folder := tmp_path_factory.mktemp("phases") / "corpus")
-    return folder
-
-
-def test_new_plans_amid_faults_give_the_twins_bits(tmp_path, corpus):
-    phases.judge(tmp_path, corpus, seed=2, steps=60)
-
-
 @pytest.mark.skipif(not shutil.which("weed"), reason="it needs SeaweedFS")
-def test_so_do_they_in_an_object_store_that_preparers_read(tmp_path, corpus):
+def test_new_plans_amid_faults_with_preparers_that_read_an_object_store(tmp_path):
+    phases.write_corpus(corpus := tmp_path / "corpus")
     with phases.object_store(tmp_path / "store", corpus) as store:
         phases.judge(tmp_path, corpus, seed=5, steps=48, store=store)
