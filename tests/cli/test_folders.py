@@ -12,6 +12,7 @@ import pytest
 from samestep import load_state
 from samestep.agent.disk import BackgroundDisk
 from samestep.core.errors import UsageError
+from samestep.state.state import State
 from samestep.storage import claims
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim
@@ -19,7 +20,7 @@ from samestep.storage.run_files import RunFiles
 from samestep.storage.shared_folder import occupy_shared
 from samestep.system.event_loop import run
 
-STATE = np.arange(8, dtype=np.uint8)
+STATE = State({"w": np.arange(100)}).snapshot(lambda size: np.empty(size, np.uint8))
 SHARED = "--checkpoint-dir", "shared"
 
 

@@ -144,8 +144,9 @@ class Stall(Record, frozen=True):
 class Saved(Record, frozen=True):
     view: int
     step: int
-    digest: int
+    digest: int  # Of the file.
     error: str = ""
+    content: int = 0  # A digest of what must be the same in every writer's file.
 
 
 class Heartbeat(Record, frozen=True, tag=True):

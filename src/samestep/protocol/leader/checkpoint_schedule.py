@@ -122,6 +122,12 @@ class CheckpointSchedule:
                 # the job.
                 return None
         step, self.step = self.step, None
+        if len({answer.content for answer in answers if not answer.error}) > 1:
+            raise MustHalt(
+                Exit.NOT_REPRODUCIBLE,
+                f"before step {step}: the ranks that saved a checkpoint had different states. "
+                "Change the state, and its layers' modes and settings, alike on every rank",
+            )
         if not digests and self.essential:
             raise MustHalt(
                 Exit.FAILED,
@@ -132,8 +138,7 @@ class CheckpointSchedule:
             return None
         old = self._history.checkpoints.get(step) or Checkpoint(step, 0, date)
         names, lasting = self._names or old.names, self._lasting or old.lasting
-        # The votes have shown that the states are equal. Their files can still differ in what only
-        # some ranks do without effect, such as keeping a reference to an array. Any of them serves.
+        # The files can still differ in a reference to an array that only some ranks keep.
         digest = digests.most_common(1)[0][0]
         return Checkpoint(
             step, digest, date, self._state or old.state, names, lasting, *self._metrics
