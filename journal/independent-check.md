@@ -506,14 +506,18 @@ now says the last two.
 
 | Commits | Run | Size | Result |
 | --- | --- | --- | --- |
-| 2e4c287 to 4b07622 | `--followers`, 10 seeds in all four mixes, two of them `--wide` and two `--calm` | 176 faults, 8,097 steps | The first finding, in seeds 802 and 811. The reference's bits in all |
+| 2e4c287 to 4b07622 | `--followers`, 11 seeds in all four mixes, two of them `--wide` and two `--calm` | 175 faults, 8,398 steps | The first finding, in seeds 802 and 811. The reference's bits in all |
 | 2e4c287 to 29b72f2 | `--wide` with and without faults, and `--origin` | 34 faults, 517 steps, up to 3 schedules a job | Every promise held |
 | 3782d98, 4b07622 | `short_jobs`, 66 with `--followers` and 32 without | 98 jobs | All held |
 | 7cedfe4, 4b07622 | `training`, with and without `balance` and `prepare=` | 7 jobs, about 70 faults | The twin's bits and metrics |
 | 2e4c287 to 4b07622 | `phases.py`, half of them in a store | 14 jobs | The second finding twice, and the last three times |
 | bb6df12, 4b07622 | The upgrade from 1f57569, without `finetune` | 10 programs, 6 histories each | The release's digests |
 
-**No fault test had been eased since 1f57569**, beyond what the new guarantee removes: the self-test in
+**The check itself was eased three times, and is strict again.** A review found that the rule on replayed
+passes was off for all of a job under `balance`, that such a job could lose a pass without a warning, and that
+no short job ran the self-test once it was no longer the default.
+
+**No other fault test had been eased since 1f57569**, beyond what the new guarantee removes: the self-test in
 a new job, the guesses about hidden state, and the doubt of a lone survivor. The five expected failures
 now pass under `--recover origin`. One message's step changed from 7 to 6 with the message itself, and the
 test of polling follows its constant from 4 to 10 ms. The simulator's referee accepts a commit without every

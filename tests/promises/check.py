@@ -170,6 +170,22 @@ def check_not_early(history, skew_s):
             yield "not early", f"{who} saw step {count - 1} saved before every body had returned"
 
 
+def without_followers(history, known_at):
+    """In order, the steps at which every rank returned before the commit, as at the next step.
+
+    One step would not do, since a machine may be covered between its return and its vote.
+    """
+    sizes = collections.Counter()
+    for _, event in history.of(Began):
+        sizes[event.step] = max(sizes[event.step], event.world_size)
+    ranks = collections.defaultdict(set)
+    for event in as_own_rank(history, Returning):
+        if known_at(event.time) <= event.step:
+            ranks[event.step].add(event.rank)
+    full = {step for step, returned in ranks.items() if len(returned) >= sizes[step]}
+    return sorted(step for step in full if step + 1 in full)
+
+
 def check_not_lost(history, skew_s):
     """Once anyone has seen a step committed, whoever asks or joins later sees that too."""
     times, counts, _ = zip(*sorted(claims(history)), strict=True)
@@ -180,6 +196,7 @@ def check_not_lost(history, skew_s):
 
     (spec,) = {event.spec for _, event in history.of(Joining)}
     doubt = DRIFT_STEPS if spec.ballast else 1
+    whole = [0, *without_followers(history, known_at)]
     for who, events in history.files.items():
         floor, replaying = 0, None
         for event in events:
@@ -195,11 +212,13 @@ def check_not_lost(history, skew_s):
                     follows = spec.balance and not event.held
                     replaying = event.step if event.replayed or follows else None
                 case Yielded():
+                    # From the last step that had every rank, a follower may have owed its passes.
+                    last_whole = whole[bisect.bisect(whole, max(floor - 2, 0)) - 1]
+                    owed_from = last_whole if spec.balance else floor
                     if event.step < floor and replaying != event.step:
                         yield "not lost", f"{who} committed step {event.step} anew after {floor}"
-                    ended = event.step < floor - doubt and not spec.evaluates_after(event.step)
-                    # A pass that a follower has yet to run is in doubt, however old it is.
-                    if ended and not (event.replayed or spec.balance):
+                    ended = event.step < owed_from - doubt and not spec.evaluates_after(event.step)
+                    if ended and not event.replayed:
                         yield "replayed", f"{who} took pass {event.step} for new after {floor}"
                     floor = max(floor, event.step + 1)
 

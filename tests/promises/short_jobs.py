@@ -81,6 +81,7 @@ def draw(seed, kinds):
         "options": [
             *("--machines", machines, "--workers", workers, "--machine-timeout", 3),
             *("--checkpoint-every", rng.choice([0.01, 300]), "--keep-every", KEEP_EVERY),
+            *["--self-test"] * (random.Random(f"{seed} self-test").random() < 0.5),
         ],
         # With hidden state, even the twin's model would depend on who took which slot.
         "balance": rng.random() < 1 / 3 and kind not in HIDDEN + LATENT,
@@ -229,8 +230,8 @@ def check_passes(job, twin, plan):
     if missing := sorted(twin.marked("passed") - job.marked("passed")):
         victims = {each["victim"] for each in plan["strikes"]}
         expect(victims - {"exception", *DELAYS}, f"an exception or a delay cost {missing}")
-        if not plan.get("balance"):  # With it, steps go by while a new worker starts.
-            expect("may not have finished" in job.output, f"it lost {missing} in silence")
+        warnings = ["may not have finished"] + ["They run no pass"] * plan.get("balance", False)
+        expect(any(words in job.output for words in warnings), f"it lost {missing} in silence")
 
 
 def attempt(folder, seed, kinds, followers):

@@ -103,6 +103,16 @@ def test_one_falsified_event_is_noticed(honest, rule, kind, change):
     assert rule in broken_rules(falsified(honest, kind, change))
 
 
+def test_balance_excuses_no_pass_that_every_rank_has_ended(honest):
+    def balancing(event):
+        is_start = isinstance(event, records.Joining)
+        return replace(event, spec=replace(event.spec, balance=True)) if is_start else event
+
+    files = {who: list(map(balancing, events)) for who, events in honest.items()}
+    assert check(files) == []
+    assert "replayed" in broken_rules(falsified(files, Yielded, lambda e: replace(e, step=1)))
+
+
 def test_another_digest_is_noticed(honest):
     assert broken_rules(honest | {"twin": [Twin(STEPS, "0")]}) == {"digest"}
 
