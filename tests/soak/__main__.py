@@ -76,7 +76,7 @@ def soak(folder, faults, seed, floats):
                 )
         storm.calm()
         lived = [name for name, elder in zip(ELDERS, elders, strict=True) if elder.poll() is None]
-        views = job.status(lambda status: len(status.agents) == len(POOL)).view
+        views = storm.whole_pool().view
         job.stop()
         steps, digest, state = outcome(job)
     print(f"{storm.fired.total()} faults in {time.monotonic() - began:.0f} s, with {views} views:")

@@ -55,6 +55,12 @@ class Storm:
     def calm(self):
         self._job.until(lambda: self.tend() and not self._paused)
 
+    def whole_pool(self):
+        """A status that lists every agent. One that a resize dismissed may have yet to exit."""
+        return self._job.until(
+            lambda: (now := self.tend()) and len(now.agents) == len(POOL) and now, "the whole pool"
+        )
+
     def tend(self):
         """Ends pauses, restarts agents that a resize dismissed, and returns a fresh status."""
         for pause in [each for each in self._paused if each[0] <= time.monotonic()]:
