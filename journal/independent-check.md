@@ -511,6 +511,7 @@ now says the last two.
 | 3782d98, 4b07622 | `short_jobs`, 66 with `--followers` and 32 without | 98 jobs | All held |
 | 7cedfe4, 4b07622 | `training`, with and without `balance` and `prepare=` | 7 jobs, about 70 faults | The twin's bits and metrics |
 | 2e4c287 to 4b07622 | `phases.py`, half of them in a store | 14 jobs | The second finding twice, and the last three times |
+| a6a0047, 62b94fe | `--followers`, seeds 851 to 853 and 856, after the last fix and under the strict rules | 74 faults, 2,643 steps | Every promise held |
 | bb6df12, 4b07622 | The upgrade from 1f57569, without `finetune` | 10 programs, 6 histories each | The release's digests |
 
 **The check itself was eased three times, and is strict again.** A review found that the rule on replayed
