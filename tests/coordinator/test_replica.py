@@ -5,10 +5,12 @@ import functools
 import shutil
 import sqlite3
 import threading
+import time
 
 import pytest
 from replicas import Served, free_addresses, until
 
+from samestep.coordinator.origin import Origin
 from samestep.core.errors import UsageError
 from samestep.storage.ledger import DATABASE, most_advanced_log, read_log
 from samestep.storage.rollback_guard import note_path, remove_note
@@ -154,6 +156,24 @@ async def test_an_empty_coordinator_copies_a_long_log_and_then_votes(cluster):
     log = await cluster.commit(b"during")
     cluster.stop(leader)
     assert await cluster.commit(b"after") == [*log, b"after"]
+
+
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+@on_a_loop
+async def test_closing_waits_for_the_origin_to_be_stored(cluster, monkeypatch):
+    store, began = Origin.store, threading.Event()
+
+    def slowly(origin):
+        began.set()
+        time.sleep(0.3)
+        store(origin)
+
+    monkeypatch.setattr(Origin, "store", slowly)
+    cluster.start()
+    await cluster.commit(b"a")
+    await until(began.is_set)
+    cluster.stop()
+    assert (cluster.folders[0] / "samestep.origin").read_text()
 
 
 @on_a_loop

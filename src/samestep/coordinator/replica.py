@@ -52,6 +52,7 @@ class Replica:
         self._busy_poll = BusyPoll(loop)
         self._start(learned=0)
         self._origin = Origin(me, folder, empty=not self._disk.found.outline.length)
+        self._origin_writer = threading.Thread(target=self._origin.store, name="origin")
         self._peer_links = {
             address: self._dial(address) for address in coordinators if address != me
         }
@@ -111,6 +112,7 @@ class Replica:
         self._run(self._node.peer_closed, address)
 
     def close(self) -> None:
+        """Nothing is written to the folder after this returns."""
         if not self._closed:
             self._node.close()
             self._closed = True
@@ -118,6 +120,8 @@ class Replica:
             for peer in self._peer_links.values():
                 peer.close()
             self._disk.close()
+            if self._origin_writer.is_alive():
+                self._origin_writer.join()
 
     # The node's host.
 
@@ -187,7 +191,7 @@ class Replica:
     def _learn_origin(self) -> None:
         for _, payload in self._node.read_range(0, 1):
             self._origin.learn(payload)
-            self._loop.run_in_executor(None, self._origin.store)
+            self._origin_writer.start()
 
     def _tick(self) -> None:
         self._timer = self._loop.call_later(TICK_S, self._tick)
