@@ -50,7 +50,7 @@ def steps(core, seconds, count):
 
 
 def test_ordinary_steps_are_slept_through(core):
-    assert steps(core, 1.25 * polling.SHORT_STEP_S, 20) == 0
+    assert steps(core, 0.0125, 20) == 0
 
 
 def test_polling_ends_soon_after_the_short_steps_do(core):
