@@ -161,8 +161,20 @@ def test_a_lone_worker_has_no_self_test(shell):
     assert (result(done), "--self-test does nothing" in done.err) == (24, True)
 
 
-# An iterator's place is data that nothing can name.
-UNNAMED = {"before": "calls = iter(range(99))", "loop": "if next(calls) == 3: state['w'] += 100"}
+# The kernel keeps a file's offset, so that is data that nothing can name.
+UNNAMED = {
+    "before": "file = os.memfd_create('')\n"
+    "calls = iter(lambda: os.lseek(file, 1, os.SEEK_CUR) - 1, None)",
+    "loop": "if next(calls) == 3: state['w'] += 100",
+}
+
+
+@slow
+def test_a_resume_rebuilds_an_iterators_place(shell):
+    write(shell, before="calls = iter(range(99))", loop=UNNAMED["loop"])
+    run(shell, "--until", 6, code=75)
+    done = run(shell)
+    assert "to rebuild what `state` lacks: `calls`" in done.err and result(done) == 112
 
 
 @slow
