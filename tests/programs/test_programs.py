@@ -1,7 +1,7 @@
 """Correct programs with the habits of real scripts are neither changed nor stopped.
 
 Without faults, each prints, writes and calls what its plain twin does. Through a kill and a resume,
-it ends in the same bits.
+it ends in the same bits, and so it does on another number of workers.
 """
 
 import json
@@ -20,6 +20,7 @@ PROGRAMS = sorted({path.stem for path in HERE.glob("*.py")} - {"plain", "test_pr
 NUMBER = re.compile(r"(?<![\w.])-?\d+\.\d*(?:e[-+]?\d+)?")
 TEXTS = ".csv", ".json", ".jsonl", ".log", ".txt"
 TIMED = {"trainer_class"}  # Its files have the time in them.
+BY_WORLD_SIZE = {"rank_shards"}  # Its data depend on the world size.
 CARRIED = {  # What the job names. No other program is warned at.
     "activation_hooks": "sizes",
     "caches": "features.centre, features.known",
@@ -56,8 +57,8 @@ class Run:
         self.folder = self.top / "files"
         self.folder.mkdir(parents=True)
 
-    def run(self, *options, **keywords):
-        command = "run", "--dir", "../run", "--coordinators", 1, "--workers", 2, *options
+    def run(self, *options, workers=2, **keywords):
+        command = "run", "--dir", "../run", "--coordinators", 1, "--workers", workers, *options
         return self.shell.run(*command, self.script, cwd=self.folder, **keywords)
 
     def result(self):
@@ -108,3 +109,8 @@ def test_a_program_is_its_plain_twin_and_faults_change_no_bit(shell, name):
     assert (broken.folder / "died").exists()
     broken.run()
     np.testing.assert_array_equal(broken.result(), unbroken.result())
+
+    if name not in BY_WORLD_SIZE:
+        alone = Run(shell, name, "alone")
+        alone.run(workers=1)
+        np.testing.assert_array_equal(broken.result(), alone.result())
