@@ -33,8 +33,10 @@ def shared(job):
     return int(count)
 
 
-def in_one_copy(job):
-    return min(map(int, re.findall(r"in one copy: (\d+)", job.out)))
+def in_one_copy(job, ranks=r"\d+"):
+    """The ranks that match must agree."""
+    [count] = set(re.findall(rf"\[rank {ranks}\] .*in one copy: (\d+)", job.out))
+    return int(count)
 
 
 @pytest.mark.parametrize(
@@ -86,7 +88,10 @@ def test_a_program_gets_the_plain_loops_result(shell, name, least, most):
     options = "--workers", 3, "--no-self-test"
     job = run(shell, "train", "train", name, *options)
     assert ending(shell, "train", job) == plain_ending(shell, name, *options)
-    assert least <= in_one_copy(job) <= most
+    if name == "SwapsOnOneRank":  # Only the rank that swaps may keep weights of its own.
+        assert least <= in_one_copy(job, "0") <= in_one_copy(job, "[12]") == shared(job) == most
+    else:
+        assert least <= in_one_copy(job) <= min(most, shared(job))
 
 
 @pytest.mark.parametrize(
