@@ -39,7 +39,7 @@ def test_a_fork_skips_steps_under_a_new_program(shell, train):
 
 
 @slow
-@pytest.mark.parametrize("args", [[], ["--stateless"]])
+@pytest.mark.parametrize("args", [[], ["--stateless"], ["--unsaved"]])
 @pytest.mark.parametrize("at", [0, 4, 7, 12])
 def test_an_unchanged_fork_ends_like_its_parent(shell, train, digest, at, args):
     train("run", "--until", 4, args=args, code=75)
@@ -113,7 +113,8 @@ def test_a_fork_is_not_rebuilt_with_a_changed_program(shell, train, digest):
 @pytest.mark.parametrize(
     ("step", "args", "expected"),
     [(0, [], [0]), (2, [], [0, 1, 2]), (4, [], [4]), (11, [], range(4, 12))]
-    + [(step, ["--stateless"], [step]) for step in (0, 3, 11)],
+    + [(step, ["--stateless"], [step]) for step in (0, 3, 11)]
+    + [(3, ["--unsaved"], range(4))],
 )
 def test_replay_reruns_the_step_and_changes_nothing(shell, train, step, args, expected):
     train("run", "--machines", 2, "--until", 4, args=args, code=75)
