@@ -70,6 +70,7 @@ def main():
     parser.add_argument("--manifest", default="corpus.json")
     parser.add_argument("--steps", type=int, default=800)
     parser.add_argument("--slots", type=int, default=6, help="fixes the result at any world size")
+    parser.add_argument("--no-balance", action="store_true", help="wait for slow and lost workers")
     args = parser.parse_args()
 
     weights = initial_weights()
@@ -84,7 +85,7 @@ def main():
         global_batch=192,
         steps=args.steps,
         slots=args.slots,
-        balance=True,
+        balance=not args.no_balance,
         state={"weights": weights, "velocity": velocity},
     ) as job:
         for step, total in job.map_reduce(gradients):

@@ -114,8 +114,8 @@ def test_the_example_gives_one_model_at_any_size_and_through_resizes(make, tmp_p
     subprocess.run([sys.executable, EXAMPLES / "prepare_corpus.py", corpus], check=True)
     subprocess.run([*SAMESTEP, "index", corpus, "-o", manifest], check=True)
 
-    def start(machines, workers):
-        program = {"manifest": manifest, "slots": 48, "steps": 120}
+    def start(machines, workers, **options):
+        program = {"manifest": manifest, "slots": 48, "steps": 120} | options
         job = make(machines=machines, workers=workers, program=program)
         job.script = EXAMPLES / "language_model.py"
         return job.start()
@@ -127,20 +127,16 @@ def test_the_example_gives_one_model_at_any_size_and_through_resizes(make, tmp_p
 
     outcomes = [outcome(start(*size)) for size in [(1, 1), (1, 5), (4, 4), (8, 6)]]
 
-    job = start(16, 1)
+    job = start(16, 1, no_balance=True)  # Otherwise a paused rank would not hold the job.
     for step, machines in (20, 5), (40, 23):
         job.status(lambda status, step=step: status.committed_steps >= step)
         job.until(lambda job=job: len(job.agents) == job.status().machines, "the leavers to exit")
-        # Too many are paused to be covered, so the resize is still to come, and then under way, at
-        # each fault.
-        others = [job.pid_of(rank) for rank in (0, *range(4, job.status().world_size))]
         victim = job.pid_of(1)
-        job.pause(victim, *others)
+        job.pause(victim)  # So the resize is still to come, and then under way, at each fault.
         ask_for(job, machines)
         job.restart(job.leader())
         job.restart(job.agent_of(2))
         job.kill(victim)
-        job.resume(*others)
         job.status(lambda status, machines=machines: status.world_size == machines)
         job.kill(job.pid_of(machines - 1))
     outcomes.append(outcome(job))

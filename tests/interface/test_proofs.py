@@ -24,8 +24,8 @@ HIDDEN = {  # In places where a worker does not look, so that only the proofs ca
         "loop": "",
     },
     "in the update": {
-        "before": "rates = iter(0.5 ** np.arange(1, 99))",
-        "loop": "state['w'] += next(rates)",
+        "before": f"{WRONGLY_MARKED}; hidden.rates = iter(0.5 ** np.arange(1, 99))",
+        "loop": "state['w'] += next(hidden.rates)",
     },
 }
 

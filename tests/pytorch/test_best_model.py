@@ -1,15 +1,11 @@
-"""The manual's way to keep and export the best model works, even if rank 0 dies as it does so."""
-
-import re
-import textwrap
-from pathlib import Path
+"""A named checkpoint keeps the best model, even if rank 0 dies as it does so."""
 
 import pytest
 
+import samestep
+
 pytestmark = pytest.mark.slow
 torch = pytest.importorskip("torch")
-
-MANUAL = Path(__file__).parents[2] / "docs" / "pytorch.md"
 
 # The weight rises by 1 at each step, and the held-out loss is least when it is 200.
 PROGRAM = """
@@ -33,18 +29,25 @@ def die_once(*_):
 
 optimizer.register_step_post_hook(die_once)
 with samestep.join("held_out.json", seed=0, global_batch=2, steps=310, state=state) as job:
+    for step, loss in samestep.torch.train(job, model, optimizer, mean_loss):
+        if step.number % 100 == 99:
+            model.eval()
+            sums = job.evaluate("held_out.json", measure, name="held-out loss")
+            model.train()
+            held_out = float(sums["loss"] / sums["count"])
+            if held_out < state["best"]:
+                state["best"] = held_out
+                job.checkpoint("best")
 """
 
 
-def test_the_manual_keeps_and_exports_the_best_model(shell, monkeypatch):
-    section = MANUAL.read_text().partition("## Keeping the best model")[2]
-    loop, export = re.findall(r"```python\n(.*?)```", section, re.DOTALL)[:2]
-    (shell.folder / "train.py").write_text(PROGRAM + textwrap.indent(loop, "    "))
+def test_the_best_model_is_kept_and_exported(shell):
+    (shell.folder / "train.py").write_text(PROGRAM)
     (shell.folder / "lines.txt").write_text("a\nb\nc\nd\n")
     shell.run("index", "lines.txt", "-o", "held_out.json")
     shell.run("run", "--workers", 2, "--dir", "run", "train.py")
     assert (shell.folder / "died").exists()
 
-    monkeypatch.chdir(shell.folder)
-    exec(f"import samestep, torch\n{export}", {"model": torch.nn.Linear(1, 1, bias=False)})
-    assert torch.load("best.pt")["weight"].item() == 200
+    model = torch.nn.Linear(1, 1, bias=False)
+    model.load_state_dict(samestep.load_state(shell.folder / "run", "best")["model"])
+    assert model.weight.item() == 200
