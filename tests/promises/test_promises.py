@@ -161,8 +161,11 @@ def test_promises_hold_under_random_faults(seed, mix):
 
 @pytest.mark.slow
 @pytest.mark.usefixtures("namespaces")
-def test_promises_hold_with_followers():
-    done = run_module("tests.promises", "--seed", 11, "--followers", "--seconds", 20)
+@pytest.mark.parametrize(
+    "line", ["--seed 11 --followers --seconds 20", "--seed 9 --wide --mix buckets --calm"]
+)
+def test_promises_hold_with_followers_and_through_changes_of_schedule(line):
+    done = run_module("tests.promises", *line.split())
     assert done.returncode == 0, done.stdout + done.stderr
 
 
