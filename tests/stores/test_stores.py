@@ -178,3 +178,14 @@ def test_a_folder_in_the_store_serves_one_job(shell, store):
     refused = store.train("run", "data", "--checkpoint-dir", f"{store.url}/job", code=2)
     assert "belongs to another job" in refused.err
     assert len(store.client.find(f"{store.url}/job")) == 1
+
+
+def test_a_corpus_that_is_written_again_at_one_url_is_not_read_from_the_cache(shell, store):
+    read = "import sys, numpy, samestep; from samestep.data.reader import Reader; "
+    read += "print(Reader(samestep.Manifest.load(sys.argv[1])).read(numpy.array([0])))"
+    for text in "first", "later":
+        (store.data / "web.txt").write_text(f"{text}\n")
+        store.index("web.txt")
+        store.upload()
+        done = shell.run("-c", read, f"{store.url}/data/web.json", program=[sys.executable])
+        assert done.out == f"[b'{text}']\n"

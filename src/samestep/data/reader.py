@@ -93,7 +93,7 @@ class Reader:
             places.setdefault(source, []).append(place)
         return list(places.items())
 
-    def _fetch(self, number: int, ids: Ids, lanes: int) -> Sequence[Any]:
+    def _fetch(self, number: int, ids: Ids, lanes: int, *, anew: bool = False) -> Sequence[Any]:
         source = self._manifest.sources[number]
         if not source.files:
             return cast(list[int], ids.tolist())
@@ -105,9 +105,11 @@ class Reader:
             self._stores.pop(number).close()  # Its open files may be stale after an outage.
             raise
         except DataError:
-            if source.files.in_store:
-                machine_cache().clear()  # Or it would still give wrong bytes once they are mended.
-            raise
+            if anew or not source.files.in_store:
+                raise
+            machine_cache().clear()  # It may hold pages of an earlier object at the same URL.
+            self._stores.pop(number).close()
+            return self._fetch(number, ids, lanes, anew=True)
         self._has_read = True
         return stored
 
