@@ -87,7 +87,7 @@ loop begins, finds an `enumerate`, `zip` or `islice` that holds a running genera
   That reasoning was wrong, as a review showed with two programs that then exited 0 or 75 with a
   drifted checkpoint. Votes leave out layers' settings, and the checkpoint before a stop may fall on a
   step at which a large state is not compared. The halt is back. Writers now compare a digest of
-  everything in the file but the one note that may differ (`state/comparison.py`).
+  everything in the file but the record of the arrays' memory (`state/comparison.py`).
 - **A look-up in `optimizer.state`.** It leaves an empty entry, and later another order. Sorting the
   entries would change the digest of every stored job that thaws a layer. So new entries are put in
   the order in which torch's optimizers make them, and empty ones are left out. A state restored from

@@ -20,6 +20,22 @@ def test_rank_zero_may_keep_a_reference_to_an_array_of_the_state(shell, kept):
     assert result(run(shell, "--machines", 2, workers=1)) == 24
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("library", ["numpy", "torch"])
+def test_rank_zero_may_keep_an_array_of_which_the_state_has_come_to_hold_a_view(shell, library):
+    pytest.importorskip(library)
+    before = f"""
+        import {library}
+        state["v"] = {library}.arange(20.0)
+        if os.environ["RANK"] == "0": first = state["v"]
+    """
+    write(
+        shell, before=before, loop="state['v'] = state['v'][1:]; state['w'] += float(state['v'][0])"
+    )
+    run(shell, "--machines", 2, "--until", 6, workers=1, code=75)
+    assert result(run(shell, "--machines", 2, workers=1)) == 12 + sum(range(13))
+
+
 DROPOUT = """
 import torch
 state["dropout"] = torch.nn.Dropout(0.1)

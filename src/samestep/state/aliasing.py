@@ -170,6 +170,9 @@ class Aliasing:
         """
         views, left = record.get("views", {}), record.get("left", {})
         self._forgotten = {name for name, is_live in left.items() if not is_live}
+        for kind, base, *_ in views.values():
+            if kind == "home" and base not in self._homes:  # Only the snapshot's rank refers to it.
+                self._homes[base] = _Home(current[base], current[base])
         # If nothing referred to an array's home, any variable that refers to it here has moved
         # with the array, as in `state["w"] = w = w - update`. So it gets the values too.
         free = {

@@ -10,13 +10,13 @@ from samestep.state import safetensors_file
 
 
 def content_digest(snapshot: Any) -> int:
-    """A digest of all but the note of which replaced arrays the program still refers to.
+    """A digest of all but the record of where the arrays lie in memory.
 
-    A correct program may keep such a reference on one rank alone (see `left` in aliasing.py).
+    That depends on which arrays the program still refers to, which may differ between ranks.
     """
     arrays, metadata = safetensors_file.read(snapshot)
     record = json.loads(metadata.get("samestep.record", "{}"))
-    record.setdefault("memory", {}).pop("left", None)
+    record.pop("memory", None)
     outline = [(name, array.dtype.name, array.shape) for name, array in arrays.items()]
     header = metadata["samestep.tree"], metadata["samestep.declared"], record, outline
     digest = xxh3_64(json.dumps(header, sort_keys=True).encode())
