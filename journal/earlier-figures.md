@@ -591,3 +591,23 @@ sums, and the memory does not.
 
 2,000 parts of 5 ms on 16 workers took 10.9 s without a name, and 0.85 s with one
 (`experiments/evaluation_names.py`, medians of three).
+
+## 1f57569 beside its successor
+
+The commands of the performance page's first section ran on 1f57569 and on 9c8c3da in turn, three times each, on
+a quiet 32-core machine. The first run of 1f57569 was disturbed by the host.
+
+| | 1f57569 | 9c8c3da |
+| --- | --- | --- |
+| 8 workers, 64 MiB, ms | 15.8, 13.4, 13.7 | 14.4, 14.4, 12.3 |
+| 32 workers, 64 MiB | 37.6, 34.1, 38.8 | 38.8, 41.3, 36.5 |
+| 8 workers, 4 KiB | 6.09, 3.37, 3.36 | 4.07, 4.42, 4.09 |
+| 4 agents over loopback, 64 MiB | 35.2, 33.3, 36.1 | 36.5, 38.0, 37.7 |
+| 8 agents | 70.5, 75.0 | 69.5, 79.1, 71.4 |
+| The GPT under `train` | 240, 252, 232 | 290, 268, 229 |
+| The gap after a killed worker, s | 0.08, 0.08, 0.08 | 0.11, 0.11, 0.11 |
+| After a killed leader | 0.02, 0.02, 0.02 | 0.03, 0.04, 0.03 |
+
+So one machine gained nothing, and some rows lost. The 4 KiB step is slower here, over 500 steps, although
+runs of 1,500 steps had it faster (3.69 against 4.40, in [small-steps.md](small-steps.md)). The two do not
+agree, and the cause is not known. The gaps grew by 10 to 30 ms, and 4 agents by 7%. Neither was profiled.
