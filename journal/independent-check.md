@@ -523,3 +523,10 @@ a new job, the guesses about hidden state, and the doubt of a lone survivor. The
 now pass under `--recover origin`. One message's step changed from 7 to 6 with the message itself, and the
 test of polling follows its constant from 4 to 10 ms. The simulator's referee accepts a commit without every
 rank only under `balance`, and has new rules for followers in return.
+
+## A lost pass that nobody reported
+
+The whole check on 5b05823 held 14 of its 15 parts. In seed 2634720 of the short jobs with followers, a
+following machine died, and the job shrank without it because its links were refused. The bits were right.
+But the machine had neither answered the roll call nor yet timed out, so no warning said that its rank's
+passes were lost. A machine that is left out before it has answered now counts with all its ranks.

@@ -38,7 +38,7 @@ with samestep.join(data, seed=1, global_batch=8, state=state, **settings) as job
 """
 
 
-@pytest.mark.parametrize("seed", range(len(KINDS)))
+@pytest.mark.parametrize("seed", [*range(len(KINDS)), 2634720])  # The last drops a dead follower.
 def test_each_ending_while_a_rank_follows(tmp_path, seed):
     judge(tmp_path, draw_with_followers(seed, KINDS))
 

@@ -122,7 +122,7 @@ class RollCall:
             job=self._history.job or first_job_id(machines, date),
             policy=roster.policy,
             planned=self._end.planned and all(each.id in roster.heartbeats for each in old),
-            cut_short=self._cut_short()
+            cut_short=self._cut_short(machines)
             if recovery.source is StateSource.LIVE and recovery.start
             else (),
             behind=behind,
@@ -161,18 +161,19 @@ class RollCall:
         self._roster.fixed_slots = bool(start and start.settings.slots)
         self._roster.choose_policy(view.policy if view else None, self._members)
 
-    def _cut_short(self) -> tuple[int, ...]:
+    def _cut_short(self, staying: tuple[Machine, ...]) -> tuple[int, ...]:
         """The ranks that may not have finished the loop's pass.
 
-        A machine that is lost cannot say how far its ranks had come, so all of them count.
+        A machine that is lost, or left out before it has answered, cannot say how far its ranks had
+        come, so all of them count.
         """
         view, heartbeats = self._history.view, self._roster.heartbeats
         assert view is not None
         return tuple(
             rank
             for machine, ranks in zip(view.machines, ranks_by_place(view), strict=True)
-            if self._answered(machine.id) or self._roster.lost(machine)
-            for rank in (heartbeats[machine.id].cut_short if machine.id in heartbeats else ranks)
+            if self._answered(machine.id) or self._roster.lost(machine) or machine not in staying
+            for rank in (heartbeats[machine.id].cut_short if self._answered(machine.id) else ranks)
         )
 
     def _settled(self) -> bool:
