@@ -9,6 +9,7 @@ import time
 from contextlib import ExitStack, contextmanager, suppress
 
 from samestep.launcher.local import reserve_port
+from samestep.system import stores
 
 KEY, SECRET = "tester", "a test secret"
 
@@ -52,6 +53,9 @@ def s3_server(folder):
     """Yields a client that bypasses the relay, the relay, and the environment that leads to it."""
     import s3fs
 
+    # This process may hold a client of an earlier server.
+    s3fs.S3FileSystem.clear_instance_cache()
+    stores._client.cache_clear()
     with ExitStack() as stack:
         roles = "master", "volume", "filer", "s3"
         flags = [f"{role}.port{kind}" for role in roles for kind in ("", ".grpc")]
