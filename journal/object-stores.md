@@ -61,3 +61,16 @@ took 8.9 s against 2.5, because the cache is empty and the read-ahead doubles fr
 
 `samestep index` cannot read from a store. Discovery walks folders, follows links and maps files, so
 that is a piece of work of its own.
+
+## A test that failed once
+
+One run of the whole suite failed while it uploaded its corpus, with `InternalError` from SeaweedFS.
+The server's log had such errors in 31 of 31 starts, and the client's retries usually outlasted them.
+
+I guessed that the first writes raced with the making of the bucket's volumes. But one write ahead of
+the rest changed nothing, and neither did asking for one volume in place of seven. The master says
+why if it is asked directly: once it has a volume, it "warms up" until 15 s after its election. The
+tests' server now waits for that to end, and 24 of 24 starts logged no error.
+
+The same trial showed a second fault, once in 32 starts. The server's ports were released before it
+had bound them, and another process took one. They now stay reserved.

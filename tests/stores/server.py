@@ -6,7 +6,9 @@ import socket
 import subprocess
 import threading
 import time
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
+from http import HTTPStatus
+from http.client import HTTPConnection
 
 from samestep.launcher.local import reserve_port
 from samestep.system import stores
@@ -59,8 +61,7 @@ def s3_server(folder):
     with ExitStack() as stack:
         roles = "master", "volume", "filer", "s3"
         flags = [f"{role}.port{kind}" for role in roles for kind in ("", ".grpc")]
-        with ExitStack() as reserved:
-            ports = {flag: int(reserve_port(reserved).rpartition(":")[2]) for flag in flags}
+        ports = {flag: int(reserve_port(stack).rpartition(":")[2]) for flag in flags}
         user = {"name": KEY, "credentials": [{"accessKey": KEY, "secretKey": SECRET}]}
         config = folder / "users.json"
         config.write_text(json.dumps({"identities": [user | {"actions": ["Admin"]}]}))
@@ -83,6 +84,7 @@ def s3_server(folder):
             use_listings_cache=False,
         )
         client.mkdir("bucket")
+        _await_writes(ports["master.port"])
         environment = {
             "AWS_ENDPOINT_URL": f"http://127.0.0.1:{relay.listener.getsockname()[1]}",
             "AWS_ACCESS_KEY_ID": KEY,
@@ -92,6 +94,20 @@ def s3_server(folder):
             "no_proxy": "127.0.0.1",
         }
         yield client, relay, environment
+
+
+def _await_writes(port):
+    """Once it has a volume, SeaweedFS's master warms up for 15 s, and uploads may fail meanwhile.
+
+    Our first request makes a volume, so only a second answer shows that the master is ready.
+    """
+    give_up, answers = time.monotonic() + 120, 0
+    while answers < 2:
+        assert time.monotonic() < give_up, "the S3 server takes no writes"
+        with closing(HTTPConnection("127.0.0.1", port)) as master:
+            master.request("GET", "/dir/assign?collection=bucket")
+            answers += master.getresponse().status == HTTPStatus.OK
+        time.sleep(0.1)
 
 
 def _await_port(port, server):
