@@ -7,6 +7,7 @@ it is run again.
 
 import argparse
 import collections
+import itertools
 import json
 import math
 import random
@@ -154,6 +155,9 @@ class Job:
     def marked(self, what):
         return {mark.name for mark in self.marks.glob(f"{what}-*")}
 
+    def fired(self):
+        return [tuple(map(int, mark.split("-")[1:])) for mark in self.marked("struck")]
+
     def outcome(self, plan):
         status = self.status()
         names = [None, *range(KEEP_EVERY, status["committed_steps"], KEEP_EVERY)]
@@ -170,6 +174,30 @@ class Job:
 def expect(holds, what):
     if not holds:
         raise Broken(what)
+
+
+def is_lone_survivor(plan, fired):
+    """Whether kills left the odd rank with no state to be compared with, so that its drift is kept.
+
+    `fired` has the number and the rank of each strike that happened.
+    """
+    options, turn = plan["options"], plan["turn"]
+    if "origin" in options:
+        return False
+    sizes = {"--machines": 1} | dict(itertools.pairwise(options))
+    workers, ranks = sizes["--workers"], set(range(sizes["--machines"] * sizes["--workers"]))
+    killed = collections.defaultdict(set)  # By the pass in or after which they died.
+    for number, rank in fired:
+        strike, first = plan["strikes"][number], rank - rank % workers
+        if strike["victim"] in ("worker", "every worker", "agent") and strike["step"] is not None:
+            victims = range(first, first + workers) if strike["victim"] == "agent" else [rank]
+            killed[strike["step"] - (strike["point"] == "function")].update(victims)
+    others = ranks - {plan["odd rank"]}
+    if plan.get("balance"):  # A follower, or a worker that is starting, is compared only later.
+        return others <= set().union(*killed.values())
+    # States are compared at every step, or every 64 if they are large, and after the first fault.
+    last = turn + (DRIFT_STEPS - 1) * (plan["ballast"] * 4 > 1 << 20)
+    return next((killed[n] for n in range(turn, last + 1) if killed[n]), None) == others
 
 
 def judge(folder, plan):
@@ -193,7 +221,9 @@ def judge(folder, plan):
     if kind in ON_ONE_RANK:
         # If every other rank died in that pass, nothing can show that they would have gone on.
         broke = kind == "lonely break" and job.status()["committed_steps"] == plan["turn"] + 1
-        plan = plan | {"kind": "break" if broke else "limit"}
+        drifted = kind == "drift" and samestep.load_state(job.folder / "run")["ballast"][-7] != 1
+        expect(not drifted or is_lone_survivor(plan, job.fired()), "it kept one rank's drift")
+        plan = plan | {"kind": "break" if broke else "shared drift" if drifted else "limit"}
     calm = plan | {"strikes": [], "balance": False}
     calm["options"] = [each for each in plan["options"] if each != "--self-test"]
     twin = Job(folder / "twin", calm)

@@ -3,7 +3,7 @@
 import pytest
 
 from . import short_jobs
-from .short_jobs import KINDS, draw, judge
+from .short_jobs import KINDS, draw, is_lone_survivor, judge
 
 pytestmark = pytest.mark.slow
 
@@ -73,3 +73,35 @@ def test_recover_origin_gives_the_twins_model_under_random_strikes(tmp_path, see
 def test_a_drift_in_the_pass_that_the_only_other_rank_dies_in_is_not_copied(tmp_path):
     drift = plan("drift", 2, ("before the update", 9, "worker", 0), options=EXACT)
     assert judge(tmp_path, drift | {"odd rank": 1}) == 4
+
+
+LONE_SURVIVOR = draw(2624299, KINDS)  # Rank 1 drifts in the pass in which rank 0's agent is killed.
+
+
+def test_a_lone_survivors_drift_gives_the_model_of_ranks_that_all_made_that_change(tmp_path):
+    judge(tmp_path, LONE_SURVIVOR)
+
+
+@pytest.mark.parametrize("options", [EXACT, ("--machines", 3), ("--workers", 2)], ids=str)
+def test_that_drift_stops_the_job_under_recover_origin_or_with_a_second_survivor(tmp_path, options):
+    drift = LONE_SURVIVOR | {"options": [*LONE_SURVIVOR["options"], *options]}
+    drift["odd rank"] = 2 if "--workers" in options else 1
+    assert not is_lone_survivor(drift, [(1, 0)])
+    assert judge(tmp_path, drift) == 4
+
+
+@pytest.mark.parametrize(
+    ("point", "step", "ballast", "alone"),
+    [
+        ("function", 9, 8, False),  # Its successor runs that pass.
+        ("before the update", 9, 8, True),
+        ("function", 10, 8, True),
+        ("before the update", 10, 8, False),
+        ("before the update", 72, 3_000_000, True),
+        ("before the update", 73, 3_000_000, False),
+    ],
+)
+def test_a_drift_is_excused_only_until_the_next_comparison(point, step, ballast, alone):
+    drift = plan("drift", 2, (point, step, "worker", 0)) | {"odd rank": 1, "ballast": ballast}
+    assert is_lone_survivor(drift, [(0, 0)]) == alone
+    assert not is_lone_survivor(drift, [])
