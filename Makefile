@@ -3,8 +3,9 @@ PYTHON ?= python3
 BIN := .venv/bin
 INSTALLED := .venv/installed
 WITH_TORCH := .venv/with-torch
+OLD ?= .venv-old-torch
 
-.PHONY: bytecode demo test test-slow lint
+.PHONY: bytecode demo test test-slow test-old-torch lint
 
 demo: $(INSTALLED)
 	rm -rf runs/demo
@@ -20,6 +21,13 @@ test: bytecode
 # A test may run a whole cluster, so each gets a few cores.
 test-slow: $(WITH_TORCH) bytecode
 	$(BIN)/pytest -m slow --dist worksteal -n $$(( $$(nproc) / 3 + 1 ))
+
+# Every test file that names torch, on the lowest version that the package allows. That takes 6 GB.
+test-old-torch: bytecode
+	$(PYTHON) -m venv $(OLD)
+	$(OLD)/bin/pip install --quiet --editable '.[dev]' 'torch==2.4.0' 'transformers==4.45.0'
+	$(OLD)/bin/pytest -m '' --dist worksteal -n $$(( $$(nproc) / 3 + 1 )) \
+		tests/pytorch $$(grep -rl torch tests --include 'test_*.py' --exclude-dir pytorch)
 
 # Under PYTHONDONTWRITEBYTECODE, each process that a test starts would compile the source again.
 bytecode: $(INSTALLED)
