@@ -107,6 +107,7 @@ def parse_arguments():
         "wide": "8 or 9 machines and two spares, in zones if the seed is even or leaves 1 by 4",
         "prepare": "records come through `prepare=`",
         "origin": "`--recover origin`",
+        "same-size": "no `slots`, resize or stop, so no spare of another size may take a place",
         "calm": "no faults and long time-outs, so no worker may be restarted",
     }.items():
         parser.add_argument(f"--{name}", action="store_true", help=meaning)
@@ -143,6 +144,9 @@ def main():
     if args.wide:
         shape["machines"], slots = rng.choice([8, 9]), slots and rng.choice([11, 16, 19])
         shape["workers"] = rng.choices([1, 1, 1, 2], k=shape["machines"] + 2)
+    if args.same_size:
+        slots, shape["options"] = 0, options
+        shape["workers"] += [shape["workers"][0], 4]  # One spare may fit, and one does not.
     print(f"seed {args.seed} in {folder}: slots {slots or 'by rank'}, {shape}")
     cluster = Cluster(folder, **shape)
     if args.wide and args.seed % 4 != 3:
@@ -153,10 +157,11 @@ def main():
     cluster.program += ["--seed", args.seed, "--slots", slots, "--traps", cluster.traps]
     cluster.program += ["--mix", args.mix, "--ballast", ballast, "--name-every", name_every]
     cluster.program += ["--metrics"] + ["--prepare"] * args.prepare + ["--origin"] * args.origin
-    cluster.program += ["--balance"] * (args.seed % 6 == 1 and not args.calm)
+    cluster.program += ["--balance"] * bool(args.seed % 6 == 1 and slots and not args.calm)
     cluster.program += ["--balance", "--stall-every", rng.choice([4, 15])] * args.followers
     kinds = [kind for kind in WEIGHTS if args.mix != "varied" or kind not in NOT_IN_VARIED]
     kinds = [kind for kind in kinds if args.followers or args.wide or kind not in ON_REQUEST]
+    kinds = [kind for kind in kinds if not (args.same_size and kind in ("resize", "stop"))]
     nemesis = Nemesis(cluster, random.Random(args.seed), args.faults or kinds)
     finished = False
     try:
@@ -172,11 +177,13 @@ def main():
     for node in cluster.nodes:
         node.kill()
     if finished:
+        shutil.rmtree(cluster.old, ignore_errors=True)  # `load_state` must not read from these.
         kept.record(cluster.records, cluster.saved, cluster.steps, keep_every, name_every)
         kept.record_metrics(cluster.records, folder, cluster.steps)
     if finished and slots:
         run_twin(cluster, folder, PACE[args.mix])
-    if not (check.report(cluster.records, finished=finished, calm=args.calm) and finished):
+    rules = {"finished": finished, "calm": args.calm, "same_size": args.same_size}
+    if not (check.report(cluster.records, **rules) and finished):
         sys.exit(f"Logs are in {folder}. Again: python -m {__package__} {' '.join(sys.argv[1:])}")
     if not args.dir:
         shutil.rmtree(folder)

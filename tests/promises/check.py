@@ -31,7 +31,7 @@ class History:
         return [pair for kind in kinds for pair in self._events[kind]]
 
 
-def check(files, *, skew_s=0.0, finished=True, calm=False):
+def check(files, *, skew_s=0.0, finished=True, calm=False, same_size=False):
     """Every (rule, explanation) that the record breaks. Clocks may differ by `skew_s`."""
     history = History(files)
     specs = {event.spec for _, event in history.of(Joining)}
@@ -50,6 +50,7 @@ def check(files, *, skew_s=0.0, finished=True, calm=False):
         *check_passes(history, *specs),
         *check_metrics(history, steps),
         *(check_calm(history, *specs) if calm else ()),
+        *(check_same_size(history) if same_size else ()),
     ]
 
 
@@ -273,6 +274,16 @@ def check_calm(history, spec):
     for (step, whose), count in calls.items():
         if count > 1:
             yield "calm", f"{whose} was run {count} times in step {step}"
+
+
+def check_same_size(history):
+    """With no resize, stop or `--min-machines`, only extending a finished job changes its size."""
+    # The last commit before a resume may already have fixed the next step's slots.
+    limits = {event.steps + later for _, event in history.of(Joining) for later in (0, 1)}
+    for step in set(range(1, history.length)) - limits:
+        before, now = history.slots[step - 1], history.slots[step]
+        if before != now:
+            yield "size", f"step {step} has {now} slots, and the one before had {before}"
 
 
 def report(folder, **options):

@@ -75,6 +75,7 @@ class Cluster:
         self.program, self.steps = [], 0
         self.zones = {}  # By agent.
         self.records = folder / "records"
+        self.old = folder / "old"  # Copies of the agents' disks.
         self.traps = folder / "traps"
         self.traps.mkdir()
         self.latest = {}

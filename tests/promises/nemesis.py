@@ -6,6 +6,8 @@ once. The seed fixes the choices, but not the timing that they meet.
 
 import contextlib
 import itertools
+import os
+import random
 import shutil
 import signal
 import subprocess
@@ -47,6 +49,8 @@ class Nemesis:
         self._record = Recorder(cluster.records, "nemesis")
         self._damaged = set()
         self._old_disks = {node: [] for node in cluster.coordinators}
+        self._old_checkpoints = {agent: [] for agent in cluster.agents}
+        self._ages = random.Random(str(rng.getstate()))  # Apart, so that seeds keep their faults.
         self._serial = itertools.count()
         self._orphans = []
         self._torn = set()
@@ -122,12 +126,22 @@ class Nemesis:
 
     def _lose_checkpoints(self, agent):
         harm = self.rng.choice(["kept", "kept", "emptied", "torn"])
-        held = self._checkpoints([agent])
-        if harm == "emptied":
+        held, older = self._checkpoints([agent]), list(self._old_checkpoints[agent])
+        if agent.folder.exists():
+            copy = self.cluster.old / f"{agent}-{next(self._serial)}"
+            shutil.copytree(agent.folder, copy, copy_function=_link_or_copy)
+            self._old_checkpoints[agent].append(copy)
+        if harm == "kept" and older and self._ages.random() < 0.5:
+            harm = "old"
+            shutil.rmtree(agent.folder, ignore_errors=True)
+            shutil.copytree(self._ages.choice(older), agent.folder, copy_function=_link_or_copy)
+        elif harm == "emptied":
             shutil.rmtree(agent.folder, ignore_errors=True)
         elif harm == "torn":
             for path in sorted(agent.folder.rglob("*.safetensors"))[-1:]:
-                path.write_bytes(path.read_bytes()[:-100] + bytes(100))
+                content = path.read_bytes()
+                path.unlink()  # Its older copies are links to it.
+                path.write_bytes(content[:-100] + bytes(100))
                 self._torn.add((path, path.stat().st_mtime_ns))
         for step in held - self._checkpoints(self.cluster.agents):
             self._record(Destroyed(step))
@@ -386,6 +400,10 @@ class Nemesis:
     def _all_exited(self, status):
         halted = status["state"] in ("stopped", "finished")
         return halted and not any(agent.alive for agent in self.cluster.agents)
+
+
+def _link_or_copy(source, target):
+    (os.link if source.endswith(".safetensors") else shutil.copy2)(source, target)
 
 
 def _running(process):

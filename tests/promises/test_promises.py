@@ -12,7 +12,7 @@ from msgspec.structs import replace
 import samestep
 
 from . import kept, observer, records, reference
-from .check import check
+from .check import History, check, check_same_size
 from .records import Answered, Began, Ended, Got, Read, Returning, Sent, Twin, Yielded
 
 HERE = Path(__file__).parent
@@ -111,6 +111,15 @@ def test_balance_excuses_no_pass_that_every_rank_has_ended(honest):
     files = {who: list(map(balancing, events)) for who, events in honest.items()}
     assert check(files) == []
     assert "replayed" in broken_rules(falsified(files, Yielded, lambda e: replace(e, step=1)))
+
+
+def test_another_world_size_is_noticed(honest):
+    def grown(event):
+        return replace(event, slots=8) if type(event) is Yielded and event.step > 30 else event
+
+    files = {who: list(map(grown, events)) for who, events in honest.items()}
+    assert not list(check_same_size(History(honest)))
+    assert [rule for rule, _ in check_same_size(History(files))] == ["size"]
 
 
 def test_another_digest_is_noticed(honest):

@@ -1,7 +1,8 @@
 """Jobs of `samestep.torch.train` under faults at random times, each compared with its twin.
 
 The twin has one worker, no fault and no self-test, and makes the update itself under `backward`.
-Every pass of every worker must see the twin's loss and weights, and the job must end as it does.
+Every pass of every worker must see the twin's loss, weights and evaluation, and the job must end as
+it does. Half of the jobs run on the stand-in for a device, and their twins on the host.
 """
 
 import argparse
@@ -75,6 +76,9 @@ def draw(seed, steps):
         ),
         "balance": seed % 3 != 0,
         "prepare": seed % 2 == 1,
+        "device": seed % 4 >= 2,
+        "spares": seed % 5 % 2,
+        "resizes": [rng.randrange(steps - 10) for _ in range(steps // 40)],
     }
 
 
@@ -138,6 +142,11 @@ class Job:
         command = [*SAMESTEP, "status", "--json", "--dir", self.folder / "run"]
         return json.loads(subprocess.check_output(command))
 
+    def resize(self, machines):
+        """False if no leader took the request, as at the job's end."""
+        command = [*SAMESTEP, "resize", "--dir", self.folder / "run", "--machines", str(machines)]
+        return not subprocess.run(command, capture_output=True, timeout=PATIENCE_S).returncode
+
     def outcome(self):
         expect(self.exit_code() == 0, f"{self.folder.name} exited {self.process.returncode}")
         status, state = self.status(), samestep.load_state(self.folder / "run")
@@ -197,14 +206,17 @@ def run_with_faults(job, rng):
 
     def start():
         timeouts = "--deadline", 2, "--machine-timeout", 3
-        job.start(loop, *rng.choice(SHAPES), *timeouts)
+        job.start(loop, *rng.choice(SHAPES), *timeouts, "--spares", job.plan["spares"])
 
     start()
-    for step, fault in job.plan["faults"]:
+    for step, fault in sorted(job.plan["faults"] + [(n, "resize") for n in job.plan["resizes"]]):
         if not job.reaches(step):
             break
-        time.sleep(rng.uniform(0, 0.05))
         job.note(f"{fault} after step {step}")
+        if fault == "resize":  # The faults that follow meet the newcomer and its donor.
+            struck[fault] += job.resize(1 + step % 4)
+            continue
+        time.sleep(rng.uniform(0, 0.05))
         if fault in ("kill the run", "stop", "change loops"):
             job.process.send_signal(signal.SIGKILL if fault == "kill the run" else signal.SIGTERM)
             code = job.exit_code()
@@ -221,7 +233,7 @@ def run_with_faults(job, rng):
 def judge(folder, plan):
     """Raises Broken, or returns how often each fault struck."""
     with (
-        contextlib.closing(Job(folder / "twin", plan)) as twin,
+        contextlib.closing(Job(folder / "twin", plan | {"device": False})) as twin,
         contextlib.closing(Job(folder / "struck", plan)) as job,
     ):
         twin.start("backward", 1, 1, "--no-self-test")

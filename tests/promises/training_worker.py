@@ -22,6 +22,12 @@ plan, marks, loop = json.loads(Path(sys.argv[1]).read_text()), Path(sys.argv[2])
 habits = plan["habits"]
 WORDS, WIDTH = 15_013, 67
 
+if plan["device"]:
+    sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+    from tests.device import stand_in
+
+    stand_in.install()
+
 
 class Model(nn.Module):
     def __init__(self):
@@ -61,7 +67,8 @@ def stall():
 
 
 def load(part):
-    return torch.tensor(part.ids.tolist()) + torch.randint(3, (len(part.ids),))
+    """From an array, so that it lies on the host, as all that is prepared must."""
+    return torch.from_numpy(part.ids + torch.randint(3, (len(part.ids),)).numpy())
 
 
 whim = random.SystemRandom()
@@ -109,8 +116,26 @@ def meddle(number, rank):
         optimizer.load_state_dict(optimizer.state_dict())
 
 
+@torch.no_grad()
+def measure(part):
+    stall()
+    return {"scores": model(torch.tensor(part.ids.tolist())).float().sum(0)}
+
+
+def evaluate(job, number):
+    if number % 6 != 4:
+        return []
+    model.eval()
+    name = "held out" if number % 12 == 4 else None
+    sums = job.evaluate(samestep.Manifest.from_counts([23]), measure, batch=4, name=name)
+    model.train()
+    return [torch.as_tensor(sums["scores"].tolist())]
+
+
 def checksum(*tensors):
-    return [zlib.crc32(t.detach().contiguous().view(-1).view(torch.uint8).numpy()) for t in tensors]
+    """Of copies, since on the stand-in a tensor that NumPy has seen counts as the host's."""
+    flat = [tensor.detach().reshape(-1).clone() for tensor in tensors]
+    return [zlib.crc32(each.view(torch.uint8).numpy()) for each in flat]
 
 
 data = samestep.Manifest.from_counts([1009])
@@ -120,7 +145,7 @@ with (
     (marks / f"{os.getpid()}.jsonl").open("a", buffering=1) as record,
 ):
     for step, loss in updated_steps(job):
-        seen = checksum(loss, *model.state_dict().values())
+        seen = checksum(loss, *model.state_dict().values(), *evaluate(job, step.number))
         print(json.dumps([step.number, seen]), file=record)
         stall()
         step.metrics["lr"] = scheduler.get_last_lr()[0]
