@@ -50,6 +50,8 @@ class Options:
     records: int = option(3_200_000_000, "records in the manifest", type=positive)
     files: int = option(48_000, "uneven files that hold them", type=positive)
     batch: int = option(0, "records a step; 0 for the target's: 52 a worker, or 26,667", type=int)
+    slots: int = option(0, "0 for one for each worker", type=int)
+    balance: bool = option(False, "let slots move, and go on without a late machine")
     torch: bool = option(False, "import torch, as a real worker would")
 
     @property

@@ -76,6 +76,8 @@ def main(options: Options) -> None:
         global_batch=options.batch or TARGET_BATCH,
         steps=options.last_step + 1,
         state=program.state,
+        slots=options.slots or None,
+        balance=options.balance,
     ) as job:
         plain = options.interface == "arrays"
         steps = job.map_reduce(program.with_arrays) if plain else job.steps(program.with_buffers)

@@ -17,7 +17,8 @@ if "coordinator" in sys.orig_argv:
     draw = random.Random(0)
 
     def schedule():
-        return Schedule(draw.choice([1, 2, 4, 8]), draw.random() < 0.5, draw.random() < 0.5)
+        switches, borders = (draw.random() < 0.5 for _ in "ab"), (draw.randrange(6),)
+        return Schedule(draw.choice([1, 2, 4, 8]), *switches, borders)
 
     def run(search):
         yield None

@@ -8,9 +8,15 @@ import pytest
 
 from samestep.core.entries import Machine
 from samestep.core.reduce import tree
-from samestep.protocol.layout import aligned_slots
+from samestep.core.reduce.teams import FEW_HOPS
 from samestep.protocol.leader.pace.counts import Forecast
 from samestep.protocol.member.dealer import Dealer
+from samestep.protocol.shared_slots import shared_slots
+
+
+def aligned_slots(counts):
+    machines = [Machine(at, "", 1, "") for at in range(len(counts))]
+    return shared_slots(sum(counts), machines, counts, (), FEW_HOPS)
 
 
 def play(dealer, slots, costs, began=0.0, cores=0):

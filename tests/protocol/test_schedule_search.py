@@ -136,3 +136,26 @@ def test_a_small_job_that_mostly_computes_goes_direct_within_a_few_steps():
         compute_s=1,
     )
     assert search.best == Schedule(16)
+
+
+@pytest.mark.parametrize("real", [True, False])
+def test_a_border_that_is_suspected_is_tried_at_once_and_kept_only_if_it_helps(real):
+    search, flat = started(), network()
+
+    def seconds(best, trial):
+        parted = (trial.schedule if trial and trial.parts == 1 else best).borders == (21,)
+        return flat(best, trial) * (1 if parted == real else 2)
+
+    run(search, seconds, 100)
+    search.borders = (21,)
+    run(search, seconds, 25)
+    assert search.best.borders == ((21,) if real else ())
+    assert started(remembered=search.best).borders == search.best.borders
+
+
+def test_a_border_between_the_best_teams_needs_no_trial():
+    search, seconds = started(), network(0.5)
+    run(search, seconds, 1000)
+    search.borders = (32,)
+    search.learn(Times(0.6, 0.6))
+    assert (search.best, search.trial) == (Schedule(32, borders=(32,)), None)

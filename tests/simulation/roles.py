@@ -129,6 +129,7 @@ class Agent(Process):
         self.world.events["uneven counts"] += bool(self.member.context.directive.counts)
         routing = self.member.context.directive.routing
         self.world.events["uneven shares"] += bool(routing.shares)
+        self.world.events["inferred border"] += bool(routing.schedule.borders)
         if routing.trial:
             kind = "probe of a schedule" if routing.trial.parts > 1 else "trial of a schedule"
             self.world.events[kind] += 1
@@ -201,6 +202,12 @@ class DataPath:
     def has_moved(self):
         moved, self._moved = self._moved, False
         return moved
+
+    def delays(self):
+        """Every other job looks as if a narrow link parted its first two homes from the rest."""
+        job, side = self._agent.job, self._agent.address < "a2"
+        far = job.start.limit % 2 * 0.1
+        return {id_: 0.001 + far * (side != (at < "a2")) for id_, at in job.addresses_by_id.items()}
 
 
 class Disk:

@@ -130,6 +130,10 @@ class Stripes:
             self._fast = size > wire_s * (_SLOW if self._fast else _FAST)
         return sent
 
+    def delays(self) -> dict[int, float]:
+        """As of the last measurement."""
+        return {agent: stripe.flow.delay_s for (agent, _), stripe in self._stripes.items()}
+
     def accept(self, link: Link, greeting: Greeting, stripe: int, stripes: int) -> None:
         """Answers an authenticated peer, and gives its connection to a thread."""
         link.send(greeting)

@@ -5,7 +5,7 @@ interfaces, and so does the simulator. No method may call back into a state mach
 returned.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Protocol, TypeVar
 
 from samestep.core.entries import Entry, Machine, View
@@ -90,6 +90,9 @@ class DataPath(Protocol):
 
     def has_moved(self) -> bool:
         """Whether any chunk has been computed or received since the last call."""
+
+    def delays(self) -> Mapping[int, float]:
+        """By agent id, the seconds that a round trip took when chunks were last sent, or 0."""
 
 
 class Workers(Protocol):

@@ -6,9 +6,9 @@ from contextlib import suppress
 from functools import cache
 from typing import NamedTuple
 
-# Of Linux's `struct tcp_info`: unacked, total_retrans, bytes_acked, notsent_bytes, min_rtt,
+# Of Linux's `struct tcp_info`: unacked, rtt, total_retrans, bytes_acked, notsent_bytes, min_rtt,
 # data_segs_out, busy_time, rwnd_limited and delivered.
-_TCP_INFO = struct.Struct("=24xI72xI16xQ16xII4xI8xQQ8xI")
+_TCP_INFO = struct.Struct("=24xI40xI28xI16xQ16xII4xI8xQQ8xI")
 _NO_ROUND_TRIP = 2**32 - 1
 _TCP_RTO_MAX_MS = 44
 
@@ -21,15 +21,15 @@ class Flow(NamedTuple):
     resent_packets: int = 0
     round_trip_s: float = 0.0  # The shortest of late, so it leaves out the time in queues.
     wire_s: float = 0.0  # How long bytes have waited for the network, and not for the peer to read.
+    delay_s: float = 0.0  # The usual round trip of late, with the time in queues.
 
 
 def flow_of(sock: socket.socket) -> Flow:
     info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    unacked, resent, acked, unsent, least_us, sent, busy_us, unread_us, packets = _TCP_INFO.unpack(
-        info.ljust(_TCP_INFO.size, b"\0")
-    )
-    round_trip_s, wire_s = least_us % _NO_ROUND_TRIP / 1e6, (busy_us - unread_us) / 1e6
-    return Flow(bool(unacked or unsent), acked, acked + packets, sent, resent, round_trip_s, wire_s)
+    fields = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
+    unacked, usual_us, resent, acked, unsent, least_us, sent, busy_us, unread_us, packets = fields
+    times_s = least_us % _NO_ROUND_TRIP / 1e6, (busy_us - unread_us) / 1e6, usual_us / 1e6
+    return Flow(bool(unacked or unsent), acked, acked + packets, sent, resent, *times_s)
 
 
 def is_connected(sock: socket.socket) -> bool:

@@ -188,6 +188,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     all_left_at: int | None = None  # The step at which every rank has left the loop.
     looping: bool = False  # A rank that began the loop's last pass has not left the loop.
     learned: Learned | None = None
+    delays: bytes = b""  # To each place of the view. See `protocol.borders`.
     step: int = 0  # The step that its workers are at. A follower's may be below the directive's.
     joining: bool = False  # Its new workers have all called `join`, and wait for the state.
     passing: bool = False  # A worker is in the loop's pass, or is loading the state.

@@ -5,7 +5,8 @@ subtree. So teams that follow the network's racks and zones spare the links betw
 team all talk to each other, which takes the fewest hops. No result depends on the teams.
 """
 
-from collections.abc import Iterator, Sequence
+from bisect import bisect_right
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 from itertools import groupby
@@ -19,6 +20,15 @@ class Schedule(Record, frozen=True):
     team: int  # The most machines in one of the smallest teams. It is a power of two.
     in_pairs: bool = True  # Whether those teams nest two by two, or else all meet at once.
     by_zone: bool = True  # Whether each zone adds up its own machines first.
+    borders: tuple[int, ...] = ()  # The places at which a zone that nobody named seems to begin.
+
+    def zones(self, named: Sequence[str]) -> list[list[int]]:
+        """The places of each zone, given the zone that each place names."""
+        found: dict[tuple[str, int], list[int]] = {}
+        for place, name in enumerate(named):
+            zone = (name, bisect_right(self.borders, place)) if self.by_zone else ("", 0)
+            found.setdefault(zone, []).append(place)
+        return list(found.values())
 
 
 # A reduction of less than this costs no link anything, so it always takes this schedule's few hops.
@@ -59,6 +69,12 @@ class Team:
         for part in self.parts:
             yield from part.smallest()
 
+    def among(self, indexes: Mapping[int, int]) -> "Team":
+        """What is left if only these machines take part, each under its new index."""
+        if parts := [part for each in self.parts if (part := each.among(indexes)).members]:
+            return _joined(parts)
+        return Team(tuple(indexes[each] for each in self.members if each in indexes))
+
     @property
     def width(self) -> int:
         """The most machines that meet at once, anywhere in it."""
@@ -74,12 +90,14 @@ class Team:
 
 
 @lru_cache(maxsize=256)
-def form(schedule: Schedule, zones: tuple[str, ...]) -> Team:
-    """The team of all machines, given each one's zone."""
-    by_zone: dict[str, list[int]] = {}
-    for index, zone in enumerate(zones):
-        by_zone.setdefault(zone if schedule.by_zone else "", []).append(index)
-    return _joined([_split(tuple(members), schedule) for members in by_zone.values()])
+def form(schedule: Schedule, zones: tuple[str, ...], places: tuple[int, ...] = ()) -> Team:
+    """The team of all machines, given the zone that each names, or else of those at `places`.
+
+    A machine that takes no part leaves a gap, so that no other slips across a border.
+    """
+    if 0 < len(places) < len(zones):
+        return form(schedule, zones).among({place: index for index, place in enumerate(places)})
+    return _joined([_split(tuple(members), schedule) for members in schedule.zones(zones)])
 
 
 def _split(members: tuple[int, ...], schedule: Schedule) -> Team:

@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Entry, StateSource, Timing, View
 from samestep.core.messages.agents import Action, Directive, Heartbeat, Trust, Vote
-from samestep.core.reduce.teams import Routing
 from samestep.protocol.agreement import Agreement
 from samestep.protocol.layout import among_contributors, vote_heads
 from samestep.protocol.leader import proofs
@@ -28,7 +27,7 @@ class Running:
             proofs.least_trust(term.member_heartbeats) <= Trust.COMPUTE_UNTESTED
         )
         self._self_test_step = proofs.self_test_step(term.history, view, term.roster.policy)
-        term.routing_choice.enter_view(view.machines, term.roster.heartbeats)
+        term.routing_choice.enter_view(view)
         self._cover.enter_view(view, needs_all=self._needs_all(view.start))
         self._agreement = Agreement(term.history, term.members, later=self._cover.following)
         term.tell_all(self._open(view.start), view)
@@ -210,7 +209,7 @@ class Running:
             replayed=step < history.cursor,
             admit=self._admitting,
             save=term.checkpoint_schedule.step == step,
-            routing=Routing(routing.schedule) if cover.following else routing,
+            routing=replace(routing, trial=None) if cover.following else routing,
             check=policy.keeps(step)
             or term.recorded_state(step) is not None
             or (term.balances and cover.must_check(step)),
@@ -240,6 +239,7 @@ class Running:
                 now,
                 slots=term.directive.slots,
                 balance=term.balances,
+                sides=term.routing_choice.sides,
             )
             if not term.directive.following:
                 term.routing_choice.learn(tally, now - self._opened_at)

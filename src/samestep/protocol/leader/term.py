@@ -25,7 +25,7 @@ class Term:
         self.members: dict[int, Machine] = {}  # By agent id. There are none after a halt.
         self.deadlines = Deadlines()
         self.checkpoint_schedule = CheckpointSchedule(history)
-        self.routing_choice, self.pace = RoutingChoice(), Pace(history.pacing)
+        self.routing_choice, self.pace = RoutingChoice(self.roster.heartbeats), Pace(history.pacing)
         self.roster.note_slow(self.pace.was_slow())
         self.invitations = Invitations()
         self.stop_requested = False

@@ -7,6 +7,7 @@ a steady rate, and also at once when something happens that the leader should ac
 from samestep.core.entries import Machine, Policy
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Saved
 from samestep.core.reduce.teams import Learned
+from samestep.protocol import borders
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.worker import Phase
@@ -117,6 +118,7 @@ class Heartbeats:
             vote=attempt.vote if attempt and idle else None,
             saved=self._saved,
             learned=self.learned,
+            delays=borders.coded(self._port.data.delays(), context.view),
             exited=bool(workers) and not self.failure and all(each.exited for each in workers),
             stop=self._stop,
             unhurried=self._catching_up() or any(worker.unhurried for worker in workers),

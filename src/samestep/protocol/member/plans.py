@@ -52,7 +52,7 @@ class Plans:
     @property
     def learned(self) -> Learned:
         schedule, shares = self._routing.schedule, self._routing.shares
-        return Learned(schedule, shares[self.layout.place] if shares else 0)
+        return Learned(schedule, shares[self.layout.seats[self.layout.place]] if shares else 0)
 
     def follow(self, routing: Routing) -> None:
         """Call it only between attempts."""
@@ -78,12 +78,13 @@ class Plans:
         me, how = places.index(layout.place), combiner(spec)
         size, salt = how.elements * how.itemsize, digest_of(spec.name)
         machines = [layout.view.machines[place] for place in places]
-        everyone, zones = len(places) == len(layout.view.machines), tuple(m.zone for m in machines)
+        everyone, seats = len(places) == len(layout.seats), tuple(layout.seats[x] for x in places)
         routes, balanced = [], False
         for rule, elements in _parts(Routing() if _is_tiny(spec) else self._routing, how.elements):
-            router = schedule.Router(teams.form(rule, zones), spans, spec.leaves, me)
+            router = schedule.Router(teams.form(rule, layout.zones, seats), spans, spec.leaves, me)
             by_shares = everyone and router.gives_all_a_slice(len(elements) * how.itemsize)
-            shares = self._routing.shares if by_shares else b""
+            given = self._routing.shares
+            shares = bytes(given[seat] for seat in seats) if by_shares and given else b""
             routes += router.routes(elements, how.itemsize, salt, shares)
             balanced |= by_shares
         inputs = 1 if spec.copies else -(-spec.leaves // len(places))

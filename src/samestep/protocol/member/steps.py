@@ -164,9 +164,8 @@ class Steps:
         if directive.admit and not context.assignments.can_prove(directive, witness=witness):
             self._heartbeats.abort("a restored worker has no witness")
             return
-        wanted = directive.slots, directive.counts, directive.following
-        old = self._plans and self._plans.layout
-        if self._plans is None or not old or (old.slots, old.counts, old.following) != wanted:
+        wanted = directive.slots, directive.counts, directive.following, directive.routing.schedule
+        if self._plans is None or self._plans.layout.given != wanted:
             self._plans = Plans(MachineLayout(view, place, *wanted))
         plans, attempt = self._plans, context.attempt
         if attempt is None:

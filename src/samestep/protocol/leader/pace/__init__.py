@@ -18,9 +18,10 @@ import numpy as np
 
 from samestep.core.entries import Machine, Pacing, View
 from samestep.core.reduce import tree
-from samestep.protocol.layout import even_counts, ranks_by_place
+from samestep.protocol.layout import ranks_by_place
 from samestep.protocol.leader.pace.counts import Counts, Forecast, rounds
 from samestep.protocol.leader.pace.speeds import Floats, Speeds
+from samestep.protocol.shared_slots import even_counts
 
 _SKIPPED_STEPS = 1  # A view begins with restores, proofs and cold caches.
 _SAMPLE_S = 0.02  # Of steps that are shorter, only some are looked at.
@@ -97,6 +98,7 @@ class Pace:
         *,
         slots: int,
         balance: bool,
+        sides: Sequence[Sequence[int]] = (),
     ) -> None:
         """Call only between steps, since all machines must use the same counts in an attempt."""
         view, self._to_skip = self._view, self._to_skip - 1
@@ -128,7 +130,7 @@ class Pace:
             self._decided_at, self._pause_s = now, min(2 * self._pause_s, _LONGEST_PAUSE_S)
             send_s = median(each.exchange_s for each in self._recent) / 2
             chance_s = usual_s * float(np.median(even_rounds)) * self._speeds.noise + 1e-6
-            forecast = Forecast(view.machines, usual_s * slowness, send_s, chance_s)
+            forecast = Forecast(view.machines, usual_s * slowness, send_s, chance_s, sides)
             self._rebalance(forecast, counts, step_s)
 
     def was_slow(self) -> list[int]:

@@ -4,7 +4,8 @@ A step ends when its last machine does, and by chance that is not always the slo
 made least is a soft maximum of the machines' times, to which all that are nearly last add.
 
 A machine's slots make up one subtree for each binary digit of its count that is 1. Each subtree
-after the first is one more vector for it to send, and for all machines together to receive.
+after the first is one more vector for it to send, and for all machines together to receive. The
+same goes for a *side*, one of the teams between which the schedule may be sparing a narrow link.
 """
 
 from collections.abc import Sequence
@@ -15,8 +16,8 @@ from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from samestep.core.entries import Machine
-from samestep.protocol.layout import even_counts
 from samestep.protocol.leader.pace.speeds import Floats
+from samestep.protocol.shared_slots import even_counts
 
 Counts = NDArray[np.int64]
 
@@ -36,23 +37,33 @@ class Forecast(NamedTuple):
     round_s: Floats  # By place.
     send_s: float  # For one more vector.
     chance_s: float  # How much a machine's time varies from step to step.
+    sides: Sequence[Sequence[int]] = ()  # The places of each.
 
     def step_s(self, counts: Counts) -> float:
         """When the last machine is likely to have sent its part."""
-        return self._soft_max(self._times(counts)) + float(self._receiving_s(counts).sum())
+        totals = np.array([counts[list(side)].sum() for side in self.sides], np.int64)
+        crossing_s = self.send_s * _extra_vectors(totals).max(initial=0)
+        sending_s = float(self._receiving_s(counts).sum() + crossing_s)
+        return self._soft_max(self._times(counts)) + sending_s
 
     def best_counts(self, slots: int) -> Counts:
+        ways = filter(None, [self.sides, [range(len(self.machines))]])
+        return min((self._traded_within(sides, slots) for sides in ways), key=self.step_s)
+
+    def _traded_within(self, sides: Sequence[Sequence[int]], slots: int) -> Counts:
         machines = len(self.machines)
         unit = min(slots & -slots, 1 << max((slots // machines // 16).bit_length() - 1, 0))
         even = np.array(even_counts(slots // unit, self.machines))
         choices = unit * np.arange(_MOST_SHARES * even.max() + 1)[:, None]
         times = self._times(choices)
-        groups = -(-machines // _GROUP)
-        by_speed = np.argsort(self.round_s)  # Each group gets slow machines and fast ones.
+        groups = []
+        for side in sides:  # Each group gets slow machines and fast ones.
+            by_speed, count = sorted(side, key=self.round_s.__getitem__), -(-len(side) // _GROUP)
+            groups += [by_speed[first::count] for first in range(count)]
 
         def cheapest(costs: Floats, combine: np.ufunc) -> Counts:
             counts = even.copy()
-            for group in (by_speed[first::groups] for first in range(groups)):
+            for group in groups:
                 counts[group] = _cheapest(costs[:, group], int(even[group].sum()), combine)
             return np.asarray(unit * counts)
 

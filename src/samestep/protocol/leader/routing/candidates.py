@@ -11,12 +11,12 @@ _MOST_IN_ONE_TEAM = 128  # With more machines, the connections alone would cost 
 _SAFE_WIDTH = 8  # A schedule that is no wider than this needs no probe.
 
 
-def safe(machines: int) -> Schedule:
+def safe(machines: int, borders: tuple[int, ...] = ()) -> Schedule:
     """Teams of about the square root, nested in pairs. The vector crosses no link often."""
-    return Schedule(max(1 << (machines.bit_length() - 1) // 2, _LEAST_SAFE_TEAM))
+    return Schedule(max(1 << (machines.bit_length() - 1) // 2, _LEAST_SAFE_TEAM), borders=borders)
 
 
-def rivals(best: Schedule, zones: tuple[str, ...]) -> list[Schedule]:
+def rivals(best: Schedule, zones: tuple[str, ...], borders: tuple[int, ...]) -> list[Schedule]:
     """Schedules that group these machines otherwise than `best` does, the wide ones first.
 
     With many machines, two halves come before one team of all. They are about as fast on a flat
@@ -30,8 +30,8 @@ def rivals(best: Schedule, zones: tuple[str, ...]) -> list[Schedule]:
         sizes[:2] = sizes[1], sizes[0]
     found: dict[Team, Schedule] = {form(best, zones): best}
     for team in sizes:
-        choices = [Schedule(team)]
-        choices += [Schedule(team, in_pairs=False)] * (machines <= team * team)
+        choices = [Schedule(team, borders=borders)]
+        choices += [Schedule(team, in_pairs=False, borders=borders)] * (machines <= team * team)
         choices += [Schedule(team, by_zone=False)] * (team >= widest // 2)
         for choice in choices if team >= safe(machines).team // 2 else ():
             found.setdefault(form(choice, zones), choice)

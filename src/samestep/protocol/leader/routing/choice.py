@@ -6,19 +6,22 @@ What was learned needs no ledger entry. The agents' heartbeats repeat it for the
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
-from samestep.core.entries import Machine
+from samestep.core.entries import Machine, View
 from samestep.core.messages.agents import Heartbeat
 from samestep.core.reduce import teams
 from samestep.core.reduce.teams import Routing
+from samestep.protocol import borders
 from samestep.protocol.leader.routing.search import Search, Times
 from samestep.protocol.leader.routing.slice_shares import SliceShares
 from samestep.protocol.tally import Tally
 
 _FADING = 0.98  # How much of the heaviest step is remembered after one more.
+_LONGEST_PAUSE_STEPS = 256  # Between two looks for borders. The pause doubles in each view.
 
 
 class RoutingChoice:
-    def __init__(self) -> None:
+    def __init__(self, heartbeats: Mapping[int, Heartbeat]) -> None:
+        self._heartbeats = heartbeats
         self._search, self._shares = Search(), SliceShares()
         self._machines: Sequence[Machine] = ()
         self._heaviest = 0.0
@@ -27,12 +30,20 @@ class RoutingChoice:
     def routing(self) -> Routing:
         return Routing(self._search.best, self._shares.shares, self._search.trial)
 
-    def enter_view(self, machines: Sequence[Machine], heartbeats: Mapping[int, Heartbeat]) -> None:
+    @property
+    def sides(self) -> list[Sequence[int]]:
+        """The places of the largest teams, between which a narrow link is likeliest."""
+        return [part.members for part in teams.form(self._search.best, self._zones).parts]
+
+    def enter_view(self, view: View) -> None:
+        machines, heartbeats = view.machines, self._heartbeats
+        self._view_number, self._zones = view.number, tuple(each.zone for each in machines)
+        self._steps, self._look_at = 0, 2
         heard = (heartbeats[each.id] for each in machines if each.id in heartbeats)
         learned = {each.machine.id: each.learned for each in heard if each.learned}
         schedules = Counter(each.schedule for each in learned.values())
         self._search.enter_view(
-            tuple(machine.zone for machine in machines),
+            self._zones,
             max(schedules, key=schedules.__getitem__, default=None),
             same_machines=machines == self._machines,
         )
@@ -50,4 +61,14 @@ class RoutingChoice:
         self._heaviest = max(self._heaviest * _FADING, size)
         if size >= max(self._heaviest / 2, teams.TINY_BYTES) and step_s > 0:
             busy_s = max(tally.busy_s.values(), default=0.0)
+            self._look_for_borders()
             self._search.learn(Times(step_s, step_s - busy_s))
+
+    def _look_for_borders(self) -> None:
+        self._steps += 1
+        if self._steps < self._look_at or any(self._zones):
+            return
+        self._look_at += min(self._steps, _LONGEST_PAUSE_STEPS)
+        heard = (self._heartbeats.get(machine.id) for machine in self._machines)
+        rows = [each.delays if each and each.view == self._view_number else b"" for each in heard]
+        self._search.borders = borders.find(rows) or self._search.borders

@@ -12,7 +12,9 @@ from collections.abc import Generator
 from statistics import median
 from typing import NamedTuple, TypeVar
 
-from samestep.core.reduce.teams import FEW_HOPS, Schedule, Trial
+from msgspec.structs import replace
+
+from samestep.core.reduce.teams import FEW_HOPS, Schedule, Team, Trial, form
 from samestep.protocol.leader.routing import candidates
 
 # These are fractions of a step's time.
@@ -45,6 +47,8 @@ class Search:
     def __init__(self) -> None:
         self.best = FEW_HOPS
         self.trial: Trial | None = None
+        self.borders: tuple[int, ...] = ()  # Where zones seem to begin. It may be set at any time.
+        self._borders: tuple[int, ...] = ()  # Those that the rivals have.
         self._zones: tuple[str, ...] = ()
         self._rivals: list[Schedule] = []
         self._urgent = False
@@ -66,6 +70,7 @@ class Search:
         if not known:
             self.best = remembered or candidates.safe(len(zones))
         if zones != known:
+            self.borders = () if known else self.best.borders
             self._look_again(urgent=len(zones) > len(known) if known else remembered is None)
         elif not same_machines and not self._rivals:
             self._look_again(urgent=False)
@@ -78,8 +83,20 @@ class Search:
         self.trial = self._steps.send(times)
 
     def _look_again(self, *, urgent: bool) -> None:
-        self._rivals = candidates.rivals(self.best, self._zones)
-        self._urgent = urgent
+        self._rivals = candidates.rivals(self.best, self._zones, self.borders)
+        self._urgent, self._borders = urgent, self.borders
+
+    def _heed_borders(self) -> None:
+        """If the best teams end there already, only the slots have yet to respect them."""
+        if self.borders != self._borders:
+            bordered = replace(self.best, by_zone=True, borders=self.borders)
+            if suits := _smallest(bordered, self._zones) == _smallest(self.best, self._zones):
+                self.best = bordered
+            self._look_again(urgent=self._urgent or not suits)
+
+    @property
+    def _safe(self) -> Schedule:
+        return candidates.safe(len(self._zones), self._borders)
 
     def _run(self) -> _Steps[None]:
         yield None  # A view's first step also starts workers and opens connections.
@@ -97,9 +114,11 @@ class Search:
     def _rest(self, recent: list[Times]) -> _Steps[list[Times]]:
         """Runs the best schedule until the next trial is due. Returns its latest times."""
         rested = 0
+        self._heed_borders()
         while not self._is_due(_median(recent), rested):
             recent = [*recent, (yield None)][-_WINDOW_STEPS:]
             rested += 1
+            self._heed_borders()
             if len(recent) == _WINDOW_STEPS:
                 self._compare_with_usual(_median(recent))
             if not self._rivals and rested >= self._pause_steps:
@@ -111,7 +130,7 @@ class Search:
         if not self._rivals or now.wait_s <= _WORTH_TRYING * now.step_s:
             return False
         rival = self._rivals[0]  # Once the wider rivals have had their turn, nothing is urgent.
-        self._urgent &= rival.team >= self.best.team or rival == candidates.safe(len(self._zones))
+        self._urgent &= rival.team >= self.best.team or rival == self._safe
         if self._urgent and self._debt_s < _ADVANCE_STEPS * now.step_s:
             return True
         return rested >= _REST_STEPS and not self._debt_s
@@ -125,10 +144,8 @@ class Search:
         stricken = change_s > usual.step_s
         self._look_again(urgent=stricken)
         self._usual, self._pause_steps = now, _FIRST_PAUSE_STEPS
-        safe = candidates.safe(len(self._zones))
-        if stricken and safe in self._rivals:
-            self._rivals.remove(safe)
-            self._rivals.insert(0, safe)
+        if stricken:
+            self._rivals.sort(key=lambda rival: rival != self._safe)
 
     def _race(self, rival: Schedule, recent: list[Times]) -> _Steps[tuple[float, list[Times]]]:
         """Returns the rival's lead, as a fraction of a step, and the rival's times."""
@@ -164,6 +181,10 @@ class Search:
             if lost_s > max(usual.step_s, _CONNECTING_S):
                 break
         return False
+
+
+def _smallest(schedule: Schedule, zones: tuple[str, ...]) -> list[Team]:
+    return list(form(schedule, zones).smallest())
 
 
 def _time(trial: Trial | None) -> _Steps[list[Times]]:

@@ -1,7 +1,8 @@
 """Gets a follower the results of its next steps, or a state, from the machines that contribute.
 
-Each step is asked of another machine, so that none has much to send. A request that brings nothing
-is repeated to the next machine, after a wait that doubles.
+Each step is asked of another machine, so that none has much to send. Team-mates are asked first,
+since no narrow link parts them. A request that brings nothing is repeated to the next of all the
+machines, after a wait that doubles.
 """
 
 from collections import defaultdict
@@ -10,6 +11,7 @@ from collections.abc import Callable
 from samestep.core.entries import Machine
 from samestep.core.messages.following import Fetch, Gone, Piece
 from samestep.core.reduce.combine import Bytes
+from samestep.core.reduce.teams import form
 from samestep.protocol.layout import contributors
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.following.parcels import Inbox, Parcel
@@ -96,6 +98,7 @@ class Fetcher:
             if not self._asked:
                 self._quiet_since = self._port.now()
             self._asked.add(step)
+            able = able if self._misses else self._team_mates(able) or able
             turn = (step or 0) + self._turn + (self._context.place or 0)
             self._port.network.to_peer(able[turn % len(able)], Fetch(self._context.me, step))
 
@@ -105,6 +108,14 @@ class Fetcher:
         assert view is not None
         others = [x for x in contributors(view, self._context.directive.following) if x != me]
         return [each for each in others if each.id not in view.behind] or others
+
+    def _team_mates(self, machines: list[Machine]) -> list[Machine]:
+        view, schedule = self._context.view, self._context.directive.routing.schedule
+        assert view is not None
+        teams = form(schedule, tuple(each.zone for each in view.machines)).smallest()
+        team = next(each.members for each in teams if self._context.place in each.members)
+        mates = {view.machines[place].id for place in team}
+        return [each for each in machines if each.id in mates]
 
     def _arrived(self, parcel: Parcel) -> None:
         self._misses = 0

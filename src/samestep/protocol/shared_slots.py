@@ -1,0 +1,92 @@
+"""With `balance`, which slots each machine has. No result depends on it.
+
+A machine or a team sends a vector for each subtree that its slots make up, and one stray slot
+breaks a subtree into many. So slots are dealt down the nested teams in whole subtrees, and those of
+a machine that follows stay near it. See journal/slots-and-zones.md.
+"""
+
+from collections.abc import Collection, Iterator, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from samestep.core.entries import Machine
+from samestep.core.reduce import tree
+from samestep.core.reduce.teams import Schedule, Team, form
+from samestep.core.reduce.tree import Span, Spans
+
+_SMALLEST_TEAM = 4
+_MOST_COVERED = 1 / 3  # A zone covers for its own machines while no more of its workers follow.
+_ENDLESS = 1 << 62  # In a tree of so many leaves, the size of every subtree is a power of two.
+
+
+def even_counts(slots: int, machines: Sequence[Machine]) -> tuple[int, ...]:
+    """Slots for each machine in proportion to its workers.
+
+    Those left over go one each to the first machines.
+    """
+    world_size = sum(machine.workers for machine in machines)
+    counts = [slots * machine.workers // world_size for machine in machines]
+    over = slots - sum(counts)
+    return tuple(count + (place < over) for place, count in enumerate(counts))
+
+
+def shared_slots(
+    slots: int,
+    machines: Sequence[Machine],
+    counts: Sequence[int],
+    following: Collection[int],
+    schedule: Schedule,
+) -> list[Spans]:
+    """Each contributor's slots: those that it holds anyway, and a share of the followers'."""
+    named = tuple(machine.zone for machine in machines)
+    everyone = form(replace(schedule, team=_SMALLEST_TEAM, in_pairs=True), named)
+    wanted = dict(enumerate(counts or even_counts(slots, machines)))
+    held = dict(_dealt(((0, slots),), everyone, wanted))
+    away = {place for place, machine in enumerate(machines) if machine.id in following}
+
+    def workers(places: Collection[int]) -> int:
+        return sum(machines[place].workers for place in places)
+
+    zones = [set(zone) for zone in schedule.zones(named) if away.intersection(zone)]
+    if any(workers(zone & away) > _MOST_COVERED * workers(zone) for zone in zones):
+        zones = [set(everyone.members)]
+    for zone in zones:
+        gone = zone & away
+        freed = tree.joined(span for place in gone for span in held.pop(place, ()))
+        # The more leading bits two places have in common, the smaller a team they share.
+        nearest = sorted(zone - gone, key=lambda place: min(place ^ each for each in gone))
+        shares = even_counts(tree.size(freed), [machines[place] for place in nearest])
+        for place, spans in _dealt(freed, everyone, dict(zip(nearest, shares, strict=True))):
+            held[place] = tree.joined((*held.get(place, ()), *spans))
+    return [held.get(place, ()) for place in range(len(machines)) if place not in away]
+
+
+def _dealt(free: Spans, team: Team, counts: Mapping[int, int]) -> Iterator[tuple[int, Spans]]:
+    """Gives each place its count of the slots. Places that get none are left out."""
+    parts = team.parts or [Team((place,)) for place in team.members]
+    totals = [sum(counts.get(place, 0) for place in part.members) for part in parts]
+    for part, spans in zip(parts, _aligned(free, totals), strict=True):
+        if spans and len(part.members) > 1:
+            yield from _dealt(spans, part, counts)
+        elif spans:
+            yield part.members[0], spans
+
+
+def _aligned(free: Spans, counts: Sequence[int]) -> list[Spans]:
+    """Cuts the slots into shares of these sizes, with the large subtrees for the large digits.
+
+    If the slots are one subtree for each binary digit of their number, then so is each share.
+    """
+    subtrees = sorted(tree.cover_all(free, _ENDLESS), key=lambda x: (x[1] - x[0], -x[0]))
+    found: list[list[Span]] = [[] for _ in counts]
+    for power in reversed(range(max(counts).bit_length())):
+        for spans, count in zip(found, counts, strict=True):
+            wanted = count & 1 << power
+            while wanted:
+                start, stop = subtrees.pop()
+                if start + wanted < stop:
+                    subtrees.append((start + wanted, stop))
+                    stop = start + wanted
+                spans.append((start, stop))
+                wanted -= stop - start
+    return [tree.joined(spans) for spans in found]
