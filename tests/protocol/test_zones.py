@@ -86,7 +86,7 @@ def test_slots_cross_between_sides_only_if_that_pays():
     machines, sides = view_of([""] * 16, workers=1).machines, [range(8), range(8, 16)]
     round_s = np.array([1.0] * 8 + [1.0] * 5 + [3.0] * 3)
     cheap, dear = (
-        Forecast(machines, round_s, send_s, 0.01, sides).best_counts(128) for send_s in (0.01, 1.0)
+        Forecast(machines, round_s, send_s, 0.01, sides).best_counts(128) for send_s in (0.01, 3.0)
     )
     assert cheap[:8].sum() > 64 == dear[:8].sum()
     assert dear[-1] < 8

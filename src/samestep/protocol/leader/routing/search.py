@@ -130,7 +130,8 @@ class Search:
         if not self._rivals or now.wait_s <= _WORTH_TRYING * now.step_s:
             return False
         rival = self._rivals[0]  # Once the wider rivals have had their turn, nothing is urgent.
-        self._urgent &= rival.team >= self.best.team or rival == self._safe
+        width = rival.team * (1 if rival.borders in ((), self.best.borders) else 2)
+        self._urgent &= width >= self.best.team or rival == self._safe
         if self._urgent and self._debt_s < _ADVANCE_STEPS * now.step_s:
             return True
         return rested >= _REST_STEPS and not self._debt_s
