@@ -37,13 +37,11 @@ def _about_entry(history: History, entry: Entry) -> Iterator[str]:
             f"the self-test restarts rank {rank} at step {entry.commit.step}, which loses whatever "
             "it keeps outside `state` (--no-self-test turns this off)"
         )
-    match entry:
-        case View(restores=True, planned=False, source=StateSource.LIVE, policy=Policy() as policy):
-            if may_cover(history, policy):
-                yield (
-                    f"the job goes on from step {entry.start} while new workers start. They run no "
-                    "pass until they have the state, so what only their ranks do there is missing"
-                )
+    if isinstance(entry, View) and _goes_on_without_new_workers(history, entry):
+        yield (
+            f"the job goes on from step {entry.start} while new workers start. They run no "
+            "pass until they have the state, so what only their ranks do there is missing"
+        )
     match entry:
         case Start() if found := changes(history):
             yield f"this is not the program that last ran this job: {'; '.join(found)}"
@@ -62,6 +60,11 @@ def _about_entry(history: History, entry: Entry) -> Iterator[str]:
             yield from _about_replay(history, entry)
         case View(number=1, world_size=1, policy=Policy(self_test_new_job=True)):
             yield "--self-test does nothing here, since it compares two workers"
+
+
+def _goes_on_without_new_workers(history: History, view: View) -> bool:
+    after_fault = view.restores and not view.planned and view.source is StateSource.LIVE
+    return after_fault and view.policy is not None and may_cover(history, view.policy)
 
 
 def _about_replay(history: History, view: View) -> Iterator[str]:
