@@ -6,13 +6,13 @@ differs, and the job must then reproduce its last steps, as every resumed job mu
 """
 
 import shlex
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Sequence
 
-from samestep.core.entries import Machine, Settings, Start, StateSource
+from samestep.core.entries import Machine, Start, StateSource
 from samestep.core.errors import Exit
 from samestep.protocol.data_plan import plan_of
 from samestep.protocol.halt import MustHalt
-from samestep.protocol.history import History, edited_files
+from samestep.protocol.history import History, edited_files, unlike_settings
 
 _MAX_NAMED = 5
 
@@ -58,12 +58,17 @@ class Agreement:
 
 def require_same(first: Start, one: str, second: Start, other: str) -> None:
     """`one` and `other` say where each program runs. Raises `MustHalt` if they differ."""
-    balance = [("balance", first.balance, second.balance)] * (first.balance != second.balance)
-    for name, ours, theirs in (*_differences(first, second), *balance):
-        raise MustHalt(
-            Exit.USAGE,
-            f"the ranks disagree on {name}: {one} has {ours!r}, and {other} has {theirs!r}",
-        )
+    for name, ours, theirs in (
+        *unlike_settings(first, second),
+        ("the phases", plan_of(first)[0], plan_of(second)[0]),
+        ("the limit in steps", first.limit, second.limit),
+        ("balance", first.balance, second.balance),
+    ):
+        if ours != theirs:
+            raise MustHalt(
+                Exit.USAGE,
+                f"the ranks disagree on {name}: {one} has {ours!r}, and {other} has {theirs!r}",
+            )
     if files := edited_files(first, second):
         raise MustHalt(
             Exit.USAGE,
@@ -92,15 +97,3 @@ def changes(history: History) -> list[str]:
         if now.values.get(name, value) != value
     ]
     return found + overridden[:_MAX_NAMED] * history.begun
-
-
-def _differences(first: Start, second: Start) -> Iterator[tuple[str, object, object]]:
-    """The arguments of `join` on which two programs disagree, with the limit last."""
-    for name in Settings.__struct_fields__:
-        ours, theirs = getattr(first.settings, name), getattr(second.settings, name)
-        if ours != theirs:
-            yield name, ours, theirs
-    if (phases := plan_of(first)[0]) != (others := plan_of(second)[0]):
-        yield "the phases", phases, others
-    if first.limit != second.limit:
-        yield "the limit in steps", first.limit, second.limit

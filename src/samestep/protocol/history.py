@@ -6,6 +6,8 @@ runs committed steps again, and compares them with the ledger.
 
 from collections import deque
 
+from msgspec.structs import astuple
+
 from samestep.core.entries import (
     MAX_METRICS,
     Break,
@@ -45,6 +47,13 @@ def edited_files(first: Start, second: Start) -> list[str]:
     Ranks may import different modules, so only the files that both programs have count.
     """
     return [name for name, digest in first.code.items() if second.code.get(name, digest) != digest]
+
+
+def unlike_settings(first: Start, second: Start) -> list[tuple[str, object, object]]:
+    """Each setting in which two programs differ, with its two values."""
+    both = zip(astuple(first.settings), astuple(second.settings), strict=True)
+    named = zip(Settings.__struct_fields__, both, strict=True)
+    return [(name, ours, theirs) for name, (ours, theirs) in named if ours != theirs]
 
 
 class History:
@@ -117,13 +126,10 @@ class History:
             return ""
         forked = bool(self.forks) and self.forks[-1].step == self.cursor
         lowest = self.cursor if forked or plan_of(was) != plan_of(start) else was.limit
-        changed = [
-            (name, getattr(was.settings, name), getattr(start.settings, name))
-            for name in Settings.__struct_fields__
-            if name not in PLAN_SETTINGS
-        ] + [("the limit in steps", was.limit, start.limit)] * (start.limit < lowest)
-        refusals = (refusal(name, old, new) for name, old, new in changed if old != new)
-        return moves_the_past(was, start, self.cursor) or next(refusals, "")
+        changed = [each for each in unlike_settings(was, start) if each[0] not in PLAN_SETTINGS]
+        if start.limit != was.limit and start.limit < lowest:
+            changed.append(("the limit in steps", was.limit, start.limit))
+        return moves_the_past(was, start, self.cursor) or (refusal(*changed[0]) if changed else "")
 
     def skips(self, step: int) -> bool:
         return any(start <= step < stop for fork in self.forks for start, stop in fork.skips)
