@@ -1,4 +1,4 @@
-"""No process polls through a step of ordinary length, or on a core that another wants."""
+"""No process polls through a step of ordinary length, or while any thread lacks a core."""
 
 from types import SimpleNamespace
 
@@ -7,17 +7,18 @@ import pytest
 from samestep.system import polling
 
 TURN_S = 0.0001
+CORES = 4
 
 
 class Core:
     """A clock, a scheduler and an event loop."""
 
     def __init__(self):
-        self.now, self.switches, self.wanted, self.due = 100.0, 0, False, []
+        self.now, self.offers, self.runnable, self.due = 100.0, 0, 1, []
         self.call_soon = self.due.append
 
     def offer(self):
-        self.switches += self.wanted
+        self.offers += 1
 
     def awake_s(self, seconds):
         """Lets time pass, and says for how much of it the loop polled."""
@@ -35,8 +36,9 @@ class Core:
 def core(monkeypatch):
     core = Core()
     monkeypatch.setattr(polling, "time", SimpleNamespace(monotonic=lambda: core.now))
-    monkeypatch.setattr(polling, "os", SimpleNamespace(sched_yield=core.offer))
-    monkeypatch.setattr(polling, "getrusage", lambda _: SimpleNamespace(ru_nivcsw=core.switches))
+    system = SimpleNamespace(sched_yield=core.offer, sched_getaffinity=lambda _: range(CORES))
+    monkeypatch.setattr(polling, "os", system)
+    monkeypatch.setattr(polling, "_runnable_threads", lambda: core.runnable)
     core.busy_poll = polling.BusyPoll(core)
     return core
 
@@ -64,19 +66,30 @@ def test_polling_ends_when_a_thread_has_work(core):
     assert core.awake_s(0.001) == 0
 
 
-def test_a_wanted_core_is_left_alone_and_tried_again_later(core):
-    core.wanted = True
+def test_a_crowded_machine_is_left_alone_until_it_has_room(core):
+    core.runnable = CORES + 1
     assert steps(core, 0.001, 100) == 0
-    assert core.switches <= 5
-    core.wanted = False
-    assert steps(core, 0.001, 100) > 0.07
+    assert core.offers == 0
+    core.runnable = CORES
+    assert steps(core, 0.001, 100) > 0.099
+    assert core.offers >= 100
+
+
+def test_polling_ends_at_once_when_a_thread_lacks_a_core(core):
+    steps(core, 0.001, 5)
+    core.runnable = CORES + 1
+    assert core.awake_s(0.005) <= 2 * TURN_S
 
 
 def test_a_thread_that_only_passes_by_costs_little_polling(core):
     awake_s = 0.0
     for _ in range(10):
-        core.wanted = True
+        core.runnable = CORES + 1
         awake_s += steps(core, 0.001, 1)
-        core.wanted = False
+        core.runnable = CORES
         awake_s += steps(core, 0.001, 9)
     assert awake_s > 0.08
+
+
+def test_the_load_counts_the_thread_that_asks():
+    assert polling._runnable_threads() >= 1

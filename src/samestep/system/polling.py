@@ -7,38 +7,42 @@ passes through five processes, so at a millisecond a step that is a quarter of i
 import os
 import time
 from asyncio import AbstractEventLoop
-from resource import RUSAGE_THREAD, getrusage
+from functools import cache
 
 # It must be well above the shortest step without polling, or polling could never begin.
 SHORT_STEP_S = 0.01
-# The least time between two offers of the core to other threads. Each takes microseconds, during
-# which a message would wait.
-_OFFER_S = 0.0001
-# The pause after another thread has taken the core. Once means little, since the kernel's own
-# threads come by, so the pause grows only while that keeps happening.
-_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.002, 2.0
-_FORGETTING = 0.95  # With each offer that nobody takes.
+# The least time between two looks at the machine's load. Each takes microseconds, during which a
+# message would wait.
+_LOOK_S = 0.0001
+
+
+def _runnable_threads() -> int:
+    """How many threads of the whole machine are running or waiting for a core, this one too."""
+    return int(os.pread(_load_file(), 100, 0).split()[3].partition(b"/")[0])
+
+
+@cache
+def _load_file() -> int:
+    return os.open("/proc/loadavg", os.O_RDONLY)
 
 
 class PollingLimit:
-    """Polling pays only on a core that nobody else wants."""
+    """Polling pays only while every thread that wants a core has one.
 
-    def __init__(self) -> None:
-        self._offered_at = self._crowded_until = 0.0
-        self._pause_s = _FIRST_PAUSE_S
+    `agent` is the process whose cores the job shares, since a worker may be confined to fewer.
+    """
+
+    def __init__(self, agent: int = 0) -> None:
+        self._cores = len(os.sched_getaffinity(agent))
+        self._looked_at, self._has_room = 0.0, False
 
     def may_poll(self, until: float) -> bool:
-        """Now and then offers the core to others. If one takes it, says no for a while."""
         now = time.monotonic()
-        if self._crowded_until < now < until and now - self._offered_at > _OFFER_S:
-            self._offered_at, switches = now, getrusage(RUSAGE_THREAD).ru_nivcsw
-            os.sched_yield()
-            if getrusage(RUSAGE_THREAD).ru_nivcsw != switches:
-                self._crowded_until = now + self._pause_s
-                self._pause_s = min(self._pause_s * 7, _LONGEST_PAUSE_S)
-            else:
-                self._pause_s = max(self._pause_s * _FORGETTING, _FIRST_PAUSE_S)
-        return self._crowded_until < now < until
+        if self._looked_at + _LOOK_S < now < until:
+            self._looked_at, self._has_room = now, _runnable_threads() <= self._cores
+            if self._has_room:
+                os.sched_yield()  # Linux may have woken a thread here, although other cores idle.
+        return self._has_room and now < until
 
 
 class BusyPoll:

@@ -20,7 +20,9 @@ class Channel:
         self._socket.setblocking(True)
         self._poll = select.poll()
         self._poll.register(descriptor, select.POLLIN)
-        self._courtesy = PollingLimit()
+        # The first of the credentials is the id of the process that made the link.
+        agent = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED)
+        self._courtesy = PollingLimit(agent)
         self._parser = Parser(message_type)
         self._inbox: deque[tuple[Any, Any]] = deque()
         self._outbox: list[bytes] = []
