@@ -23,3 +23,20 @@ after the last heartbeat of a machine that had workers.
 A machine that had once been swapped out was never swapped in again, so one spare served for one slow
 spell in a leader's term. It is now the last to be used. The limit of two swaps for one place, which
 keeps two slow machines from changing places for ever, is forgotten once the place has been well.
+
+## A resume is not always a request
+
+The independent check killed every process and ran the same commands again. A spare of one worker was
+back before a machine of two, took its place, and the job exited 0 with other bits. A clean stop, as at
+a preemption, had the same hole. Agents that come after the members' end may be nothing but the old ones.
+
+| Way | Verdict |
+| --- | --- |
+| Never change the size without an option | It breaks the documented way to resize: stop, and run with other `--workers` |
+| Allow it only after a clean stop | A preemption is a clean stop, and a user may well resize after a crash |
+| **Look for a changed option** | Chosen: another `--machines`, or other `--workers` in a folder that held ranks |
+
+A job that moves to new machines of another size shows neither. It is let through if no agent has any of
+the old sizes and some folder is new to the job. To tell such folders from its own spares', spares now
+mark theirs too. What is left: the only agents that come back are spares of another size whose disks
+were wiped, and there are as many of them as the job has machines.

@@ -70,11 +70,40 @@ def test_a_spare_that_the_last_leader_found_slow_is_the_last_to_be_used():
 
 def test_when_every_member_is_lost_only_a_later_agent_may_resume_at_another_size():
     roster = Roster(0.0, Policy(1))
+    roster.last_machines = (B,)
     hear(roster, SMALL, B)
     hear(roster, SMALL, now=40.0)
     assert "with --workers 2" in roster.choose_machines((B,), 1, resize=False)
     hear(roster, SMALLER_B, now=40.0)
     assert roster.choose_machines((B,), 1, resize=False) == (SMALLER_B,)
+
+
+@pytest.mark.parametrize("halted", [False, True])
+@pytest.mark.parametrize(
+    ("agents", "job", "wanted", "sizes"),
+    [
+        ([("a", 2), ("spare", 1)], 7, 2, None),
+        ([("a", 2), ("spare", 1), ("z", 2)], 7, 2, [2, 2]),
+        ([("spare", 1), ("other spare", 1)], 7, 2, None),
+        ([("x", 2), ("y", 1)], 0, 2, None),
+        ([("a", 2), ("b", 1)], 7, 2, [2, 1]),
+        ([("a", 1), ("spare", 1)], 7, 2, [1, 1]),
+        ([("x", 1), ("y", 1)], 0, 2, [1, 1]),
+        ([("spare", 1)], 7, 1, [1]),
+    ],
+)
+def test_a_resume_keeps_the_size_unless_its_options_differ(halted, agents, job, wanted, sizes):
+    roster = Roster(0.0, Policy(wanted))
+    roster.last_machines = A, B
+    for number, (home, workers) in enumerate(agents, 10):
+        machine = Machine(number, home, workers, home)
+        roster.hear(Heartbeat(machine, roster.policy, 1, (0, 0), 0, job=job), 20.0)
+    roster.expire(25.0)
+    chosen = roster.choose_machines(() if halted else (A, B), wanted, resize=False)
+    if sizes is None:
+        assert "with --workers 2 so that no bit changes" in chosen
+    else:
+        assert [machine.workers for machine in chosen] == sizes
 
 
 def test_a_machine_that_was_slow_is_used_again_but_last():

@@ -121,8 +121,9 @@ class Referee:
 
     def _require_leave_to_resize(self, view):
         job, history = self._job, self.history
-        asked = job.slots or job.policy.min_machines or history.resize or history.halt
-        survivors = set(view.machines) & set(history.view.machines)
+        asked = job.slots or job.policy.min_machines or history.resize
+        asked = asked or (history.halt and len(view.machines) != len(history.view.machines))
+        survivors = {x.home for x in view.machines} & {x.home for x in history.view.machines}
         require(asked or not survivors, "a fault changed the world size")
 
     def _halted(self, halt):

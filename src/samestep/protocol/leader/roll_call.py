@@ -157,6 +157,7 @@ class RollCall:
 
     def _choose_policy(self) -> None:
         view, start = self._history.view, self._history.start
+        self._roster.last_machines = view.machines if view else ()
         self._roster.may_shrink = self._term.balances
         self._roster.fixed_slots = bool(start and start.settings.slots)
         self._roster.choose_policy(view.policy if view else None, self._members)

@@ -5,7 +5,8 @@ folder. A wrong guess costs time and nothing else, since the next view's members
 evicted agent sends.
 
 Unless a job fixes its slots, it has one for each worker, and so its bits depend on the world size.
-A lost machine's place then goes only to a machine with as many workers.
+A lost machine's place then goes only to a machine with as many workers. That holds at a resume too,
+unless the agents' options ask for another size.
 """
 
 from collections import Counter, defaultdict
@@ -37,6 +38,7 @@ class Roster:
         # True with `balance`, where the survivors take over a lost machine's slots.
         self.may_shrink = False
         self.fixed_slots = False  # If so, the world size cannot change a bit.
+        self.last_machines: Sequence[Machine] = ()  # The last view's, even after a halt.
         self._slow_at: dict[int, float] = {}  # When each agent last gave its place to a spare.
         self._newcomers: set[int] = set()  # Agents that came after the last sign of a live worker.
         self._leaving: set[int] = set()
@@ -216,8 +218,11 @@ class Roster:
         staying = {each.id for each in members if self._lives(each)} - left_out
         spares = [each for each in self.spares(members) if each.id not in left_out]
         goal = len(members) if staying and not resize else wanted
+        asked = not any(map(self._lives, members)) and self._asks_for_other_size(wanted)
+        if not (members or asked or self._any_size) and self._are_unequal(spares):
+            members = self.last_machines
         vacant = [each for each in members if each.id not in staying]
-        heirs = self._heirs(vacant, spares, abandoned=not any(map(self._lives, members)))
+        heirs = self._heirs(vacant, spares, asked=asked)
         places = [heirs.get(each, each) for each in members if each in heirs or each.id in staying]
         others = [each for each in spares if each not in heirs.values()]
         places += seating.seat(places, others, max(goal - len(members), 0), self._is_sound)
@@ -231,18 +236,38 @@ class Roster:
             return "any further machines, to choose the spares among them"
         return _aligned(_trimmed(places, goal, staying))
 
-    def _heirs(
-        self, vacant: Sequence[Machine], spares: Sequence[Machine], *, abandoned: bool
-    ) -> dict[Machine, Machine]:
-        """The spare that takes each vacant place. `abandoned` means that no member lives.
+    @property
+    def _any_size(self) -> bool:
+        return self.fixed_slots or self.policy.min_machines is not None
 
-        Agents that were started only after that are resuming the job, at whatever size they like.
+    def _are_unequal(self, spares: Sequence[Machine]) -> bool:
+        return len({each.workers for each in (*self.last_machines, *spares)}) > 1
+
+    def _asks_for_other_size(self, wanted: int) -> bool:
+        """Whether the agents were started otherwise than those of the last view.
+
+        Their `--machines` may show that, or the `--workers` of a folder that held ranks. So may
+        folders that are new to the job, if no agent at all has a size that it had.
         """
-        any_size = self.fixed_slots or self.policy.min_machines is not None
+        before = {each.home: each.workers for each in self.last_machines}
+        now = {each.machine.home: each.machine.workers for each in self.heartbeats.values()}
+        changed = any(now.get(home, workers) != workers for home, workers in before.items())
+        is_new = any(not each.job for each in self.heartbeats.values())
+        moved = is_new and set(now.values()).isdisjoint(before.values())
+        return wanted != len(self.last_machines) or changed or moved
+
+    def _heirs(
+        self, vacant: Sequence[Machine], spares: Sequence[Machine], *, asked: bool
+    ) -> dict[Machine, Machine]:
+        """The spare that takes each vacant place.
+
+        `asked` means that no member lives, and the job is to be resumed at another size. That is
+        left to agents that were started after the members' end.
+        """
 
         def may_differ(spare: Machine) -> bool:
             is_new = spare.id in self._newcomers and not self.heartbeats[spare.id].enlisted
-            return any_size or (abandoned and is_new)
+            return self._any_size or (asked and is_new)
 
         def is_near(old: Machine, new: Machine) -> bool:
             return new.zone == old.zone and self._is_sound(new)

@@ -25,6 +25,7 @@ class Directives:
     def __init__(self, context: Context, heartbeats: Heartbeats, steps: Steps) -> None:
         self._context, self._port = context, context.port
         self._heartbeats, self._steps = heartbeats, steps
+        self._has_served = False  # A spare deletes nothing: its folders may be another job's.
 
     def receive(self, message: FromLeader) -> None:
         context = self._context
@@ -33,7 +34,7 @@ class Directives:
                 self._hear(message, None, relay=True)
             case HeartbeatReply():
                 self._hear(message.directive, message.view, relay=False)
-                if message.discard and message.directive == context.directive:
+                if message.discard and self._has_served and message.directive == context.directive:
                     self._port.disk.discard(message.discard)
                 if context.place is None and message.directive == context.directive:
                     first, world_size = message.invitation or (0, 0)
@@ -98,15 +99,16 @@ class Directives:
             step = context.step if continuous else step
         context.view, context.policy = view, view.policy or context.policy
         context.place = place = view.machines.index(me) if me in view.machines else None
+        self._has_served |= place is not None
         self._heartbeats.forget_trouble()
         self._port.network.enter(view)
         self._steps.begin_view(view, step, continuous=continuous)
+        self._port.disk.claim(view.job)  # A spare's too, so that it is known when it comes back.
         if place is None:
             if last is not None:  # Otherwise it keeps those that it has started on invitation.
                 context.local_workers.dismiss()
             self._heartbeats.failure = None
         elif self._heartbeats.failure is None:
-            self._port.disk.claim(view.job)
             ranks = ranks_by_place(view)[place]
             context.local_workers.arrange(view, ranks, step, continuous=continuous)
 
