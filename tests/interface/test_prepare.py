@@ -76,6 +76,12 @@ def test_an_error_is_raised_in_its_own_step(shell):
     assert shell.committed_steps() == 5
 
 
+def test_a_process_that_always_dies_is_named_with_its_signal(shell):
+    job = run(shell, "run", before="if part.step == 5: os.kill(os.getpid(), 11)", code=1)
+    assert "a process that runs `prepare` has died (Segmentation fault)" in job.err
+    assert "ConnectionResetError" not in job.err
+
+
 @pytest.mark.parametrize(
     ("changes", "message"),
     [

@@ -1,6 +1,7 @@
 import json
 import shutil
 import sys
+import tempfile
 import time
 import uuid
 
@@ -134,6 +135,26 @@ def test_every_format_reads_as_it_does_on_a_disk(shell, store):
         (store.data / name).unlink()
     store.train("moved", "data", names=["all"], env={"SAMESTEP_DATA_ROOT": f"{store.url}/data"})
     assert store.weights("local") == store.weights("stored") == store.weights("moved")
+
+
+def test_a_block_costs_one_request(shell, store):
+    (store.data / "web.txt").write_text("".join(f"{n:01999}\n" for n in range(4000)))
+    store.index("web.txt", "--in-blocks")
+    store.upload()
+    read = "import sys, numpy, samestep; from samestep.data.reader import Reader; "
+    read += "reader = Reader(samestep.Manifest.load(sys.argv[1])); "
+    read += "print([int(reader.read(numpy.array([n]))[0]) for n in range(0, int(sys.argv[2]), 50)])"
+    requests = []
+    for stop in 1, 1000:
+        before, cache = (
+            store.relay.requests,
+            {"SAMESTEP_CACHE_DIR": tempfile.mkdtemp(dir=store.data)},
+        )
+        url = f"{store.url}/data/web.json"
+        done = shell.run("-c", read, url, stop, program=[sys.executable], env=cache)
+        assert json.loads(done.out) == list(range(0, stop, 50))
+        requests.append(store.relay.requests - before)
+    assert requests[0] == requests[1]
 
 
 def test_an_outage_and_cut_uploads_cost_only_time(store):

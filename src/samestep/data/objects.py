@@ -5,6 +5,7 @@ Records are checked as they are on a local disk, so the cache cannot change one.
 
 import io
 import os
+from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache, lru_cache, partial
@@ -25,11 +26,7 @@ machine_cache = cache(PageCache)
 
 def read_ranges(ranges: Sequence[Range]) -> list[bytes]:
     """A range that passes its object's end comes back short. An OSError names the URL."""
-    wanted = {(url, page) for url, *span in ranges for page in _pages(*span)}
-    pages = {page: held for page in wanted if (held := machine_cache().get(_key(page)))}
-    with ThreadPoolExecutor(REQUESTS_AT_ONCE, "samestep-store") as threads:
-        for fetched in threads.map(_fetch, _requests(sorted(wanted - pages.keys()))):
-            pages |= fetched
+    pages = dict(_read_pages(ranges))
     return [
         b"".join(
             pages[url, page][max(at - page * PAGE_BYTES, 0) : at + length - page * PAGE_BYTES]
@@ -37,6 +34,11 @@ def read_ranges(ranges: Sequence[Range]) -> list[bytes]:
         )
         for url, at, length in ranges
     ]
+
+
+def cache_ranges(ranges: Sequence[Range]) -> None:
+    """Brings them into the machine's cache."""
+    deque(_read_pages(ranges), maxlen=0)
 
 
 def open_file(path: str) -> io.BufferedReader:
@@ -57,6 +59,18 @@ def _stored_size(url: str) -> int:
 
 def _read_range(url: str, start: int, stop: int) -> bytes:
     return read_ranges([(url, start, stop - start)])[0]
+
+
+def _read_pages(ranges: Sequence[Range]) -> Iterator[tuple[Page, bytes]]:
+    missing = []
+    for page in sorted({(url, page) for url, *span in ranges for page in _pages(*span)}):
+        if held := machine_cache().get(_key(page)):
+            yield page, held
+        else:
+            missing.append(page)
+    with ThreadPoolExecutor(REQUESTS_AT_ONCE, "samestep-store") as threads:
+        for fetched in threads.map(_fetch, _requests(missing)):
+            yield from fetched.items()
 
 
 def _pages(offset: int, length: int) -> range:

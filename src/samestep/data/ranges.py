@@ -10,7 +10,7 @@ from functools import cached_property
 
 import numpy as np
 
-from samestep.core.order.shuffle import Ids
+from samestep.core.order.shuffle import Blocks, Ids
 from samestep.data import objects, table
 from samestep.data._records import checksum, read_ranges
 from samestep.data.manifest import Files, holding, starts
@@ -29,8 +29,11 @@ _Outcome = tuple[list[bytes], int, int]
 class RangeStore:
     """The records of one source. Only one thread may use it at a time."""
 
-    def __init__(self, files: Files, descriptors: int, table_bytes: int) -> None:
-        self._files = files
+    def __init__(
+        self, files: Files, blocks: Blocks | None, descriptors: int, table_bytes: int
+    ) -> None:
+        self._files, self._blocks = files, blocks
+        self._cached_blocks: dict[int, None] = {}  # Their first ids, oldest first.
         self._firsts = starts(files.entries)
         records = int(self._firsts[-1])
         # A table that fits is held whole, which saves one of each record's two reads.
@@ -49,6 +52,8 @@ class RangeStore:
 
     def fetch(self, ids: Ids, lanes: int) -> Sequence[bytes]:
         entries, which = self._entries(ids), holding(self._firsts, ids)
+        if self._blocks and self._files.in_store:
+            self._cache_blocks(ids, which, self._blocks)
         beyond = entries["offset"] + entries["length"] > self._known["size"][which]
         if not beyond.any():
             return self._read(which, entries, verify=True)
@@ -68,6 +73,20 @@ class RangeStore:
             os.close(descriptor)
         descriptors[:] = BORROW
 
+    def _cache_blocks(self, ids: Ids, which: Ids, blocks: Blocks) -> None:
+        """Asks the store for the whole of each new block, since its other records are due soon."""
+        firsts = np.unique(ids - (ids - self._firsts[which]) % blocks.rows).tolist()
+        new = [first for first in firsts if first not in self._cached_blocks]
+        remembered = [*self._cached_blocks, *new][-2 * blocks.window * blocks.lanes :]
+        self._cached_blocks = dict.fromkeys(remembered)
+        files = holding(self._firsts, begins := np.array(new, np.int64))
+        ends = np.minimum(begins + blocks.rows, self._firsts[files + 1])
+        head, tail = self._entries(begins), self._entries(ends - 1)
+        stops = np.minimum(tail["offset"] + tail["length"], self._known["size"][files])
+        spans = np.stack([files, head["offset"], stops], axis=1).astype(np.int64).tolist()
+        with table.naming_the_object():
+            objects.cache_ranges([(self._paths[file], at, stop - at) for file, at, stop in spans])
+
     def _read(self, which: Ids, entries: table.Entries, *, verify: bool) -> list[bytes]:
         records, failed, fault = self._read_ranges(which, entries, verify)
         if not fault:
@@ -85,12 +104,10 @@ class RangeStore:
         if not self._in_store[which].any():
             return read_ranges(self._known, self._names, which, entries, verify)
         places, listed = [self._paths[file] for file in which.tolist()], entries.tolist()
-        try:
+        with table.naming_the_object():
             records = objects.read_ranges(
                 [(path, at, length) for path, (at, length, _) in zip(places, listed, strict=True)]
             )
-        except OSError as error:
-            raise table.unreadable(error.filename, error) from None
         for index, (record, (_, length, right)) in enumerate(zip(records, listed, strict=True)):
             if len(record) != length or (verify and checksum(record) != right):
                 return records, index, OTHER_BYTES if len(record) == length else OTHER_SIZE

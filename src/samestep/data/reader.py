@@ -122,7 +122,7 @@ class Reader:
             return BlockStore(files, source.counts, source.blocks)
         allowed = min(resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4, MAX_DESCRIPTORS)
         sources = len(self._decoders)
-        return RangeStore(files, allowed // sources, MAX_TABLE_BYTES // sources)
+        return RangeStore(files, source.blocks, allowed // sources, MAX_TABLE_BYTES // sources)
 
 
 def _advise_blocks(name: str) -> None:

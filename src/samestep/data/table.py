@@ -121,6 +121,14 @@ def naming_the_table(files: Files) -> Iterator[None]:
         raise ReadFailed(str(bad_table(files, str(error.strerror))), error.errno) from None
 
 
+@contextmanager
+def naming_the_object() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise unreadable(error.filename, error) from None
+
+
 def bad_table(files: Files, why: str) -> DataError:
     return DataError(
         f"cannot use the index {files.table}: {why}. Keep its folder beside the manifest, or "

@@ -137,23 +137,29 @@ class _Process:
     def begin(self, place: Place) -> _Task:
         if len(self._begun) >= _MOST_BEGUN:
             self.receive()
-        self._socket.send(_REQUEST.pack(*place))
+        with suppress(ConnectionError):  # `receive` reports a death, when this part is wanted.
+            self._socket.send(_REQUEST.pack(*place))
         self._begun.append(_Task(self))
         return self._begun[-1]
 
     def receive(self) -> None:
-        _, descriptors, _, _ = socket.recv_fds(self._socket, 1, 1, socket.MSG_CMSG_CLOEXEC)
+        descriptors: list[int] = []
+        with suppress(ConnectionError):
+            _, descriptors, _, _ = socket.recv_fds(self._socket, 1, 1, socket.MSG_CMSG_CLOEXEC)
         if not descriptors:
-            raise ChildProcessError("a process that runs `prepare` has died")
+            cause = f" ({signal.strsignal(number)})" if (number := self.end()) else ""
+            raise ChildProcessError(f"a process that runs `prepare` has died{cause}")
         self._begun.popleft().answer = FileIO(descriptors[0])
 
-    def end(self) -> None:
-        if os.getpid() != self._worker:
-            return  # A child of the program's is exiting.
-        os.kill(self._pid, signal.SIGKILL)
-        with suppress(ChildProcessError):  # The program may reap its children itself.
-            os.waitpid(self._pid, 0)
-        self._socket.close()
+    def end(self) -> int:
+        """Returns the signal that ended it, or 0. If it had died already, that cause stays."""
+        pid, self._pid = self._pid, 0
+        if not pid or os.getpid() != self._worker:  # A child of the program's may be exiting.
+            return 0
+        with self._socket, suppress(ProcessLookupError, ChildProcessError):
+            os.kill(pid, signal.SIGKILL)
+            return max(-os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]), 0)
+        return 0  # The program reaps its children itself.
 
 
 def _serve(link: socket.socket, worker: int, prepare: Callable[[Place], Any]) -> NoReturn:
