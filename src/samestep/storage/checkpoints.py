@@ -3,7 +3,6 @@
 A file is trusted only if its bytes hash to the digest that the ledger names.
 """
 
-import os
 import re
 from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
@@ -13,15 +12,13 @@ from numpy.typing import NDArray
 
 from samestep.core.errors import DataError
 from samestep.core.reduce.arithmetic import checksum
-from samestep.system.atomic import replacing, sync_name
+from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
-from samestep.system.stores import Url
 
 FOLDER = "checkpoints"
 """Where checkpoints lie inside an agent's own folder."""
 
 _PIECE_BYTES = 1 << 20
-_SYNCED_BYTES = 8 << 20
 # Version 0.2 put no job's id in a name, and put `.fork` in that of a fork's first checkpoint.
 _NAME = re.compile(r"step-(\d+)-([0-9a-f]{16})(?:\.([0-9a-f]{16})|\.fork)?\.safetensors")
 
@@ -60,7 +57,7 @@ class Checkpoints:
         digest = checksum(state)
         path = self._folders[0] / f"step-{step:09d}-{digest:016x}.{job:016x}.safetensors"
         try:
-            _write_durably(path, state.data)
+            write_durably(path, state.data)
         except OSError as error:
             raise DataError(f"cannot write {path}: {error.strerror}") from error
         return digest
@@ -101,23 +98,6 @@ class Checkpoints:
 
     def _listing(self) -> list[Location]:
         return [path for folder in self._folders for path in folder.glob("step-*")]
-
-
-def _write_durably(path: Location, content: memoryview) -> None:
-    """Syncs the file a piece at a time as it writes.
-
-    A commit on the same disk waits for any sync that is under way, so none of them may be long.
-    """
-    if isinstance(path, Url):
-        path.write(content)
-        return
-    path.parent.mkdir(parents=True, exist_ok=True)
-    with replacing(path) as draft, draft.open("wb") as file:
-        for start in range(0, len(content), _SYNCED_BYTES):
-            if start:
-                os.fdatasync(file.fileno())
-            file.write(content[start : start + _SYNCED_BYTES])
-    sync_name(path)
 
 
 def _key(name: re.Match[str]) -> tuple[int, int]:

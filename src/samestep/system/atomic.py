@@ -12,6 +12,8 @@ from uuid import uuid4
 
 from samestep.system.stores import Url
 
+_SYNCED_BYTES = 8 << 20
+
 
 @contextmanager
 def replacing(path: Path, *, hidden: bool = False) -> Iterator[Path]:
@@ -29,13 +31,19 @@ def replacing(path: Path, *, hidden: bool = False) -> Iterator[Path]:
 
 
 def write_durably(path: Path | Url, content: bytes | memoryview) -> None:
-    """Makes the folder if need be. When this returns, the file survives a power loss."""
+    """Makes the folder if need be. When this returns, the file survives a power loss.
+
+    It syncs a piece at a time, since a commit on the same disk waits for a sync that is under way.
+    """
     if isinstance(path, Url):
         path.write(content)
         return
     path.parent.mkdir(parents=True, exist_ok=True)
-    with replacing(path) as draft:
-        draft.write_bytes(content)
+    with replacing(path) as draft, draft.open("wb") as file:
+        for start in range(0, len(content), _SYNCED_BYTES):
+            if start:
+                os.fdatasync(file.fileno())
+            file.write(content[start : start + _SYNCED_BYTES])
     sync_name(path)
 
 
