@@ -39,6 +39,14 @@ def test_a_script_that_names_one_of_its_variables_starts_once_and_loads_it_itsel
     assert said(run) == [0, [False, "a"]] * 2
 
 
+@pytest.mark.parametrize("file", ["helper.py", "helper/settings.py"])
+def test_so_does_one_whose_own_module_names_it(shell, file):
+    write(shell.folder / file, "import os; os.environ.update(FAST_MATH='a')")
+    write(shell.folder / "outer.py", f"def prepare(): import {file[:-3].replace('/', '.')}")
+    run = run_with(shell, "print('0'); import outer; outer.prepare()")
+    assert said(run) == [0, [False, "a"]] * 2
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("change", "seen"),

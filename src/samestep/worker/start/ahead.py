@@ -9,7 +9,6 @@ they read are noted, and a program that sets one runs without the template's cop
 This module imports only the standard library. See journal/starting-workers.md.
 """
 
-import ast
 import importlib
 import os
 from collections.abc import Callable, Iterator, Sequence
@@ -43,10 +42,11 @@ def groups_for(libraries: Sequence[str]) -> list[Sequence[str]]:
     )
 
 
-def load(modules: Sequence[str], script: list[ast.stmt]) -> set[str]:
+def load(modules: Sequence[str], spelled: set[str]) -> set[str]:
     """Imports the modules, and returns the names of the environment variables that they read.
 
-    Raises `TooEarly` if the program's own import of them might have had another result.
+    Raises `TooEarly` if the program's own import of them might have had another result, as when
+    one of those names is among the words that the program has `spelled` out.
     """
     with _variables_read() as names, _no_own_code():
         try:
@@ -54,8 +54,8 @@ def load(modules: Sequence[str], script: list[ast.stmt]) -> set[str]:
                 importlib.import_module(module)
         except (Exception, SystemExit) as error:
             raise TooEarly from error
-    # `watch` would catch a variable that the script sets, but only by starting the worker again.
-    if names & (_SET_FOR_EACH_WORKER | _words(script)):
+    # `watch` would catch a variable that the program sets, but only by starting the worker again.
+    if names & (_SET_FOR_EACH_WORKER | spelled):
         raise TooEarly
     return names
 
@@ -83,12 +83,6 @@ def watch(names: set[str], on_change: Callable[[str], None]) -> None:
 def stop_watching() -> None:
     """Ends `watch`. Call at `join`, when the program has built its model and made its imports."""
     os.putenv, os.unsetenv = _PUTENV, _UNSETENV
-
-
-def _words(script: list[ast.stmt]) -> set[str]:
-    """All the names, attributes, keywords and strings in the script."""
-    fields = (value for node in ast.walk(ast.Module(script, [])) for value in vars(node).values())
-    return {value for value in fields if isinstance(value, str)}
 
 
 @contextmanager

@@ -66,9 +66,10 @@ def _run_template(program: Program, agent: int, log: int) -> None:
     imports.load_shared(libraries)
     forkable, watched = _count_files_and_threads() == at_start, set()
     wanted = ahead.groups_for(libraries)[:groups] if forkable else []
+    spelled = imports.words(program.statements, Path(sys.path[0])) if wanted else set()
     for count, modules in enumerate(wanted):
         try:
-            watched |= ahead.load(modules, program.statements)
+            watched |= ahead.load(modules, spelled)
             if _count_files_and_threads() != at_start:
                 raise ahead.TooEarly
         except ahead.TooEarly:

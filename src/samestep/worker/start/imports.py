@@ -9,7 +9,9 @@ import importlib.util
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import takewhile
+from itertools import chain, takewhile
+from pathlib import Path
+from warnings import catch_warnings
 
 from samestep.system.own_code import is_own_file
 
@@ -38,16 +40,30 @@ def load_shared(libraries: list[str]) -> None:
                 importlib.import_module(name)
 
 
+def words(script: list[ast.stmt], folder: Path) -> set[str]:
+    """The strings and keywords in the script, and in the modules of `folder` that it leads to."""
+    nodes, imported = list(ast.walk(ast.Module(script, []))), set()
+    for node in nodes:
+        for name in {name.partition(".")[0] for name in _imported_by(node)} - imported:
+            imported.add(name)
+            for file in *folder.glob(f"{name}.py"), *folder.glob(f"{name}/**/*.py"):
+                with suppress(OSError, SyntaxError, ValueError), catch_warnings(action="ignore"):
+                    nodes += ast.walk(ast.parse(file.read_bytes()))
+    strings = {x.value for x in nodes if isinstance(x, ast.Constant) and isinstance(x.value, str)}
+    return strings | {x.arg for x in nodes if isinstance(x, ast.keyword) and x.arg}
+
+
 def _leading(script: list[ast.stmt]) -> Iterator[str]:
     """The modules that the script imports before any other statement."""
     has_docstring = ast.get_docstring(ast.Module(script, [])) is not None
-    for node in script[has_docstring:]:
-        if isinstance(node, ast.Import):
-            yield from (alias.name for alias in node.names)
-        elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
-            yield node.module
-        else:
-            return
+    return chain.from_iterable(takewhile(bool, map(_imported_by, script[has_docstring:])))
+
+
+def _imported_by(node: ast.AST) -> list[str]:
+    if isinstance(node, ast.Import):
+        return [alias.name for alias in node.names]
+    is_absolute = isinstance(node, ast.ImportFrom) and not node.level
+    return [vars(node)["module"]] if is_absolute else []
 
 
 def _is_library(name: str) -> bool:
