@@ -2,6 +2,8 @@
 
 import pytest
 
+from samestep.storage.run_files import RunFiles
+
 from .small_jobs import result, run, write
 
 KEPT = {
@@ -38,23 +40,56 @@ def test_rank_zero_may_keep_an_array_of_which_the_state_has_come_to_hold_a_view(
 
 DROPOUT = """
 import torch
-state["dropout"] = torch.nn.Dropout(0.1)
+state["model"] = model = torch.nn.Sequential(torch.nn.Dropout(0.1), torch.nn.Tanh())
 """
+SETTING = "what the loop did to the layers or their settings differs between rank 0 and rank 1"
 DRIFTS = {
-    "a layer's setting": (DROPOUT, "if (n, job.rank) == (3, 0): state['dropout'].p = 0.5"),
+    "a layer's setting": (DROPOUT, "if (n, job.rank) == (3, 0): model[0].p = 0.5", SETTING),
+    "a layer's class": (DROPOUT, "if (n, job.rank) == (3, 0): model[1] = torch.nn.ELU()", SETTING),
+    "a setting before the loop": (
+        DROPOUT
+        + "join = samestep.join\n"
+        + "def joined(*a, **k):\n"
+        + "    job = join(*a, **k)\n"
+        + "    model[0].p = job.rank / 2\n"
+        + "    return job\n"
+        + "samestep.join = joined",
+        "",
+        "what the code before the loop did to the layers",
+    ),
     "a large state, for one step": (
         "state['large'] = np.zeros(3_000_000)",
         "state['large'][0] = 99 * ((n, job.rank) == (8, 0))",
+        "before step 9: the state's key 'large' differs between rank 0 and rank 1",
     ),
 }
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("writers", ["two", "one machine", "one sound disk"])
 @pytest.mark.parametrize("drift", DRIFTS)
-def test_any_other_difference_between_the_writers_stops_the_job(shell, drift):
-    before, loop = DRIFTS[drift]
+def test_no_checkpoint_of_a_drifted_state_counts(shell, drift, writers):
+    before, loop, told = DRIFTS[drift]
     if "torch" in before:
         pytest.importorskip("torch")
+    if writers == "one sound disk":
+        (shell.folder / "run/agent-1").mkdir(parents=True)
+        (shell.folder / "run/agent-1/checkpoints").touch()
     write(shell, before=before, loop=loop, steps=20)
-    stopped = run(shell, "--machines", 2, "--until", 10, workers=1, code=4)
-    assert "the ranks that saved a checkpoint had different states" in stopped.err
+    machines = 1 if writers == "one machine" else 2
+    stopped = run(shell, "--machines", machines, "--until", 10, workers=2 // machines, code=4)
+    assert told in stopped.err
+    assert set(RunFiles(shell.folder / "run").history().checkpoints) <= {0}
+
+
+@pytest.mark.slow
+def test_a_step_s_function_may_set_a_layer_to_suit_its_records(shell):
+    pytest.importorskip("torch")
+    before = f"""{DROPOUT}
+def gradient(part):
+    model[0].p = 1 / (2 + int(part.ids[0]))
+    return {{"g": np.ones(2) * len(part.ids)}}
+"""
+    write(shell, before=before)
+    run(shell, "--machines", 2, "--until", 6, workers=1, code=75)
+    assert result(run(shell, "--machines", 2, workers=1)) == 12

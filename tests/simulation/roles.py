@@ -241,11 +241,11 @@ class Disk:
     def save(self, step, state, then):
         def finish():
             if self.world.now < self.home.full_until:
-                then(0, "no space left", 0)
+                then(0, "no space left")
                 return
             self.home.files[step, checksum(state)] = state.copy()
             self._referee.saved.add((step, checksum(state)))
-            then(checksum(state), "", checksum(state))
+            then(checksum(state), "")
 
         self.after(self.world.duration(0.3), finish)
 

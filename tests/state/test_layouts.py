@@ -355,9 +355,9 @@ def test_a_loaded_scheduler_keeps_its_own_function():
 def test_modes_are_compared_by_the_name_of_the_model():
     ours, theirs = Program(), Program()
     states = State(ours.values), State(theirs.values)
-    assert states[0].mode_digests() == states[1].mode_digests()
+    assert states[0].modes.digests() == states[1].modes.digests()
     theirs.model[2].eval()
-    differing = dict(states[0].mode_digests().items() - states[1].mode_digests().items())
+    differing = dict(states[0].modes.digests().items() - states[1].modes.digests().items())
     assert list(differing) == ["model (train or eval mode)"]
 
 

@@ -13,7 +13,6 @@ from pathlib import Path
 from typing import TypeVar
 
 from samestep.core.errors import DataError
-from samestep.state.comparison import content_digest
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.claims import FolderClaim
 from samestep.storage.shared_folder import claim_shared
@@ -62,25 +61,25 @@ class BackgroundDisk:
 
         self._do(work, then)
 
-    def save(self, step: int, state: Bytes, then: Callable[[int, str, int], None]) -> None:
+    def save(self, step: int, state: Bytes, then: Callable[[int, str], None]) -> None:
         """Drops any earlier save that has yet to begin, so states cannot pile up on a slow disk."""
         self._queued.clear()
         self._queued = queued = [state]
 
-        def work() -> tuple[int, str, int]:
+        def work() -> tuple[int, str]:
             try:
                 taken = queued.pop()
             except IndexError:
-                return 0, "a later checkpoint displaced it", 0
+                return 0, "a later checkpoint displaced it"
             try:
                 self._make_claims()
                 self._remove_abandoned_drafts(step)
                 digest = self._checkpoints.save(step, taken, job=self.job)
             except DataError as error:
                 log.warning("the checkpoint of step %d was not saved here: %s", step, error)
-                return 0, str(error), 0
+                return 0, str(error)
             self._hidden = self._hidden - {(step, digest)}
-            return digest, "", content_digest(taken)
+            return digest, ""
 
         self._do(work, lambda outcome: then(*outcome))
 

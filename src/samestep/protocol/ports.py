@@ -120,8 +120,8 @@ class Disk(Protocol):
     def load(self, step: int, digest: int, then: Callable[[Bytes | None], None]) -> None:
         """Calls `then` with the state, or None for a damaged file, which `files` then omits."""
 
-    def save(self, step: int, state: Bytes, then: Callable[[int, str, int], None]) -> None:
-        """Calls `then` with the digest, error and content of `Saved`, once the file is synced."""
+    def save(self, step: int, state: Bytes, then: Callable[[int, str], None]) -> None:
+        """Calls `then` with the digest and error of `Saved`, once the file is synced."""
 
     def discard(self, files: Sequence[tuple[int, int]]) -> None:
         """Deletes these checkpoints. It may be asked again until `files` no longer lists them."""

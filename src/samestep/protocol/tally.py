@@ -86,8 +86,8 @@ class Tally:
         if key := _differing(ours.modes, theirs.modes):
             raise MustHalt(
                 Exit.NOT_REPRODUCIBLE,
-                f"before step {self.step}: {key} differs {between('modes')}. If only some ranks "
-                "call eval(), call train() in the same pass of the loop.",
+                f"before step {self.step}: {key} differs {between('modes')}. Change them alike on "
+                "every rank. If only some call eval(), call train() in the same pass of the loop.",
             )
         if None not in (ours.names, theirs.names) and ours.names != theirs.names:
             raise MustHalt(
@@ -103,7 +103,7 @@ class Tally:
             ours.nans or theirs.nans,
             theirs.names if ours.names is None else ours.names,
             ours.work | theirs.work,
-            ours.modes or theirs.modes,
+            ours.modes | theirs.modes,
             tuple(sorted({*ours.unsaved, *theirs.unsaved})[:_MOST_UNSAVED]),
             metrics=largest(ours.metrics, theirs.metrics),
         )

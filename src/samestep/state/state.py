@@ -55,20 +55,20 @@ class State:
         self._declared = _outline(self.values, "")
         flat.arrays.clear()  # `Aliasing` counts the references to each array.
         self._memory = Aliasing(flat.sources)
-        self._layout, self._modes = Structure(found, flat.code), Modes(found)
+        self._layout, self.modes = Structure(found, flat.code), Modes(found)
         self._guard: Guard | None = None
         self._check_s, self._pass_ended_at = 0.0, time.monotonic()
         self._is_checked = False  # Whether it has been checked since the loop's last pass.
 
     def begin_loop(self) -> None:
         """Call once, when the program's own preparations are over."""
-        self._modes.begin()
+        self.modes.begin()
         self._guard, self._is_checked = Guard(self.values), False
 
     def end_pass(self, step: int = 1) -> None:
         """Call after each pass of the loop, before any snapshot of `step`, which follows it."""
         self._memory.end_pass()
-        self._modes.note()
+        self.modes.note()
         self._lookups.settle()
         self._is_checked = False
         before, self._pass_ended_at = self._pass_ended_at, time.monotonic()
@@ -93,15 +93,12 @@ class State:
         if not self._is_checked:
             self.check()
 
-    def mode_digests(self) -> dict[str, int]:
-        return self._modes.digests()
-
     def snapshot(self, allocate: Callable[[int], NDArray[np.uint8]]) -> NDArray[np.uint8]:
         """Writes the state as a safetensors file, into the buffer from one call of `allocate`."""
         tree, flat = self._flatten()
         record: Record = {
             "layout": self._checked_layout(flat),
-            "modes": self._modes.changed,
+            "modes": self.modes.changed,
             "memory": self._memory.describe(views_of(flat.sources)),
             "containers": _first_names(flat.containers),
             "device": [name for name in flat.sources if on_device(flat.arrays[name])],
@@ -132,9 +129,9 @@ class State:
         self._load(tree, arrays, record)
         del homes
         found = list(parts(self.values))
-        self._modes.follow(found)
+        self.modes.follow(found)
         self._lookups.restored(found)
-        self._modes.restore(record.get("modes", {}), rebuilt="layout" in record)
+        self.modes.restore(record.get("modes", {}), rebuilt="layout" in record)
         our_tree, flat = self._flatten()
         keys = zip(self.values, our_tree[1], tree[1], strict=True)
         wrong = [str(key) for key, our_node, node in keys if our_node != node]
@@ -169,7 +166,7 @@ class State:
 
     def _checked_layout(self, flat: Flattener) -> Record:
         found: list[Content] = list(parts(self.values))
-        self._modes.follow(found)
+        self.modes.follow(found)
         layout = self._layout.describe(found, flat.code)
         if self._guard is not None:
             self._guard.check()

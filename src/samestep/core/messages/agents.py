@@ -105,7 +105,7 @@ class Findings(Record, frozen=True):
     # The names that the rank gave to `job.checkpoint`. None if it did not run the loop's pass.
     names: tuple[str, ...] | None = None
     work: dict[str, int] = field(default_factory=dict)  # Digests of the proof's contributions.
-    # The modes of torch's modules. They are compared like `state`, but not recorded.
+    # The modes and settings of torch's modules. They are compared like `state`, but not recorded.
     modes: dict[str, int] = field(default_factory=dict)
     unsaved: tuple[str, ...] = ()  # See `StateCheck`. Here ranks may differ.
     # What the last pass left in `step.metrics`. Ranks may differ in this too.
@@ -146,7 +146,6 @@ class Saved(Record, frozen=True):
     step: int
     digest: int  # Of the file.
     error: str = ""
-    content: int = 0  # A digest of what must be the same in every writer's file.
 
 
 class Heartbeat(Record, frozen=True, tag=True):

@@ -122,12 +122,6 @@ class CheckpointSchedule:
                 # the job.
                 return None
         step, self.step = self.step, None
-        if len({answer.content for answer in answers if not answer.error}) > 1:
-            raise MustHalt(
-                Exit.NOT_REPRODUCIBLE,
-                f"before step {step}: the ranks that saved a checkpoint had different states. "
-                "Change the state, and its layers' modes and settings, alike on every rank",
-            )
         if not digests and self.essential:
             raise MustHalt(
                 Exit.FAILED,

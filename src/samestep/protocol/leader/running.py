@@ -21,7 +21,8 @@ class Running:
     def __init__(self, term: Term, cover: Cover, view: View) -> None:
         self._term, self._cover, self._view = term, cover, view
         self._monitor = Monitor(term, view)
-        self._admitting = self._stopping = self._resizing = False
+        self._admitting = self._stopping = self._nears_stop = self._resizing = False
+        self._tally = Tally(view.number, view.start)
         self._witness: int | None = None
         self._untested = bool(view.needy) or (
             proofs.least_trust(term.member_heartbeats) <= Trust.COMPUTE_UNTESTED
@@ -171,7 +172,10 @@ class Running:
     def _open(self, step: int) -> Directive:
         """Begins an attempt at the step, and returns the directive that must be announced next."""
         term, until = self._term, self._term.roster.policy.until
-        self._stopping = term.stop_requested or (until is not None and step >= until)
+        # The step before a stop gets a checkpoint, so every rank must have checked its state there.
+        may_stop = term.stop_requested and self._tally.checked
+        self._stopping = may_stop or (until is not None and step >= until)
+        self._nears_stop = term.stop_requested or step + 1 == until
         self._tally = Tally(self._view.number, step)
         self._opened_serial, self._opened_at = term.directive.serial + 1, term.port.now()
         self._review, self._witness = CoverReview(term, self._cover), None
@@ -211,6 +215,7 @@ class Running:
             save=term.checkpoint_schedule.step == step,
             routing=replace(routing, trial=None) if cover.following else routing,
             check=policy.keeps(step)
+            or self._nears_stop
             or term.recorded_state(step) is not None
             or (term.balances and cover.must_check(step)),
             pass_done=rerun or (step < history.checks.step and not decisive),

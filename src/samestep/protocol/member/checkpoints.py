@@ -28,9 +28,9 @@ class CheckpointWriter:
         if request == self._latest:
             return
 
-        def written(digest: int, error: str, content: int) -> None:
+        def written(digest: int, error: str) -> None:
             if request == self._latest:  # An older save can end later than a newer one.
-                self._heartbeats.report_saved(Saved(*request, digest, error, content))
+                self._heartbeats.report_saved(Saved(*request, digest, error))
 
         self._latest, self._latest_at = request, port.now()
         if self._context.me in checkpoint_writers(view):

@@ -4,6 +4,9 @@ A dropout layer's `p` is another example. These settings are kept apart from the
 because a program may also set them between `join` and the loop, or in the function that computes
 the loss. A snapshot holds those that have changed since the loop began, as they were at the end of
 its last pass.
+
+That function may set them to suit its own records, so ranks need not have the same settings. They
+compare only what the loop has set, and the modes that the function has left.
 """
 
 from collections.abc import Iterator
@@ -18,14 +21,15 @@ from samestep.state.tree import child_name
 Settings = dict[str, dict[str, Any]]  # By the name of the module, and then of the attribute.
 
 _PLAIN = (bool, int, float, str, type(None))
-_FROZEN = "(frozen)"
+_FROZEN, _CLASS = "(frozen)", "(class)"
 
 
 class Modes:
     def __init__(self, parts: list[Content]) -> None:
         self.changed: Settings = {}
+        self.set_by_loop: dict[str, int] = {}  # A digest of what the last pass did to the layers.
         self._roots = [part for part in parts if is_module(part.get())]
-        self._first = self._read()
+        self._first = self._before_pass = self._read()
         self._originals = {name: module for name, module, _ in self._modules()}
         self._rebuilt = False
 
@@ -46,6 +50,7 @@ class Modes:
         for name, module in self._originals.items():
             self._first[name]["training"] = module.training
         self._originals = {}
+        self._note_setting("the code before the loop", self._first, self._read())
         for name, module, _ in self._modules():
             # A rebuilt model may have another module under a name whose settings are unchanged.
             first = self._first.get(name, {}) if self._rebuilt else {}
@@ -56,19 +61,26 @@ class Modes:
                 elif key == "training" or key in vars(module):
                     setattr(module, key, value)
 
+    def begin_pass(self) -> None:
+        self._before_pass = self._read()
+
     def note(self) -> None:
         """Call after each pass of the loop. Sets `changed` to the settings that now differ."""
-        self.changed = {}
-        for name, now in self._read().items():
-            first = self._first.get(name, {})
-            if now != first and (new := {k: v for k, v in now.items() if first.get(k, ...) != v}):
-                self.changed[name] = new
+        now = self._read()
+        self.changed = _changes(self._first, now, but=_CLASS)
+        self._note_setting("the loop", self._before_pass, now)
 
     def digests(self) -> dict[str, int]:
         modes: dict[str, list[bool]] = {}
         for _, module, root in self._modules():
             modes.setdefault(f"{root.name} (train or eval mode)", []).append(bool(module.training))
         return {name: xxh3_64_intdigest(bytes(each)) for name, each in modes.items()}
+
+    def _note_setting(self, who: str, before: Settings, now: Settings) -> None:
+        if now:
+            done = _changes(before, now, but="training"), [x for x in before if x not in now]
+            what = f"what {who} did to the layers or their settings"
+            self.set_by_loop = {what: xxh3_64_intdigest(ascii(done).encode())}
 
     def _read(self) -> Settings:
         found = {}
@@ -77,7 +89,7 @@ class Modes:
             # torch's layers list their constructor's settings in `__constants__`.
             keys = getattr(type(module), "__constants__", ())
             found[name] = {key: own[key] for key in keys if type(own.get(key, ...)) in _PLAIN}
-            found[name]["training"] = module.training
+            found[name] |= {"training": module.training, _CLASS: type(module).__name__}
             # A snapshot's tree lists frozen parameters only for a module that is not inside another
             # object.
             if root.wrapped:
@@ -91,3 +103,12 @@ class Modes:
             if is_module(root.get()):
                 for label, module in root.get().named_modules(seen):
                     yield child_name(root.name, label) if label else root.name, module, root
+
+
+def _changes(before: Settings, now: Settings, *, but: str) -> Settings:
+    changes = {
+        name: {k: v for k, v in own.items() if k != but and before.get(name, {}).get(k, ...) != v}
+        for name, own in now.items()
+        if own != before.get(name)
+    }
+    return {name: own for name, own in changes.items() if own}

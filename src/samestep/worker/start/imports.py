@@ -42,7 +42,7 @@ def load_shared(libraries: list[str]) -> None:
 
 def words(script: list[ast.stmt], folder: Path) -> set[str]:
     """The strings and keywords in the script, and in the modules of `folder` that it leads to."""
-    nodes, imported = list(ast.walk(ast.Module(script, []))), set()
+    nodes, imported = list(ast.walk(ast.Module(script, []))), set[str]()
     for node in nodes:
         for name in {name.partition(".")[0] for name in _imported_by(node)} - imported:
             imported.add(name)
