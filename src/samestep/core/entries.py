@@ -164,6 +164,7 @@ class StateCheck(Record, frozen=True):
     part_digests: bytes  # Two bytes for each part of the state, laid out as `Commit.key_digests`.
     nans: tuple[str, ...]  # The state's keys that hold a NaN.
     unsaved: tuple[str, ...] = ()  # Data that the program carries from pass to pass, outside it.
+    tidy: bool = False  # Whether look-ups in an optimizer's state are left out. 1f57569 kept them.
 
 
 class Pacing(Record, frozen=True):

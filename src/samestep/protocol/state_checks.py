@@ -20,6 +20,7 @@ class StateChecks:
         # The latest step from which a replay can be compared with the ledger both on a step's
         # results and on the whole state that follows them.
         self.provable = 0
+        self.tidy_from = 0  # The step after the last one whose recorded state is not `tidy`.
         self.unsaved: list[str] = []  # The data that the program carries outside `state`, by name.
         self.nans: list[TurnedNan] = []
         self._nan_names: set[str] | None = None  # Every key of the state that has held a NaN.
@@ -33,6 +34,8 @@ class StateChecks:
         if fresh := [name for name in state.nans if name not in self._nan_names]:
             self.nans.append(TurnedNan(fresh[0], self.step, step))
             self._nan_names.update(fresh)
+        if not state.tidy:
+            self.tidy_from = max(self.tidy_from, step + 1)
         if step > last_run:
             self.provable = last_run
         if step >= self.step:

@@ -61,6 +61,7 @@ class Directive(Record, frozen=True, tag=True):
     needs_witness: bool = False
     witness: int | None = None  # The rank whose slots such workers compute too.
     restart: int | None = None  # Replace this rank's worker, for the self-test.
+    tidy_from: int = 0  # For new workers. See `StateChecks`.
     counts: tuple[int, ...] | None = None  # With `balance`, each place's slots. Empty means even.
     # The rest is for `balance` too. See `protocol.leader.cover`.
     following: tuple[int, ...] = ()  # The ids of the machines that hold no slot and have no vote.

@@ -56,7 +56,8 @@ def state_check(tally: Tally) -> StateCheck | None:
         return None
     digests = sorted(tally.findings.state.items())
     parts = _short_digests([digest for _, digest in digests])
-    return StateCheck(digest_of(digests), parts, tally.findings.nans, tally.findings.unsaved)
+    nans, unsaved = tally.findings.nans, tally.findings.unsaved
+    return StateCheck(digest_of(digests), parts, nans, unsaved, tidy=True)
 
 
 def differing_keys(

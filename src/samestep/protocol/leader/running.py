@@ -227,6 +227,7 @@ class Running:
             covers=cover.is_on(step) and self._view.source is StateSource.LIVE,
             lingers=cover.lingers(step),
             keep_from=cover.keep_from,
+            tidy_from=history.checks.tidy_from,
         )
 
     def _learn_from_step(self) -> None:
