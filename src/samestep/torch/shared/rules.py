@@ -46,9 +46,10 @@ def is_elementwise(optimizer: optim.Optimizer) -> bool:
     if any(each.get("differentiable") or each.get("capturable") for each in optimizer.param_groups):
         return False
     step: Any = vars(optimizer).get("step", type(optimizer).step)
-    # A scheduler wraps `step`, but only to note that it was called.
+    # A scheduler wraps `step`, but only to note that it was called. In torch 2.4 the wrapper has
+    # no `__wrapped__`.
     if _defined_in(step) == "torch.optim.lr_scheduler":
-        step = step.__wrapped__
+        step = inspect.getclosurevars(step).nonlocals.get("func")
     return step is type(optimizer).step and _defined_in(step) == _TORCH.__name__
 
 
