@@ -44,7 +44,10 @@ def make_deterministic() -> None:
     if is_present():
         for name, value in visible.DEFAULTS.items():  # For a program that has no launcher.
             os.environ.setdefault(name, value)
-        _torch().cuda._lazy_call(_choose_deterministic_kernels)
+        if is_started():  # `_lazy_call` would hold the lock of CUDA's start even now.
+            _choose_deterministic_kernels()
+        else:
+            _torch().cuda._lazy_call(_choose_deterministic_kernels)
 
 
 def seed(value: int) -> None:
