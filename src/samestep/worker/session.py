@@ -15,7 +15,7 @@ from samestep.core.errors import Exit, JobFailed
 from samestep.core.messages.agents import ExitOrder
 from samestep.core.messages.evaluation import Answer, Grant
 from samestep.core.messages.meeting import Meet, Met
-from samestep.core.messages.workers import Began, Donate, Donation, FromWorker, Go, ToWorker
+from samestep.core.messages.workers import Began, Donate, Donation, FromWorker, Go, Result, ToWorker
 from samestep.state.state import State
 from samestep.system.polling import SHORT_STEP_S
 from samestep.transport import memory
@@ -111,15 +111,11 @@ class Session:
             raise Abandoned
         return message, data
 
-    def has_message(self) -> bool:
-        """Whether `receive` would return at once. Like that, it serves requests for the state."""
-        while self._deferred or self._channel.has_message:
-            message, data = self._deferred.popleft() if self._deferred else self._read()
-            if not isinstance(message, Donate):
-                self._deferred.appendleft((message, data))
-                return True
-            self._donate(message.step)
-        return False
+    def has_result(self) -> bool:
+        """Whether `receive` would return a result at once, and do nothing else."""
+        if not self._deferred and self._channel.has_message:
+            self._deferred.append(self._read())
+        return bool(self._deferred) and isinstance(self._deferred[0][0], Result)
 
     def receive_reply(self, key: int) -> Grant | Answer:
         """The next task or the answer of an evaluation.

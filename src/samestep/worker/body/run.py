@@ -166,6 +166,8 @@ class BodyRun:
             parts.add(spec.members_below(slot) - leaves.start, array, self._frozen(array))
             self._crossing.pass_on()
             self._session.flush()  # Others may be waiting for it.
+            if tensor == "cuda":
+                self.take_results()
 
     def draft(self, slot: int, key: str, length: int) -> PartialSum | None:
         """Begins a slot's float32 vector for a sum over all slots, which `finish_draft` ends.
@@ -206,6 +208,11 @@ class BodyRun:
             while name not in self._results:
                 self._receive()
 
+    def take_results(self) -> None:
+        """Takes those that have arrived, so that they cross to the device while it computes."""
+        while self._session.has_result():
+            self._receive()
+
     def end_packs(self) -> None:
         self._sorter.end_all()
         self._send_packs()
@@ -245,8 +252,7 @@ class BodyRun:
         self._session.flush()
         self._crossing.pass_on(wait=True)
         self._session.flush()
-        while self._session.has_message():
-            self._receive()
+        self.take_results()
 
     def _claim(self, *, settle: bool) -> None:
         with self._lock:

@@ -64,6 +64,9 @@ class StandIn(BodyRun):
             raise OutOfReach
         self._real.wait_for(name)
 
+    def take_results(self) -> None:
+        self._real.take_results()
+
     def result(self, name: Name) -> Any:
         return self._real.result(name)
 
