@@ -14,6 +14,7 @@ from samestep.device import cuda
 from samestep.state.digest import array_digest
 from samestep.state.tensors import parameters_of, view_of
 from samestep.torch.inventory import Names
+from samestep.torch.shared.clipping import unclipped_norm
 from samestep.worker.step import Step
 
 _CHECKED_STEPS = 2
@@ -126,12 +127,10 @@ def _share(parameters: Names, rank: int, world_size: int) -> Iterator[Tensor]:
 
 @torch.no_grad()
 def _any_has_nan(tensors: list[Tensor]) -> bool:
-    """A device is waited for only once. A sum of magnitudes is NaN only if an element is."""
-    on_device = [each for each in tensors if cuda.holds(each) and each.numel()]
-    if on_device:
-        norms = torch._foreach_norm(on_device, 1)
-        if torch.stack([each.to(cuda.PLACE) for each in norms]).isnan().any():
-            return True
+    """A device is waited for only once. A norm is NaN only if an element is."""
+    on_device = [each for each in tensors if cuda.holds(each)]
+    if on_device and unclipped_norm(on_device).isnan():
+        return True
     return any(_has_nan(each) for each in tensors if not cuda.holds(each))
 
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Container
 from dataclasses import dataclass
+from functools import cached_property
 
 import torch
 from torch import Tensor
@@ -24,7 +25,7 @@ class PendingUpdate:
     new_buffers: Values
     unshared: UnsharedLeaves
 
-    @property
+    @cached_property
     def trained(self) -> Names:
         """The parameters that got a gradient."""
         return {each: name for each, name in self.inventory.trainable.items() if each in self.used}

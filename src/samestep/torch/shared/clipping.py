@@ -27,11 +27,12 @@ def clip_factor(total: Tensor, clip: float) -> Tensor:
     return torch.clamp(clip / (total + 1e-6), max=1.0)
 
 
-def unclipped_norm(gradients: list[Tensor]) -> float:
+def unclipped_norm(gradients: list[Tensor]) -> Tensor:
     """What `clip_grad_norm_` would return. This changes no gradient, and takes sparse ones too."""
-    dense = [each.values() if each.is_sparse else each for each in gradients]
+    dense: Any = [each.values() if each.is_sparse else each for each in gradients]
     if not dense:
-        return 0.0
-    norms = [each.double() for each in torch._foreach_norm(dense)]
-    # One read for all, since each read waits for a device.
-    return total_norm(dense, torch.stack([x.to(norms[0].device) for x in norms]).tolist()).item()
+        return torch.zeros((), device="cpu")
+    groups: Any = _foreach_utils._group_tensors_by_device_and_dtype([dense]).values()
+    norms = [torch.stack(torch._foreach_norm(alike)) for [alike], _ in groups]
+    total: Tensor = torch.linalg.vector_norm(torch.cat([x.to(dense[0].device) for x in norms]))
+    return total

@@ -41,7 +41,7 @@ class Update:
         self._clip = clip
         self._parameters = outcome.inventory.model_parameters
         self._trained = [each for each in self._parameters if each in outcome.used]
-        self._norm: Tensor | float = 0.0
+        self._norm = torch.zeros((), device="cpu")
         self._factors: dict[Tensor, Tensor] = {}  # What clipping multiplies by, unless that is 1.
 
     def run(self, step: int, *, is_first: bool) -> float:
@@ -64,10 +64,11 @@ class Update:
         for parameter, factor in self._factors.items():
             if parameter.grad is not None:
                 parameter.grad.mul_(factor)
+        norm = cuda.read_later(self._norm)
         # A scheduler warns unless `step` has been called once.
         if is_first or shared != outcome.used:
             optimizer.step()
-        return float(self._norm)
+        return norm()
 
     @torch.no_grad()
     def _update_shared(self, step: int) -> set[Tensor]:
