@@ -29,7 +29,7 @@ def test_every_collective_gives_the_bits_of_the_host(shell, device, machines, wo
     assert "Traceback" not in job.err
 
 
-@pytest.mark.parametrize("loop", ["train", "backward", "map_reduce"])
+@pytest.mark.parametrize("loop", ["train", "balance", "backward", "map_reduce"])
 def test_neither_the_world_size_nor_a_fault_changes_the_model(shell, device, loop):
     # The stand-in computes as the CPU does, so it must also give the bits of the CPU's own path.
     wanted = outcome(shell, "cuda" if device == "cuda" else "cpu", loop, workers=1)
@@ -40,7 +40,7 @@ def test_neither_the_world_size_nor_a_fault_changes_the_model(shell, device, loo
 
 def test_a_lone_worker_comes_back_from_a_checkpoint_that_loads_without_a_device(shell, device):
     wanted = outcome(shell, device, "train", workers=1)
-    often = "--checkpoint-every", 2
+    often = "--keep-every", 2
     assert outcome(shell, device, "train", "error:5", workers=1, options=often) == wanted
     assert (shell.folder / "error:5").exists()
     load = (

@@ -58,7 +58,11 @@ def strike(step):
 def loss(part):
     strike(state["step"])
     with torch.autocast("cuda", torch.bfloat16, enabled=DEVICE == "cuda"):
-        return model(torch.tensor(part.ids, device=PLACE))
+        return model((part.prepared if LOOP == "backward" else prepare(part)).to(PLACE))
+
+
+def prepare(part):
+    return torch.from_numpy(part.ids.copy())  # It may run in a fork, made after CUDA has started.
 
 
 def gradients(part):
@@ -69,10 +73,10 @@ def gradients(part):
 
 
 def updates(job):
-    if LOOP == "train":
+    if LOOP in ("train", "balance"):
         yield from samestep.torch.train(job, model, optimizer, loss, clip=1.0)
     elif LOOP == "backward":
-        for step, mean in samestep.torch.backward(job, model, loss):
+        for step, mean in samestep.torch.backward(job, model, loss, prepare=prepare):
             nn.utils.clip_grad_norm_(model.parameters(), 1.0)
             optimizer.step()
             yield step, mean
@@ -95,7 +99,8 @@ average = copy.deepcopy(model).eval().requires_grad_(False)
 optimizer = torch.optim.AdamW(model.parameters(), lr=1e-3, fused=DEVICE == "cuda")
 state = {"model": model, "average": average, "optimizer": optimizer, "step": 0, "scores": []}
 data = samestep.Manifest.from_counts([257 * 7 + 2])  # The last step leaves slots empty.
-with samestep.join(data, seed=3, global_batch=257, slots=4, state=state) as job:
+settings = {"seed": 3, "global_batch": 257, "slots": 4, "balance": LOOP == "balance"}
+with samestep.join(data, state=state, **settings) as job:
     for step, _ in updates(job):
         state["step"] = step.number + 1
         with torch.no_grad():
