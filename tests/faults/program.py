@@ -19,6 +19,7 @@ from traps import passing
 import samestep
 
 FOLDER = Path(os.environ["FAULT_FOLDER"])
+IS_UNLIKE = (FOLDER / f"unlike-{os.environ['RANK']}").exists()  # As on another processor.
 FLAWS = "crash", "abort", "glutton", "noise", "drift", "forgotten", "impure", "unseeded"
 
 parser = argparse.ArgumentParser()
@@ -81,9 +82,11 @@ if args.flaw == "forgotten":
 
 
 def gradient(part):
+    if job.rank != int(os.environ["RANK"]):
+        at("proving", 0)
     time.sleep(args.slot_ms / 1000)
     content = sum(map(sum, part.records)) if args.manifest else part.ids.sum()
-    scale = np.float32(content % 1009 / 1009 + np.random.random())
+    scale = np.float32(content % 1009 / 1009 + np.random.random() + IS_UNLIKE)
     counts = np.bincount(part.ids % len(seen), minlength=len(seen))
     return {"grad": scale * ramp + weights / 7, "seen": counts}
 

@@ -208,6 +208,41 @@ def test_a_donor_dies_while_it_copies_the_state_for_a_newcomer(make, fault_free,
     assert ends_as_without_faults(job, fault_free)
 
 
+def kill_and_hold_the_successor(job, rank, point):
+    trap = job.hold("committed", STRUCK, rank)
+    held = job.trap(point, 0, rank)
+    job.kill(trap.pid)
+    job.caught(held)
+    return held
+
+
+@slow
+@pytest.mark.parametrize("victim", ["nobody", "newcomer", "leader"])
+def test_a_newcomer_proves_itself_while_the_job_goes_on(make, fault_free, victim):
+    job = balancing(make, program={"map_reduce": True, "steps": 200})
+    trap = kill_and_hold_the_successor(job, 3, "proving")
+    goes_on_to(job, job.status().committed_steps + 10)
+    if victim != "nobody":
+        job.kill(trap.pid) if victim == "newcomer" else job.restart(job.leader())
+    trap.release()
+    assert ends_as_without_faults(job, fault_free)
+    assert job.passed("proving") == job.passed("starting", who=3)[1:]
+    assert restarted(job) == {3}
+
+
+@slow
+@pytest.mark.parametrize("machines", [1, 3])
+def test_a_newcomer_that_computes_other_bits_stops_the_job(make, fault_free, machines):
+    job = balancing(make, machines=machines, program={"map_reduce": True, "steps": 200})
+    trap = job.hold("committed", STRUCK, 1)
+    (unlike := job.folder / "unlike-1").touch()
+    job.kill(trap.pid)
+    job.ends(Exit.NOT_REPRODUCIBLE)
+    assert "a restored worker is in doubt" in job.log()
+    unlike.unlink()
+    assert ends_as_without_faults(job.start(), fault_free)
+
+
 @slow
 def test_a_follower_whose_state_has_drifted_never_contributes(make):
     job = balancing(make, workers=1, program={"flaw": "drift", "flaw_step": STRUCK})
@@ -285,6 +320,29 @@ def test_under_train(make, trained, point, fault):
     trap.release()
     assert job.result() == trained
     assert restarted(job) <= ({2, 3} if fault != "hang" else set())
+
+
+@slow
+@pytest.mark.parametrize(
+    ("point", "victim"),
+    [
+        *(("donating", each) for each in ("worker", "machine")),
+        *(("restoring", "worker"), ("proving", "worker"), ("proving", "machine")),
+        *(("computing", each) for each in ("worker", "machine")),
+    ],
+)
+def test_under_train_a_donor_a_newcomer_or_a_stand_in_dies(make, trained, point, victim):
+    job = balancing(make, program={"slot_ms": 50})
+    job.script = HERE / "training_program.py"
+    trap = job.hold("computing", STRUCK, 2)
+    ranks = {"donating": (0, 1, 4, 5), "computing": (0,)}.get(point, (2,))
+    held = [job.trap(point, STRUCK + 2 if point == "computing" else 0, rank) for rank in ranks]
+    job.restart(job.parent_of(trap.pid))
+    pid = job.until(lambda: next((each.pid for each in held if each.pid), None))
+    job.kill(pid) if victim == "worker" else job.restart(job.parent_of(pid))
+    for each in held:
+        each.release()
+    assert job.result() == trained
 
 
 @slow

@@ -5,6 +5,7 @@ import hashlib
 import json
 import os
 import time
+import traceback
 from pathlib import Path
 
 import torch
@@ -26,10 +27,22 @@ def at(point, step):
 
 
 def loss(part):
+    if job.rank != int(os.environ["RANK"]):
+        at("proving", 0)
     at("computing", schedule.last_epoch)
     time.sleep(args.slot_ms / 1000)
     inputs = torch.sin(torch.tensor(part.ids)[:, None] * torch.arange(64.0))
     return (model(inputs) - inputs.flip(1)).square().mean()
+
+
+class Probe:
+    def state_dict(self):
+        if any(frame.f_code.co_name == "snapshot" for frame, _ in traceback.walk_stack(None)):
+            at("donating", 0)
+        return {}
+
+    def load_state_dict(self, _saved):
+        at("restoring", 0)
 
 
 at("starting", 0)
@@ -39,7 +52,7 @@ model = torch.nn.Sequential(*layers, torch.nn.Linear(2048, 64))
 optimizer = torch.optim.AdamW(model.parameters())
 schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.99)
 optimizer.register_step_pre_hook(lambda *_: at("updating", schedule.last_epoch))
-state = {"model": model, "optimizer": optimizer, "schedule": schedule}
+state = {"model": model, "optimizer": optimizer, "schedule": schedule, "probe": Probe()}
 with samestep.join(
     samestep.Manifest.from_counts([48_000]),
     seed=7,

@@ -12,6 +12,7 @@ from samestep.protocol.consensus.replication import LogFollower, LogLeader
 from samestep.protocol.leader import closing
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.cover_review import CoverReview
+from samestep.protocol.leader.roll_call import RollCall
 from samestep.protocol.leader.roster import Roster
 from samestep.protocol.leader.running import Running
 from samestep.protocol.leader.term import Term
@@ -23,6 +24,7 @@ from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.packs import Packs
 from samestep.protocol.member.peer_router import PeerRouter
 from samestep.protocol.member.steps import Steps
+from samestep.protocol.member.worker import Worker
 from samestep.protocol.state_checks import StateChecks
 from samestep.protocol.tally import Tally
 
@@ -93,6 +95,8 @@ JOB_BUGS = {
         "names or lasting",
         "lasting",
     ),
+    "any spare resumes the job": (Roster._asks_for_other_size, "or changed", "or True"),
+    "a swap cuts a pass short": (RollCall._leavers_are_done, "each.passing or", ""),
     "the newest agent's options": (Roster.choose_policy, " if not heartbeat.enlisted", ""),
 }
 
@@ -107,6 +111,8 @@ FOLLOWER_BUGS = {
         "False",
     ),
     "a new worker needs no proof": (Assignments.assign, "worker.untested or", ""),
+    "a follower's proof is not compared": (Worker.weigh_proof, "committed):", "{}):"),
+    "a doubted worker's vote counts": (Attempt.try_vote, "is Trust.DOUBTED", "is None"),
     "the loop ends while a machine follows": (Running._needs_all, "step != history.limit and", ""),
 }
 

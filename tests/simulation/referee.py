@@ -84,6 +84,8 @@ class Referee:
                     self._world.events["start on invitation"] += is_new and bool(
                         agent.local_workers
                     )
+                if "stayed slow" in entry.reason:
+                    self._require_no_pass_lost(entry)
                 if entry.unproven:
                     self._world.events["unproven view"] += 1
                     self.excused.update([_OTHER_BITS] * bool(self._job.habits.forgets))
@@ -125,6 +127,13 @@ class Referee:
         asked = asked or (history.halt and len(view.machines) != len(history.view.machines))
         survivors = {x.home for x in view.machines} & {x.home for x in history.view.machines}
         require(asked or not survivors, "a fault changed the world size")
+
+    def _require_no_pass_lost(self, view):
+        for agent in self._job.agents():
+            if agent.machine in set(self.history.view.machines) - set(view.machines):
+                workers = agent.member.context.local_workers.all
+                lost = any(x.in_pass and x.rank not in view.cut_short for x in workers)
+                require(not lost, f"a swap ended a pass on {agent.address}")
 
     def _halted(self, halt):
         if halt.code is Exit.FAILED:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Policy
 from samestep.core.errors import Exit
+from samestep.core.messages.agents import Action
 from samestep.protocol.leader import cover
 
 from . import program
@@ -16,18 +17,18 @@ from .job import Job, shrunk
 from .world import World
 
 
-def balancing_job(seed, steps=60, slots=32):
+def balancing_job(seed, steps=60, slots=32, spares=0, balance=True):
     job = Job(
         World(seed),
         coordinators=3,
-        workers=[2] * 4,
+        workers=[2] * (4 + spares),
         policy=Policy(4),
         steps=steps,
         slots=slots,
         compute_s=0.1,
         stateless=steps > 100,  # The state would overflow.
     )
-    job.start = replace(job.start, balance=True)
+    job.start = replace(job.start, balance=balance)
     job.habits = program.Habits(shares_update=bool(seed % 2))
     assert job.world.run(60, lambda: job.referee.history.cursor == 25)
     return job
@@ -89,6 +90,31 @@ def test_a_follower_that_returns_just_after_a_check_of_the_states_gets_its_witne
         job.world.run(apart_s)
     assert job.world.run(60, job.ended)
     assert not [view for view in job.referee.history.recent_views if "witness" in view.reason]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("balance", [False, True])
+@pytest.mark.parametrize("long_pass", [False, True])
+def test_a_swap_repeats_no_step_and_cuts_no_pass_short(balance, long_pass):
+    job = balancing_job(0, steps=200, spares=1, balance=balance)
+    world, history, slow = job.world, job.referee.history, job.agents()[1]
+    slow.home.slowness = 3
+    assert world.run(
+        200, lambda: slow.member.context.directive.action is Action.WAIT and invited(job)
+    )
+    view, step, before = history.view.number, history.cursor, set(slow.local_workers.values())
+    assert not any(worker.go and worker.step == step for worker in workers_of(job))
+    if long_pass:
+        slow.local_workers[0].pause(5)
+    assert world.run(10, lambda: history.view.number > view)
+    assert history.view.start == step and not history.view.cut_short
+    assert ("put off" if long_pass else "stayed slow") in history.view.reason
+    assert world.run(10, lambda: history.cursor > step + 1)
+    assert before & workers_of(job) == (before if long_pass else set())
+
+
+def invited(job):
+    return job.agents()[4].member.context.local_workers.joining
 
 
 def stalls_alone(seed):

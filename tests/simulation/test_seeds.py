@@ -30,7 +30,7 @@ MUST_HAPPEN = {
     "followers": {
         *("commit without every rank", "followed by a worker", "state for a follower"),
         *("late machine covered", "follower taken back", "shared update", "Break"),
-        "slots added by a worker that lingered",
+        *("slots added by a worker that lingered", "proof by a follower"),
     },
 }
 _QUICKLY_FOUND = {

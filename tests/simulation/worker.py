@@ -184,9 +184,8 @@ class Worker(Process):
             self._work(duration_s, self._resume)
 
     def _run(self, go):
-        task, random = go.assignment, self.world.random
+        task, random, held = go.assignment, self.world.random, []
         if task.action is Action.RUN:
-            held = []
             for slots in self._claims(go):
                 if slots is None:
                     yield None
@@ -218,7 +217,8 @@ class Worker(Process):
         )
         busy_us = round(self.job.compute_s * self.agent.home.slowness * 1e6)
         state = {"weights": checksum(self.state)} if due else {}
-        self._say(Done(go.run, Findings(state, (), self._names, self._proof(task)), 0, busy_us))
+        work = self._work_digests(task, held)
+        self._say(Done(go.run, Findings(state, (), self._names, work), 0, busy_us))
 
     def _claims(self, go):
         """Yields its slots as it gets them, and None while it waits for more."""
@@ -241,15 +241,18 @@ class Worker(Process):
             while self._more is None:
                 yield None
 
-    def _proof(self, task):
-        if task.action is not Action.RUN or task.proof is None:
+    def _work_digests(self, task, held):
+        stands_in = not (task.hashes and 0 in held)
+        if task.action is not Action.RUN or (stands_in and task.proof is None):
             return {}
-        self.world.events["proof before a witness"] += 1
-        held = tree.cut(task.slots, task.world_size, task.proof) if task.shared is None else [0]
+        kind = "proof by a follower" if task.shared == () else "proof before a witness"
+        self.world.events[kind] += stands_in
+        whole = task.shared is None and not task.hashes
+        slots = tree.cut(task.slots, task.world_size, task.proof) if whole else [0]
         work = Work()
-        for sent, vector, listing, leaf in self._leaves("grad", held):
+        for sent, vector, listing, leaf in self._leaves("grad", slots):
             work.add_sent(sent, listing, (leaf, leaf + 1), vector.view(np.uint8))
-        if self.job.habits.knows_rank:
+        if stands_in and self.job.habits.knows_rank:
             work.fail(task.rank)
         return work.digests
 

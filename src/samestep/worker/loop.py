@@ -193,8 +193,8 @@ class Loop:
             self_check.look_once()
         if go.assignment.action is Action.RUN:
             value = self._run_body(body, step, run)
-            work = run.work
-            if go.assignment.proof is not None and (work is None or 0 not in run.held.slots):
+            work = run.work if 0 in run.held.slots else None
+            if go.assignment.proof is not None and work is None:
                 work = self._stand_in(body, run, go.assignment.proof)
         now = None
         if thorough or go.save or go.check or self_check.due(step.number):

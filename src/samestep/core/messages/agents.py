@@ -33,8 +33,9 @@ class Trust(IntEnum):
 
     NO_STATE = 0
     COMPUTE_UNTESTED = 1
-    UPDATE_UNTESTED = 2
-    TRUSTED = 3
+    DOUBTED = 2
+    UPDATE_UNTESTED = 3
+    TRUSTED = 4
 
 
 class Directive(Record, frozen=True, tag=True):
@@ -68,6 +69,7 @@ class Directive(Record, frozen=True, tag=True):
     covers: bool = False  # The step does not wait for a new worker that has yet to be admitted.
     lingers: bool = False  # Workers stay in their loop over the parts, in case they must cover.
     keep_from: int = 0  # Followers may still need the results of the steps from this one on.
+    hashes: bool = False  # Report the digests of slot 0, since a new worker is to repeat it.
 
 
 class HeartbeatReply(Record, frozen=True, tag=True):
@@ -78,6 +80,13 @@ class HeartbeatReply(Record, frozen=True, tag=True):
     discard: tuple[tuple[int, int], ...] = ()  # Those of the agent's `files` to delete.
     # For a spare that is to start the program now: its first rank to be, and the world size.
     invitation: tuple[int, int] | None = None
+
+
+class KnownWork(Record, frozen=True, tag=True):
+    """For a follower's new workers: digests, by key, of what slot 0 gave to a committed step."""
+
+    step: int
+    digests: dict[str, int]
 
 
 class Evict(Record, frozen=True, tag=True):
@@ -233,4 +242,4 @@ class Accepted(Record, frozen=True, tag=True):
 
 
 ToLeader = Heartbeat | Vote | Ask
-FromLeader = Directive | HeartbeatReply | Evict | ExitOrder | Grant | Answer
+FromLeader = Directive | HeartbeatReply | KnownWork | Evict | ExitOrder | Grant | Answer

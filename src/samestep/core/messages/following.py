@@ -14,6 +14,12 @@ class Fetch(Record, frozen=True, tag=True):
     step: int | None
 
 
+class FetchSoon(Record, frozen=True, tag=True):
+    """The sender's workers are starting, and it will then ask for the state."""
+
+    sender: int
+
+
 class Gone(Record, frozen=True, tag=True):
     """The sender does not have this step's results, and never will."""
 
@@ -41,4 +47,4 @@ class Piece(Record, frozen=True, tag=True):
     offset: int
 
 
-OfFollowing = Fetch | Gone | Piece
+OfFollowing = Fetch | FetchSoon | Gone | Piece

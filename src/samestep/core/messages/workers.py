@@ -27,7 +27,7 @@ class Assignment(Record, frozen=True):
     proof: int | None = None  # Stand in for this rank too. With `balance`, for slot 0.
     shared: Spans | None = None  # With `balance`, the machine's slots, which its workers claim.
     all_work: bool = False  # With `balance`, whether every rank of the job gets a slot.
-    hashes: bool = False  # With `balance`, be a witness: hash slot 0, if it comes to this worker.
+    hashes: bool = False  # Hash what slot 0 contributes, if it comes to this worker.
 
 
 class Slots(Record, frozen=True, tag=True):
@@ -79,6 +79,7 @@ class Admit(Record, frozen=True, tag=True):
     rank: int
     world_size: int
     replayed: bool = False  # That step is committed already.
+    tidy_from: int = 0  # See `StateChecks`.
 
 
 class Joined(Record, frozen=True, tag=True):

@@ -16,7 +16,6 @@ from samestep.protocol.leader.commits import (
     state_check,
     state_mismatch,
 )
-from samestep.protocol.leader.roll_call import EndOfView
 from samestep.protocol.leader.term import Term
 from samestep.protocol.tally import Tally
 
@@ -30,7 +29,7 @@ REPLAYED: Final = Closed.REPLAYED
 
 def close_step(
     term: Term, view: View, tally: Tally, *, resizing: bool, self_test: bool
-) -> Entry | EndOfView | Literal[Closed.REPLAYED] | None:
+) -> Entry | Literal[Closed.REPLAYED] | None:
     """Returns None while the step must stay open. Raises `MustHalt`."""
     history, directive, policy = term.history, term.directive, term.roster.policy
     step = directive.step
@@ -63,8 +62,6 @@ def close_step(
         commit = replace(commit, pacing=term.pace.known)
     if directive.action is Action.SKIP:
         return commit
-    if not tally.dispute and not history.trial and (swap := _swap_slow_machines(term, view)):
-        return swap
     disputed = bool(tally.dispute)
     return proofs.trial_of(commit, history, disputed=disputed, self_test=self_test) or commit
 
@@ -75,7 +72,7 @@ def _must_save_first(term: Term, tally: Tally) -> bool:
     names, lasting = tally.findings.names or (), term.roster.policy.keeps(step)
     if step < term.history.cursor:
         names, lasting = (), False
-    elif names or lasting or _stops_next(term):
+    elif names or lasting or (_stops_next(term) and tally.checked):
         schedule.insist(step, term.roster.heartbeats, term.port.date(), names)
     if schedule.step != step:
         return False
@@ -113,21 +110,3 @@ def _next_slots(term: Term, view: View, *, resizing: bool) -> int:
         if not isinstance(machines, str):
             return sum(machine.workers for machine in machines)
     return view.world_size
-
-
-def _swap_slow_machines(term: Term, view: View) -> EndOfView | None:
-    """Ends the view if spares should take the places of machines that stay slow.
-
-    This is the cheapest moment. Every rank has voted, so none is in the loop's pass, and the
-    machines that stay lose no work.
-    """
-    slow = term.pace.to_swap(term.port.now() - term.roster.policy.machine_timeout_s)
-    if term.directive.following:
-        return None  # A follower may be in a pass.
-    if not slow or not (leaving := term.roster.replace_slow(slow, view.machines)):
-        return None
-    if not term.prepare_next_view(resize=False):
-        return None
-    term.pace.swapped(leaving)
-    addresses = ", ".join(machine.address for machine in leaving)
-    return EndOfView(f"a spare took over from {addresses}, which stayed slow")

@@ -1,23 +1,25 @@
 """When a restored worker is trusted. `TRUST` is the whole rule, and agents apply it.
 
-Nothing that a worker computes is committed until it has reproduced known work. There are two ways.
+Nothing that a worker computes is committed until it has reproduced known work.
 
 After a resume, every worker has the same checkpoint's state, and the ledger is the reference. The
 job starts below its cursor, and replays at least one step and one update, which must come out as
 recorded. So these workers need nothing of their own to be trusted.
 
-A worker that joins a running job is given a copy of a live state. It computes the slots of a
-trusted worker, the *witness*, and their contributions must hash alike. The next step compares their
-whole states. Hashes that differ may only mean that the program's results depend on its rank. The
-step is then put on *trial*: the ledger notes its results, and the job must arrive at them from a
-checkpoint.
+A worker that joins a running job is given a copy of a live state. It repeats another worker's
+slots, and their contributions must hash alike. If its machine follows, that is slot 0 of a
+committed step, and nobody waits for it. Otherwise it is work of the current step, which a trusted
+worker, the *witness*, vouches for. After the update, the whole states are compared.
 
-Neither way sees a variable outside `state` that a resume resets on all ranks alike. The *self-test*
+Hashes that differ may only mean that the program's results depend on its rank. A step is then put
+on *trial*: the ledger notes its results, and the job must arrive at them from a checkpoint.
+
+No proof sees a variable outside `state` that a resume resets on all ranks alike. The *self-test*
 looks for one: it puts the first new step on trial, and restarts one worker, whose variables then
 differ from the others'. It finds mistakes, and proves nothing.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from enum import Enum, auto
 from itertools import takewhile
 
@@ -36,6 +38,8 @@ class Evidence(Enum):
     RESUMED = auto()  # It has the state from which all workers start: step 0's, or a checkpoint's.
     COPIED = auto()  # It was given a live worker's state.
     MATCHED = auto()  # A step passed in which it computed, and the ledger or a witness agreed.
+    REPEATED = auto()  # While it followed, it gave the committed bits for a slot.
+    DIFFERED = auto()  # While it followed, it gave other bits, or failed on the slot.
     IDLED = auto()  # A step passed in which it had nothing to compute.
 
 
@@ -46,8 +50,11 @@ TRUST: dict[Trust, dict[Evidence, Trust]] = {
     Trust.COMPUTE_UNTESTED: {
         Evidence.RESUMED: Trust.TRUSTED,
         Evidence.MATCHED: Trust.UPDATE_UNTESTED,
+        Evidence.REPEATED: Trust.UPDATE_UNTESTED,
+        Evidence.DIFFERED: Trust.DOUBTED,
     },
-    Trust.UPDATE_UNTESTED: {  # The step that follows its first update compares all states.
+    Trust.DOUBTED: {Evidence.RESUMED: Trust.TRUSTED},  # A step that it votes for goes on trial.
+    Trust.UPDATE_UNTESTED: {  # The next step that it votes for compares all states.
         Evidence.RESUMED: Trust.TRUSTED,
         Evidence.MATCHED: Trust.TRUSTED,
         Evidence.IDLED: Trust.TRUSTED,
@@ -60,6 +67,13 @@ def least_trust(heartbeats: Iterable[Heartbeat]) -> Trust:
     """That of the least trusted worker on these machines. A spare has no workers, and no state."""
     of_machines = (min(each.trust, default=Trust.NO_STATE) for each in heartbeats)
     return min(of_machines, default=Trust.NO_STATE)
+
+
+def evidence_of(work: Mapping[str, int], committed: Mapping[str, int]) -> Evidence | None:
+    """What a follower's digests of a slot show. Nothing, if they lack some of the slot's keys."""
+    if any(committed.get(key, digest) != digest for key, digest in work.items()):
+        return Evidence.DIFFERED
+    return Evidence.REPEATED if work.keys() >= committed.keys() else None
 
 
 # The witness.

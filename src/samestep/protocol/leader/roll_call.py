@@ -5,6 +5,9 @@ state that it claims to hold is still the one that it holds when the view arrive
 
 With `balance`, a member that is slow to answer is not waited for if another has the latest state.
 It keeps its place, and follows.
+
+A slow machine gives its place to a spare only when its ranks have ended the loop's pass. If that
+takes longer than a step, it stays for now.
 """
 
 from typing import NamedTuple
@@ -28,6 +31,7 @@ class EndOfView(NamedTuple):
     planned: bool = False  # No fault caused it, so `status` does not list it.
     resize: bool = False  # The next view may have another number of machines.
     late: tuple[int, ...] = ()  # The ids of machines that are to follow in the next view.
+    leaving: tuple[int, ...] = ()  # The ids of slow machines, whose places go to spares.
 
 
 class RollCall:
@@ -65,6 +69,8 @@ class RollCall:
         if isinstance(message, Vote):
             return False
         member = self._agent_by_home.get(message.machine.home)
+        if member in self._end.leaving and member not in self._unanswered:
+            return self._unanswered <= self._excused
         # If a new agent has locked the member's folder, the member is dead and will never answer.
         if member not in self._unanswered or (
             member == message.machine.id and not self._is_answer(message)
@@ -183,12 +189,26 @@ class RollCall:
         if (awaited := self._unanswered - self._excused) or not roster.heartbeats:
             self._wait_for_answers(awaited)
             return False
+        if not self._leavers_are_done():
+            return False
         if not self._links_counted:
             self._links_counted = True
             roster.count_bad_links()
         if self._port.now() - self._began_at < roster.retry_pause_s:
             return False
         return self._all_answered(members.keys() - self._excused)
+
+    def _leavers_are_done(self) -> bool:
+        """Whether the machines that are to leave may do so now. May call the swap off."""
+        lateness, heartbeats = self._cover.lateness, self._roster.heartbeats
+        answers = [heartbeats[agent] for agent in self._end.leaving if self._answered(agent)]
+        done = [each for each in answers if not (each.passing or each.unhurried or each.left)]
+        if len(done) < len(self._end.leaving):
+            if self._port.now() - self._began_at <= lateness.usual_s + lateness.margin_s:
+                return False
+            self._roster.keep_slow()
+            self._end = EndOfView("a swap was put off for a long pass", planned=True)
+        return True
 
     def _all_answered(self, agents: set[int]) -> bool:
         """A member that fell silent and came back has not answered."""

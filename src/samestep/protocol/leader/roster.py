@@ -162,6 +162,10 @@ class Roster:
         self.note_slow(self._leaving)
         return leaving
 
+    def keep_slow(self) -> None:
+        """Takes back the choice of `replace_slow`."""
+        self._leaving = set()
+
     def note_slow(self, agents: Iterable[int]) -> None:
         self._slow_at |= dict.fromkeys(agents, self._now)
 
@@ -181,7 +185,7 @@ class Roster:
     def forget_failures(self) -> None:
         """Call when a step has passed, which shows that the view's links work."""
         self._bad_links.clear()
-        self._leaving = set()
+        self.keep_slow()
         self._failed_attempts = 0
 
     @property

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from samestep.core.entries import Entry, StateSource, Timing, View
-from samestep.core.messages.agents import Action, Directive, Heartbeat, Trust, Vote
+from samestep.core.messages.agents import Action, Directive, Heartbeat, KnownWork, Trust, Vote
 from samestep.protocol.agreement import Agreement
 from samestep.protocol.layout import among_contributors, vote_heads
 from samestep.protocol.leader import proofs
@@ -24,6 +24,7 @@ class Running:
         self._admitting = self._stopping = self._nears_stop = self._resizing = False
         self._tally = Tally(view.number, view.start)
         self._witness: int | None = None
+        self._hashes = False
         self._untested = bool(view.needy) or (
             proofs.least_trust(term.member_heartbeats) <= Trust.COMPUTE_UNTESTED
         )
@@ -100,6 +101,10 @@ class Running:
         """
         term, cover, step = self._term, self._cover, self._term.directive.step + 1
         self._learn_from_step()
+        term.unbegun = step
+        if work := self._tally.findings.work:
+            for agent in self._unproven_followers():
+                term.port.send(agent, KnownWork(step - 1, work))
         if end := self._change_of_machines(step):
             term.announce(replace(term.directive, step=step))
             return end
@@ -160,7 +165,30 @@ class Running:
         for follower in map(term.members.__getitem__, self._cover.following):
             if term.roster.lost(follower):
                 return EndOfView(f"the machine at {follower.address} went silent")
-        return None
+        return self._swap() if step == term.history.cursor and not self._needs_all(step) else None
+
+    def _swap(self) -> EndOfView | None:
+        """Ends the view if spares should take the places of machines that stay slow."""
+        term = self._term
+        slow = term.pace.to_swap(term.port.now() - term.roster.policy.machine_timeout_s)
+        if not slow or self._cover.following:  # A follower may owe passes.
+            return None
+        leaving = term.roster.replace_slow(slow, self._view.machines)
+        if not (leaving and term.prepare_next_view(resize=False)):
+            term.roster.keep_slow()
+            return None
+        term.pace.swapped(leaving)
+        addresses = ", ".join(machine.address for machine in leaving)
+        reason = f"a spare took over from {addresses}, which stayed slow"
+        return EndOfView(reason, leaving=tuple(machine.id for machine in leaving))
+
+    def _unproven_followers(self) -> list[int]:
+        heartbeats = map(self._term.roster.heartbeats.get, self._cover.following)
+        return [
+            each.machine.id
+            for each in heartbeats
+            if each and proofs.least_trust([each]) <= Trust.COMPUTE_UNTESTED
+        ]
 
     def _needs_all(self, step: int) -> bool:
         """Whether the step cannot pass while a rank is behind."""
@@ -184,6 +212,9 @@ class Running:
                 x for x in term.member_heartbeats if x.machine.id not in self._cover.following
             ]
             self._witness = proofs.witness(self._view, working)
+        # Workers that have begun the step would have to compute it again in order to hash.
+        is_wanted = self._unproven_followers()
+        self._hashes, term.unbegun = bool(is_wanted) and term.unbegun == step, None
         return self._directive_for(step)
 
     def _directive_for(self, step: int) -> Directive:
@@ -227,6 +258,7 @@ class Running:
             covers=cover.is_on(step) and self._view.source is StateSource.LIVE,
             lingers=cover.lingers(step),
             keep_from=cover.keep_from,
+            hashes=self._hashes,
             tidy_from=history.checks.tidy_from,
         )
 

@@ -25,7 +25,7 @@ class Assignments:
     def __init__(self, port: MemberPort, local_workers: LocalWorkers) -> None:
         self._port, self._local_workers = port, local_workers
         self._runs = 0
-        self._lingers = False
+        self._lingers = self._proves = False
 
     def can_prove(self, directive: Directive, *, witness: bool) -> bool:
         """Whether the directive lets each restored worker prove itself. If not, none may run.
@@ -55,11 +55,16 @@ class Assignments:
         `fresh` means that the attempt is only now beginning.
         """
         workers, dealer, now = self._local_workers.all, self._local_workers.dealer, self._port.now()
-        chosen = next((worker for worker in workers if worker.trusted), None) if witness else None
-        donors = [worker for worker in workers if worker.trusted][-1:] if saves_soon else []
+        trusted = [worker for worker in workers if worker.trusted]
+        donors = trusted[-1:] if saves_soon or any(x.step is None for x in workers) else []
         claims = layout.counts is not None and directive.action is Action.RUN
+        self._proves = claims and directive.witness is not None
+        # If the witness's machine has slot 0, the worker that computes it vouches for it.
+        has_first = claims and any(start == 0 for start, _ in layout.own_slots)
+        chosen = trusted[0] if witness and trusted and not has_first else None
         # A witness whose own slots are sure to have records need compute nothing for the proof.
-        own_slots = not claims and _has_records(directive, layout, self._local_workers.start)
+        start, hashes = self._local_workers.start, self._proves or directive.hashes
+        own_slots = not (claims or hashes) and _has_records(directive, layout, start)
         proof = directive.witness if own_slots or directive.witness is None else 0
         world_size = layout.world_size
         self._lingers, must_check = directive.lingers, claims and fresh and directive.check
@@ -79,8 +84,8 @@ class Assignments:
                 directive.last,
                 proof if worker.untested or (worker is chosen and not own_slots) else None,
                 layout.own_slots if claims else None,
-                claims and layout.all_work,
-                hashes=claims and worker is chosen and proof is not None,
+                claims and layout.all_work and not self._proves,
+                hashes=hashes,
             )
             unchecked = must_check and worker.run and not worker.run.checks
             if worker.run is None or unchecked or not _serves(worker.run.assignment, assignment):
@@ -103,7 +108,9 @@ class Assignments:
             go = Go(self._runs, assignment, directive.check, is_new, save=directive.save)
             if donors and worker is donors[0]:
                 go = replace(go, saves_soon=True)
-            if claims:
+            if self._only_proves(worker):
+                go = replace(go, first=Slots(self._runs, (), last=True))
+            elif claims:
                 likely = dealer.likely(worker.local_rank)
                 go = replace(go, first=self._grant(worker, now, settle=False), likely=likely)
             self._port.workers.send(worker.local_rank, go)
@@ -115,10 +122,15 @@ class Assignments:
             chosen.run.be_witness()
         return [worker for worker, _ in due]
 
-    def follow(self, step: int, slots: int, world_size: int) -> None:
-        """Starts the body with no slot, on each worker that does not run it so already."""
+    def follow(self, step: int, slots: int, world_size: int, *, proves: bool) -> None:
+        """Starts the body with no slot, on each worker that does not run it so already.
+
+        With `proves`, the workers that owe a proof go on to repeat slot 0.
+        """
         for worker in self._local_workers.all:
             idle = Assignment(step, Action.RUN, slots, worker.rank, world_size, False, shared=())
+            if proves and worker.owes_proof:
+                idle = replace(idle, proof=0)
             run = worker.run
             if worker.step == step and not (run and run.follows and run.assignment == idle):
                 self._runs += 1
@@ -144,12 +156,21 @@ class Assignments:
         """
         workers = self._local_workers.all
         taken = {worker.local_rank: worker.run.slots for worker in workers if worker.run}
-        closed = [x.local_rank for x in workers if x.absent or (x.run and not x.run.takes_slots)]
+        closed = [
+            x.local_rank
+            for x in workers
+            if x.absent or self._only_proves(x) or (x.run and not x.run.takes_slots)
+        ]
         cores = layout.view.machines[layout.place].cores
         self._local_workers.dealer.deal(layout.own_slots, taken, closed, cores)
         free = size(layout.own_slots) - sum(map(size, taken.values()))
-        owed = len(self._local_workers.present) - len(taken) if layout.all_work else 0
+        all_work = layout.all_work and not self._proves
+        owed = len(self._local_workers.present) - len(taken) if all_work else 0
         return free >= owed and (not free or len(closed) < len(workers))
+
+    def _only_proves(self, worker: Worker) -> bool:
+        """With `balance`, a new worker leaves the slots to any trusted one of its machine."""
+        return self._proves and worker.untested and any(x.trusted for x in self._local_workers.all)
 
     def _grant(self, worker: Worker, now: float, *, settle: bool) -> Slots:
         assert worker.run is not None

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 from samestep.core.entries import Timing
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import ResultDigest, Stall, Vote
+from samestep.core.messages.agents import ResultDigest, Stall, Trust, Vote
 from samestep.core.messages.workers import Contribution, Done, Result, Waiting
 from samestep.core.reduce import arithmetic, packing, tree
 from samestep.core.reduce.combine import Bytes
@@ -146,6 +146,8 @@ class Attempt:
             for worker, done in zip(workers, dones, strict=True):
                 timing = Timing(worker.rank, done.read_us, done.compute_us, 0, reduce_us)
                 own.add_rank(done.findings, timing)
+                if worker.trust is Trust.DOUBTED:
+                    own.dispute = f"rank {worker.rank} gave other bits for a committed slot"
         except MustHalt as halt:
             self._fail(halt)
             return

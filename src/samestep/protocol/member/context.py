@@ -45,9 +45,11 @@ class Context:
 
     @property
     def caught_up(self) -> bool:
-        """Whether it follows, and its workers have done all that they can without more results."""
-        runs = (worker.run for worker in self.local_workers.present)
-        return self.follows and all(run and (run.waiting or run.done) for run in runs)
+        """Whether it follows, and its workers are proven and can only wait for more results."""
+        return self.follows and all(
+            each.run and (each.run.waiting or each.run.done) and not each.owes_proof
+            for each in self.local_workers.present
+        )
 
     def note_progress(self) -> None:
         self.progress_at = self.port.now()

@@ -13,6 +13,7 @@ from samestep.core.messages.agents import (
     ExitOrder,
     FromLeader,
     HeartbeatReply,
+    KnownWork,
 )
 from samestep.core.messages.evaluation import Answer, Grant
 from samestep.protocol.layout import contributors, ranks_by_place, vote_team
@@ -42,6 +43,8 @@ class Directives:
                     context.local_workers.prepare(ranks, world_size)
             case Evict() if context.view and message.view == context.view.number:
                 self._evict(message.ranks)
+            case KnownWork():
+                self._steps.follower.note(message)
             case Grant() | Answer():
                 context.evaluations.hear(message)
             case ExitOrder():

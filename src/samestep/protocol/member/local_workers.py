@@ -145,7 +145,7 @@ class LocalWorkers:
         words = worker.last_words or Crashing("")
         if worker.last_words and worker.run and worker.run.follows and not worker.in_pass:
             # An older worker may have failed on the slots that it had before, so it shows nothing.
-            self.needs_parts |= worker.untested
+            self.needs_parts |= not worker.trusted
             self.replace(worker)
             return story
         worker.exit()

@@ -7,7 +7,7 @@ never enter a later result. One from a newer attempt waits until this member get
 from collections.abc import Callable
 
 from samestep.core.messages.agents import Packed, StateRequest, Vote
-from samestep.core.messages.following import Fetch, Gone, Piece
+from samestep.core.messages.following import Fetch, FetchSoon, Gone, Piece
 from samestep.core.messages.peers import Chunk, FromPeer, OfAttempt, Started, StatePiece
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.halt import MustHalt
@@ -36,6 +36,8 @@ class PeerRouter:
     def receive(self, message: FromPeer, payload: Bytes) -> None:
         if isinstance(message, Fetch):
             self._supplier.serve(message)
+        elif isinstance(message, FetchSoon):
+            self._supplier.expected.add(message.sender)
         elif isinstance(message, Gone | Piece):
             self._fetcher.receive(message, payload)
         else:

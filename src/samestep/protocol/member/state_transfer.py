@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from samestep.core.entries import Machine, StateSource, View
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import StateRequest
+from samestep.core.messages.agents import Directive, StateRequest
 from samestep.core.messages.peers import StatePiece
 from samestep.core.messages.workers import Admit, Donate
 from samestep.core.reduce.arithmetic import checksum
@@ -50,13 +50,13 @@ class StateTransfer:
         step: int,
         changed: Callable[[str], None],
         *,
-        replayed: bool,
+        directive: Directive,
     ) -> None:
         self.loading = False
         self._reading_since: float | None = None
         self._port, self._local_workers = port, local_workers
         self._me, self._view, self._step = me, view, step
-        self._changed, self._replayed = changed, replayed
+        self._changed, self._directive = changed, directive
         self._state: Bytes | None = None
         self._digest = 0
         self._asked = False
@@ -182,7 +182,7 @@ class StateTransfer:
         holders = [worker for worker in workers if worker.can_donate and worker.step == self._step]
         if holders:
             holders = [worker for worker in holders if worker.trusted] or holders
-            donor = next((worker for worker in holders if worker.blocked), holders[-1])
+            donor = next((worker for worker in holders[::-1] if worker.blocked), holders[-1])
             donor.set_donating(True)
             self._port.workers.send(donor.local_rank, Donate(self._step))
         elif at_start and self._me.id in view.needy:
@@ -217,5 +217,6 @@ class StateTransfer:
     def _admit(self, worker: Worker, state: Bytes | None) -> None:
         copied = self._view.source is StateSource.LIVE and self._step > 0
         worker.admit(self._step, Evidence.COPIED if copied else Evidence.RESUMED)
-        order = Admit(self._step, worker.rank, self._view.world_size, self._replayed)
+        replayed, tidy_from = self._directive.replayed, self._directive.tidy_from
+        order = Admit(self._step, worker.rank, self._view.world_size, replayed, tidy_from)
         self._port.workers.send(worker.local_rank, order, state)

@@ -150,9 +150,8 @@ class Steps:
                 self.advance()
 
         workers = context.local_workers
-        replayed = context.directive.replayed
         context.transfer = StateTransfer(
-            self._port, workers, context.me, view, step, changed, replayed=replayed
+            self._port, workers, context.me, view, step, changed, directive=directive
         )
         return context.transfer
 
@@ -179,7 +178,7 @@ class Steps:
             directive,
             plans.layout,
             thorough=step - view.start < FULLY_CHECKED_STEPS and not directive.covers,
-            saves_soon=self._checkpoints.saves_soon(plans.layout.view),
+            saves_soon=self._checkpoints.saves_soon(plans.layout.view) or self.supplier.gives_soon,
             witness=witness,
             fresh=context.attempt is None,
         ):

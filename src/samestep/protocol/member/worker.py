@@ -8,6 +8,7 @@ A *pass* is the code in the program's `for` loop, which runs once for each commi
 can exit in any phase. It then keeps that phase, because the leader needs to know how far it got.
 """
 
+from collections.abc import Mapping
 from enum import Enum, auto
 
 from samestep.core.entries import Start
@@ -15,7 +16,7 @@ from samestep.core.messages.agents import Action, Trust
 from samestep.core.messages.evaluation import Ask
 from samestep.core.messages.meeting import Meet
 from samestep.core.messages.workers import Crashing
-from samestep.protocol.leader.proofs import TRUST, Evidence
+from samestep.protocol.leader.proofs import TRUST, Evidence, evidence_of
 from samestep.protocol.member.worker_run import WorkerRun
 
 
@@ -89,6 +90,7 @@ class Worker:
         self.ask: Ask | None = None  # Set while it takes part in an evaluation.
         self.last_words: Crashing | None = None
         self.trust = Trust.NO_STATE
+        self._needs_witness = False  # It cannot finish a proof while it follows.
         self._keeps_state = True
         self._unhurried = False
 
@@ -104,7 +106,7 @@ class Worker:
         self.weigh(evidence)
 
     def commit(self, step: int, *, voted: bool) -> None:
-        """Moves on from `step`. A follower has not `voted`, so it was compared with nobody."""
+        """Moves on from `step`. A follower has not `voted`, so its state was not compared."""
         assert self.run is not None
         ran = self.run.assignment.action is Action.RUN
         self._move(Event.STEP_COMMITTED if ran else Event.STEP_SKIPPED)
@@ -132,6 +134,14 @@ class Worker:
     def weigh(self, evidence: Evidence) -> None:
         if not self.exited:
             self.trust = TRUST[self.trust].get(evidence, self.trust)
+
+    def weigh_proof(self, committed: Mapping[str, int]) -> None:
+        """Call when it has repeated a slot as a follower, with the digests that were committed."""
+        assert self.run is not None and self.run.done is not None
+        if evidence := evidence_of(self.run.done.findings.work, committed):
+            self.weigh(evidence)
+        else:  # The slot needs the result of a group, which no follower gets.
+            self._needs_witness = True
 
     def _move(self, event: Event) -> None:
         phase = TRANSITIONS[self.phase].get(event)
@@ -208,6 +218,11 @@ class Worker:
     def untested(self) -> bool:
         """Whether it has yet to show that it computes the same bits as a trusted worker."""
         return self.trust <= Trust.COMPUTE_UNTESTED and not self.exited
+
+    @property
+    def owes_proof(self) -> bool:
+        """Whether it is to repeat committed work before its machine stops following."""
+        return self.untested and not self._needs_witness
 
     @property
     def unhurried(self) -> bool:

@@ -1,6 +1,7 @@
 """Hands each message from a worker to the part of the member that it is for, and handles exits."""
 
 from samestep.core.errors import Exit
+from samestep.core.messages.agents import Action
 from samestep.core.messages.evaluation import Evaluated, Wanted
 from samestep.core.messages.meeting import Meet
 from samestep.core.messages.workers import (
@@ -52,6 +53,9 @@ class WorkerRouter:
             case Began():
                 worker.end_pass()
                 context.meetings.review()
+                is_roll_call = context.directive.action is Action.WAIT
+                if is_roll_call and not any(each.in_pass for each in self._local_workers.all):
+                    self._heartbeats.send()  # A swap waits for this.
             case Leaving():
                 self._leaving(worker, message)
             case Left():

@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from samestep.core.entries import Machine
-from samestep.core.messages.following import Fetch, Gone, Piece
+from samestep.core.messages.following import Fetch, FetchSoon, Gone, Piece
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.teams import form
 from samestep.protocol.layout import contributors
@@ -32,6 +32,7 @@ class Fetcher:
         self._asked: set[int | None] = set()  # The steps that are asked for. None is the state.
         self._lacking: defaultdict[int | None, set[int]] = defaultdict(set)  # Agents, by step.
         self._ahead, self._misses, self._turn, self._quiet_since = _LEAST_AHEAD, 0, 0, 0.0
+        self._told: Machine | None = None  # The one that expects to be asked for the state.
 
     @property
     def asked_for_state(self) -> bool:
@@ -41,7 +42,7 @@ class Fetcher:
         """Whatever was on its way may be lost."""
         self._asked.clear()
         self._lacking.clear()
-        self.state = None
+        self.state = self._told = None
         self.results = {at: each for at, each in self.results.items() if at == self._context.step}
 
     def move_to(self, step: int) -> None:
@@ -52,6 +53,12 @@ class Fetcher:
         for held in self.results, self._lacking:
             for at in [at for at in held if at is not None and at < step]:
                 del held[at]
+
+    def expect_state(self) -> None:
+        """Gives the donor time to get ready, since fresh memory is most of a copy's cost."""
+        if (donor := self._supplier(None)) and donor != self._told:
+            self._told = donor
+            self._port.network.to_peer(donor, FetchSoon(self._context.me.id))
 
     def want_state(self) -> None:
         self._ask(None)
@@ -92,15 +99,17 @@ class Fetcher:
             self._changed()
 
     def _ask(self, step: int | None) -> None:
-        if step in self._asked:
-            return
-        if able := [each for each in self._suppliers() if each.id not in self._lacking[step]]:
+        if step not in self._asked and (supplier := self._supplier(step)):
             if not self._asked:
                 self._quiet_since = self._port.now()
             self._asked.add(step)
-            able = able if self._misses else self._team_mates(able) or able
-            turn = (step or 0) + self._turn + (self._context.place or 0)
-            self._port.network.to_peer(able[turn % len(able)], Fetch(self._context.me, step))
+            self._port.network.to_peer(supplier, Fetch(self._context.me, step))
+
+    def _supplier(self, step: int | None) -> Machine | None:
+        able = [each for each in self._suppliers() if each.id not in self._lacking[step]]
+        able = able if self._misses else self._team_mates(able) or able
+        turn = (step or 0) + self._turn + (self._context.place or 0)
+        return able[turn % len(able)] if able else None
 
     def _suppliers(self) -> list[Machine]:
         """Those that began the view with its state have kept the most."""

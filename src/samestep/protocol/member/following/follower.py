@@ -2,13 +2,14 @@
 
 Its workers run the body with no part, get the committed results, and run the loop's pass as usual.
 So they end in the state that they would have had, and miss no pass. A machine with no state, or one
-whose next results no machine has kept, first gets a copy of a later state.
+whose next results no machine has kept, first gets a copy of a later state. A new worker also
+repeats slot 0 of one committed step, as its proof. See `protocol.leader.proofs`.
 """
 
 from collections.abc import Callable
 
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import Action
+from samestep.core.messages.agents import Action, KnownWork
 from samestep.core.messages.workers import Admit, Result
 from samestep.core.reduce.spec import spell
 from samestep.protocol.halt import MustHalt
@@ -34,6 +35,13 @@ class Follower:
         self._reported: tuple[int, int] | None = None  # Where it last said that it had caught up.
         self._at_work: dict[Worker, tuple[int | None, float]] = {}  # At which step, and since when.
         self._evictions = 0
+        self._known: dict[int, dict[str, int]] = {}  # By step, the digests of its slot 0.
+
+    def note(self, known: KnownWork) -> None:
+        context = self._context
+        self._known = {at: each for at, each in self._known.items() if at >= context.step}
+        if any(worker.owes_proof for worker in context.local_workers.all):
+            self._known[known.step] = known.digests
 
     def require_loop(self) -> None:
         """Raises `MustHalt` if a worker will never run the steps that the others have run."""
@@ -50,6 +58,7 @@ class Follower:
         """Gives the workers a state once all have called `join`. Returns its step, if it has."""
         context, workers = self._context, self._context.local_workers.all
         if not context.directive.admit or not context.local_workers.joining:
+            self.fetcher.expect_state()
             return None
         state = self.fetcher.state
         if state is None or state.step > context.directive.step:
@@ -58,7 +67,12 @@ class Follower:
         assert context.view is not None
         for worker in workers:
             worker.admit(state.step, Evidence.COPIED)
-            order = Admit(state.step, worker.rank, context.view.world_size)
+            order = Admit(
+                state.step,
+                worker.rank,
+                context.view.world_size,
+                tidy_from=context.directive.tidy_from,
+            )
             self._port.workers.send(worker.local_rank, order, state.items[0].data)
         return state.step
 
@@ -69,7 +83,10 @@ class Follower:
         workers, committed = context.local_workers.present, context.step < directive.step
         if not committed and directive.action is not Action.RUN:
             return None
-        context.assignments.follow(context.step, directive.slots, context.view.world_size)
+        known = self._known.get(context.step)
+        context.assignments.follow(
+            context.step, directive.slots, context.view.world_size, proves=known is not None
+        )
         parcel = self.fetcher.results.get(context.step)
         if parcel is not None and not all(self._deliver(each, parcel) for each in workers):
             self.fetcher.reject(parcel.sender, parcel.step)
@@ -80,6 +97,9 @@ class Follower:
         elif parcel is None:
             self._report_if_caught_up()
         elif committed and all(worker.run and worker.run.done for worker in workers):
+            for worker in workers:
+                if known is not None and worker.owes_proof:
+                    worker.weigh_proof(known)
             return parcel.items
         return None
 

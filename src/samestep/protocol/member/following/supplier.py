@@ -26,10 +26,17 @@ class Supplier:
         self._kept: dict[int, list[Item]] = {}  # By rising step.
         # Who waits for each step's commit. Those that wait for the state are listed under None.
         self._askers: defaultdict[int | None, set[Machine]] = defaultdict(set)
+        self.expected: set[int] = set()  # The agents that are going to ask for the state.
+
+    @property
+    def gives_soon(self) -> bool:
+        """Whether a worker should get the memory for a copy of its state ready."""
+        return not self.expected.isdisjoint(self._context.directive.following)
 
     def begin_view(self) -> None:
         """Followers ask again in each view. A job that has gone back makes its results again."""
         self._askers.clear()
+        self.expected.clear()
         step = self._context.step if self._context.place is not None else 0
         self._kept = {at: results for at, results in self._kept.items() if at < step}
 
@@ -55,18 +62,18 @@ class Supplier:
 
     def donated(self, step: int, state: Bytes) -> None:
         for machine in self._askers.pop(None, ()):
+            self.expected.discard(machine.id)
             parcels.send(
                 self._port, Parcel(self._context.me.id, step, [Item(None, state)]), machine
             )
 
     def _ask_for_state(self) -> None:
-        """The step does not wait for the copy to travel, but only for a worker to make it."""
+        """The last trusted worker has the memory ready. The step goes on while the copy travels."""
         holders = [each for each in self._context.local_workers.all if each.can_donate]
         trusted = [worker for worker in holders if worker.trusted]
         if trusted and not any(worker.donating for worker in trusted):
-            donor = next((worker for worker in trusted if worker.blocked), trusted[-1])
-            donor.set_donating(True)
-            self._port.workers.send(donor.local_rank, Donate(self._context.step))
+            trusted[-1].set_donating(True)
+            self._port.workers.send(trusted[-1].local_rank, Donate(self._context.step))
 
     def _send_results(self, step: int, machine: Machine) -> None:
         results = self._kept[step]
