@@ -2,7 +2,8 @@
 
 from setuptools import Extension, setup
 
-ARITHMETIC = ["src/samestep/core/reduce/_levels.h", "src/samestep/core/reduce/_loops.h"]
+LOOPS = "_levels", "_loops", "_compression"
+ARITHMETIC = [f"src/samestep/core/reduce/{name}.h" for name in LOOPS]
 DATA_PATH = [f"src/samestep/agent/{name}.h" for name in ("_engine", "_chunks", "_sockets")]
 # These follow the user's CFLAGS, so they win. Ignoring traps changes no value, and lets loops that
 # compare floats be vectorised.

@@ -5,14 +5,12 @@ import random
 import socket
 from contextlib import suppress
 from itertools import count
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from samestep.agent import _data_path, compressor, data_path, stripes
-from samestep.agent.stripes import Sent
+from samestep.agent import _data_path, data_path, stripes
 from samestep.core.entries import Machine, StateSource, View, digest_of
 from samestep.core.messages.peers import Greeting
 from samestep.core.reduce import arithmetic, schedule, teams
@@ -20,7 +18,7 @@ from samestep.core.reduce.spec import Spec
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.plans import Plans
 from samestep.transport import frames
-from samestep.transport.flow import Flow
+from samestep.transport.flow import Flow, flow_of
 from samestep.transport.memory import region_of
 from samestep.transport.tcp import Endpoint
 
@@ -162,7 +160,7 @@ def test_every_machine_gets_the_bits_of_the_tree(job, monkeypatch, seed):
     job.routing = teams.Routing(best, shares, choose.choice([None, teams.Trial(rival, 4)]))
     for place in choose.sample(range(machines), machines):
         path = job.agents[place].path
-        path._compressor.peers = {peer for peer in range(MACHINES) if choose.random() < 0.4}
+        path.stripes.compresses = choose.random() < 0.6
         path.stripes._fast = choose.random() < 0.5
         job.start(place, spec_of(op, leaves, first), leaves)
         job.loop.run_until_complete(asyncio.sleep(choose.choice([0, 0.01])))
@@ -219,13 +217,13 @@ class Relay:
         job.until(lambda: len(asyncio.all_tasks()) <= 2)
 
 
-def through_relay(job, limit, meddle):
+def through_relay(job, limit, meddle, *, compresses=False):
     """Two machines sum 512 KiB. The second gets 256 KiB of a leaf, and then as much of the sum."""
     relay = Relay(job, job.agents[1], limit, meddle)
     leaves = [np.full(128 << 10, leaf + 1, np.float32) for leaf in range(2)]
     job.enter([job.agents[0].machine, relay.machine], 2)
     for place in range(2):
-        job.agents[place].path._compressor.peers = set()
+        job.agents[place].path.stripes.compresses = compresses
         job.agents[place].path.stripes._fast = False
         job.start(place, spec_of("sum", leaves), leaves)
     return relay
@@ -261,12 +259,14 @@ def test_a_peer_that_pauses_in_mid_chunk_neither_pins_nor_spoils_the_ended_attem
     assert 1 not in job.results
 
 
-@pytest.mark.parametrize("limit", [100 << 10, 400 << 10])
-def test_a_changed_bit_is_reported_and_gives_no_result(job, limit):
+@pytest.mark.parametrize(
+    ("limit", "compresses"), [(100 << 10, False), (400 << 10, False), (20 << 10, True)]
+)
+def test_a_changed_bit_is_reported_and_gives_no_result(job, limit, compresses):
     async def flip(data):
         return bytes([data[0] ^ 1]) + data[1:]
 
-    relay = through_relay(job, limit, flip)
+    relay = through_relay(job, limit, flip, compresses=compresses)
     job.until(lambda: job.agents[1].troubles)
     assert job.agents[1].troubles == ["damaged"]
     assert 1 not in job.results
@@ -310,9 +310,9 @@ class RawPeer:
         self.socket.setblocking(False)
 
     def frame(self, spec, payload, *, index=0, sender=0, is_result=False, size=None):
-        size = len(payload) if size is None else size
+        size, wire_size = size or len(payload), len(payload)
         names = self._job.view.number, 0, digest_of(spec), index, sender, is_result
-        header = np.array([*names, 0, size, size, arithmetic.checksum(payload)], np.uint64)
+        header = np.array([*names, 0, size, wire_size, arithmetic.checksum(payload)], np.uint64)
         return header.tobytes() + np.uint64(arithmetic.checksum(header)).tobytes() + payload
 
     def is_dropped(self):
@@ -388,64 +388,68 @@ def test_a_machine_that_lags_by_more_than_its_room_still_gets_the_sum(job):
     check(job, 2, expected("sum", leaves))
 
 
-def gradient(*, autocast=False):
-    values = np.random.default_rng(0).normal(size=1 << 16).astype(np.float32)
-    return values.astype(arithmetic.DTYPES["bfloat16"]).astype(np.float32) if autocast else values
+def bytes_sent_for(job, vector):
+    """Compresses a broadcast, which must arrive with every bit."""
+    job.enter(2, 2)
+    for place in range(2):
+        job.agents[place].path.stripes.compresses = True
+        job.start(place, spec_of("broadcast", [vector]), [vector])
+    check(job, 2, vector)
+    links = job.agents[0].path.stripes._stripes.values()
+    job.until(lambda: not any(flow_of(each.socket).waiting for each in links))
+    return sum(flow_of(each.socket).acknowledged_bytes for each in links)
 
 
-def test_compression_keeps_every_bit_pattern():
-    words = np.random.default_rng(0).integers(2**32, size=50_001, dtype=np.uint32)
-    out = np.ones_like(words)
-    compressor.expand(compressor.compress(words.data.cast("B")), out.data.cast("B"))
-    assert np.array_equal(out, words)
+@pytest.mark.parametrize("seed", range(8))
+def test_compression_keeps_every_bit_pattern(job, seed):
+    """Stretches of noise, NaNs among it, lie between others that have few bits set."""
+    values = np.random.default_rng(seed)
+    masks = values.choice([0, 0xFF, 0xFF80_0000, 0x83FF_FFFF, 0x7F80_00FF, 2**32 - 1], 300)
+    masks[:20] = 0  # Or the coder could give up at once.
+    words = values.integers(2**32, size=(300, 700)) & masks[:, None]
+    words *= values.random(words.shape) < values.choice([0.1, 0.5, 1], (300, 1))
+    vector = words.astype(np.uint32).ravel().view(np.uint8)[: -seed - 1]
+    assert bytes_sent_for(job, vector) < vector.nbytes * 0.95
 
 
-@pytest.mark.parametrize(("autocast", "most"), [(False, 0.87), (True, 0.38)])
-def test_compression_shrinks_gradients(autocast, most):
-    data = gradient(autocast=autocast).data.cast("B")
-    assert len(compressor.compress(data)) < most * len(data)
+@pytest.mark.parametrize(("dtype", "most"), [("float32", 0.87), ("bfloat16", 0.44)])
+def test_compression_shrinks_gradients(job, dtype, most):
+    values = np.random.default_rng(0).normal(size=1 << 18)
+    vector = values.astype(arithmetic.DTYPES[dtype]).astype(np.float32)
+    assert bytes_sent_for(job, vector) < vector.nbytes * most
 
 
-class Steps:
-    """Tells a compressor of one step after another, in which each peer is sent 8 MiB."""
-
-    def __init__(self, monkeypatch, chunk_s=0.0):
-        clock = count(0, chunk_s)
-        monkeypatch.setattr(compressor, "time", SimpleNamespace(monotonic=lambda: next(clock)))
-        self._deciding, self._numbers = compressor.ChunkCompressor(), count(1)
-
-    def after(self, *wire_s, data=None):
-        """Returns the peers whose chunks are compressed in the next step."""
-        if self._deciding.peers:
-            self._deciding.compress((gradient() if data is None else data).data.cast("B"))
-        sent = {peer: Sent(8 << 20, seconds) for peer, seconds in enumerate(wire_s)}
-        self._deciding.review(sent, next(self._numbers))
-        return self._deciding.peers
+def test_noise_is_sent_as_it_is(job):
+    vector = np.frombuffer(np.random.default_rng(0).bytes(1 << 20), np.uint8).copy()
+    assert bytes_sent_for(job, vector) < vector.nbytes * 1.01
 
 
-def test_compression_begins_after_two_slow_steps_and_only_on_the_slow_links(monkeypatch):
-    steps = Steps(monkeypatch)
-    assert not any(steps.after(0.01, 0.01, wire_s) for wire_s in (0.01, 0.5, 0.01, 0.5))
-    assert steps.after(0.01, 0.4, 0.5) == {1, 2}
+@pytest.mark.parametrize("length", [0, 1, 2047, 30_000, (1 << 16) - 8])
+@pytest.mark.parametrize("byte", [b"\0", b"\1", b"\xff"])
+def test_bytes_that_no_coder_wrote_are_reported_and_harm_nobody(job, byte, length):
+    job.enter(2, 2)
+    peer, spec = RawPeer(job, job.agents[0]), spec_of("sum", [np.ones(1, np.float32)])
+    with peer.socket:
+        peer.socket.sendall(peer.frame(spec, byte * length, size=1 << 16))
+        job.until(lambda: job.agents[0].troubles == ["damaged"])
 
 
-def test_many_links_that_are_fast_together_are_left_plain(monkeypatch):
-    steps = Steps(monkeypatch)
-    assert not any(steps.after(*[0.5] * 16) for _ in range(5))
-
-
-def test_links_that_look_fast_under_compression_are_judged_by_the_next_plain_step(monkeypatch):
-    steps = Steps(monkeypatch)
-    assert [steps.after(0.5) for _ in range(2)] == [set(), {0}]
-    assert [steps.after(0.01) for _ in range(3, 40)] == [{0}] * 29 + [set()] * 8
-
-
-def test_data_that_does_not_shrink_is_tried_again_only_now_and_then(monkeypatch):
-    steps, noise = Steps(monkeypatch), np.random.default_rng(0).bytes(1 << 18)
-    tries = [steps.after(0.5, data=np.frombuffer(noise, np.uint8)) for _ in range(100)]
-    assert sum(map(bool, tries)) == 4
-
-
-def test_a_machine_too_busy_to_keep_up_with_its_link_stops_compressing(monkeypatch):
-    steps = Steps(monkeypatch, chunk_s=0.015)  # The link takes 16 ms for a chunk.
-    assert [steps.after(0.5) for _ in range(10)] == [set(), {0}] + [set()] * 8
+@pytest.mark.parametrize(
+    ("bytes_a_second", "other_host", "compresses"),
+    [(1e6, True, True), (5e8, True, True), (3e9, True, False), (1e6, False, False)],
+)
+def test_chunks_are_compressed_only_for_a_wire_that_is_slower_than_the_coder(
+    job, monkeypatch, bytes_a_second, other_host, compresses
+):
+    leaves, links = [np.ones(1 << 18, np.float32)] * 2, job.agents[0].path.stripes
+    if other_host:
+        monkeypatch.setattr(stripes, "leaves_host", lambda _: True)
+    job.enter(2, 2)
+    links.compresses, links._fast = not compresses, False
+    for place in range(2):
+        job.start(place, spec_of("sum", leaves), leaves)
+    check(job, 2, expected("sum", leaves))
+    flow = Flow(acknowledged_bytes=10**8, wire_s=1e8 / bytes_a_second)
+    monkeypatch.setattr(stripes, "flow_of", lambda _: flow)
+    links.measure()
+    assert links.compresses == compresses

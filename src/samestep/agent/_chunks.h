@@ -74,8 +74,7 @@ static void send_to(struct chunk *chunk, int64_t place, bool is_result) {
     struct sender *sender = task->senders[place * task->stripes + chunk->route->stripe];
     if (sender->closing) return;
     struct parcel *parcel = must(malloc(sizeof *parcel));
-    *parcel = (struct parcel){.chunk = chunk, .is_result = is_result,
-                              .compresses = task->compresses[place]};
+    *parcel = (struct parcel){.chunk = chunk, .is_result = is_result};
     task->users++;
     APPEND(sender->first, sender->last, parcel);
 }
@@ -155,9 +154,8 @@ static void finish(struct engine *engine, struct chunk *chunk, uint64_t checksum
     const struct route *route = chunk->route;
     const int64_t *children = task->children + route->first_child;
     chunk->checksum = checksum;
-    bool compresses = false;
-    for (int64_t i = 0; i < route->children; i++) compresses |= task->compresses[children[i]];
-    if (compresses) chunk->compressed = compress(engine, task->result + route->offset, route->size);
+    if (task->compresses && route->children)
+        chunk->compressed = compress(task->result + route->offset, route->size);
     LOCK(engine);
     if (!task->cancelled) {
         for (int64_t i = 0; i < route->children; i++) send_to(chunk, children[i], true);

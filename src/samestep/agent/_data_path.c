@@ -34,13 +34,11 @@ static int as_address(PyObject *array, void *address) {
 static PyObject *py_new_engine(PyObject *module, PyObject *args) {
     int bell, threads;
     Py_ssize_t room;
-    PyObject *compressor;
-    if (!PyArg_ParseTuple(args, "iinO", &bell, &threads, &room, &compressor)) return NULL;
+    if (!PyArg_ParseTuple(args, "iin", &bell, &threads, &room)) return NULL;
     struct engine *engine = must(calloc(1, sizeof *engine));
     pthread_mutex_init(&engine->lock, NULL);
     pthread_cond_init(&engine->queued, NULL);
     engine->bell = bell;
-    engine->compressor = Py_NewRef(compressor);
     engine->room = room;
     engine->thread_count = threads < MAX_THREADS ? threads : MAX_THREADS;
     for (int i = 0; i < engine->thread_count; i++) {
@@ -180,13 +178,13 @@ static PyObject *py_start(PyObject *module, PyObject *args) {
     struct task given = {.users = 1};
     const struct route *routes;
     PyObject *owner, *own, *senders;
-    if (!PyArg_ParseTuple(args, "O&O(KKKK)(LLLLL)(nO&O&O&O&)O!O&O&O!O&", as_engine, &engine, &owner,
+    if (!PyArg_ParseTuple(args, "O&O(KKKK)(LLLLL)(nO&O&O&O&)O!O&O&O!p", as_engine, &engine, &owner,
                           &given.view, &given.step, &given.key, &given.me,
                           &given.op, &given.partial, &given.result_type, &given.divisor, &given.stripes,
                           &given.chunk_count, as_address, &routes, as_address, &given.folds,
                           as_address, &given.inputs, as_address, &given.children,
                           &PyList_Type, &own, as_address, &given.result, as_address, &given.heard_at,
-                          &PyList_Type, &senders, as_address, &given.compresses))
+                          &PyList_Type, &senders, &given.compresses))
         return NULL;
     struct task *task = must(calloc(1, sizeof *task + given.chunk_count * sizeof(struct chunk)));
     *task = given;

@@ -2,12 +2,10 @@ from typing import Any, NewType, NoReturn
 
 from numpy.typing import NDArray
 
-from samestep.agent.compressor import ChunkCompressor
-
 Engine = NewType("Engine", object)
 Sender = NewType("Sender", object)
 
-def new_engine(bell: int, threads: int, room: int, compressor: ChunkCompressor, /) -> Engine:
+def new_engine(bell: int, threads: int, room: int, /) -> Engine:
     """`bell` is an eventfd, which is readable while there is `news`. No thread is started.
 
     Chunks that come before their reduction may take `room` bytes. The rest wait in their sockets.
@@ -38,12 +36,10 @@ def start(
     result: NDArray[Any],
     heard_at: NDArray[Any],
     senders: list[Sender | None],
-    compresses: NDArray[Any],
+    compresses: bool,
     /,
 ) -> None:
     """Starts a reduction. `names` are its view, its step, its key and this machine's place.
-
-    `compresses` says for each place whether the chunks that go there are compressed.
 
     `owner` must refer to every other argument. The engine holds it until the reduction has been
     cancelled, no thread uses it any more, and `news` has been called.

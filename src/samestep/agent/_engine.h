@@ -51,7 +51,7 @@ struct chunk {
     const struct route *route;
     struct chunk *next;      /* In the queue of the threads that only add. */
     struct buffer *received; /* The children's payloads, or a result that came early. */
-    struct buffer *compressed;   /* The result as it goes to the children on slow links. */
+    struct buffer *compressed; /* The result as it goes to the children, if it has shrunk. */
     int64_t missing;
     uint64_t checksum;
     bool claimed, placed;
@@ -64,6 +64,7 @@ struct task {
     uint64_t view, step, key, me, checksum;
     int64_t op, partial, result_type, divisor, stripes;
     size_t unfinished, users, chunk_count;
+    int compresses;
     atomic_bool cancelled;
     const struct fold_row *folds;
     const struct input_row *inputs;
@@ -71,7 +72,6 @@ struct task {
     char *result;
     const char **own;
     double *heard_at;
-    const bool *compresses;  /* By place: whether what goes there is compressed. */
     struct sender **senders; /* By place, then by stripe. */
     struct chunk chunks[];
 };
@@ -80,7 +80,7 @@ struct task {
 struct parcel {
     struct parcel *next;
     struct chunk *chunk;
-    bool is_result, compresses;
+    bool is_result;
 };
 
 struct thread {
@@ -129,7 +129,6 @@ struct engine {
     struct chunk *ready, *last_ready;
     struct news *news, *last_news;
     int bell;
-    PyObject *compressor;
     atomic_ulong moves;
     int thread_count;
     struct thread threads[MAX_THREADS];
@@ -158,8 +157,16 @@ static void *must(void *memory) {
 static struct buffer *new_buffer(size_t size) {
     struct buffer *buffer = must(malloc(sizeof *buffer + size));
     buffer->next = NULL;
-    buffer->header.wire_size = size;
     return buffer;
+}
+
+/* Gives NULL if the payload is better sent as it is. */
+static struct buffer *compress(const char *data, size_t size) {
+    struct buffer *compressed = new_buffer(size + SLACK);
+    compressed->header.wire_size = level.compress((uint8_t *)compressed->data, data, size);
+    if (compressed->header.wire_size < size) return compressed;
+    free(compressed);
+    return NULL;
 }
 
 static void free_buffers(struct buffer *list) {
@@ -200,34 +207,4 @@ static void give_room(struct engine *engine, size_t bytes) {
     engine->room += bytes;
     if (engine->crowded) alert_receivers(engine);
     engine->crowded = false;
-}
-
-/* ---- Compression is done in Python, since it is used only where the link is far slower. ---- */
-
-/* Gives NULL if the payload is better sent as it is. */
-static struct buffer *compress(struct engine *engine, const char *data, size_t size) {
-    struct buffer *compressed = NULL;
-    PyGILState_STATE state = PyGILState_Ensure();
-    PyObject *bytes = PyObject_CallMethod(engine->compressor, "compress", "N",
-                                          PyMemoryView_FromMemory((char *)data, size, PyBUF_READ));
-    if (!bytes) PyErr_WriteUnraisable(engine->compressor);
-    else if ((size_t)PyBytes_Size(bytes) < size) {
-        compressed = new_buffer(PyBytes_Size(bytes));
-        memcpy(compressed->data, PyBytes_AsString(bytes), compressed->header.wire_size);
-    }
-    Py_XDECREF(bytes);
-    PyGILState_Release(state);
-    return compressed;
-}
-
-/* If this fails, `out` fails its checksum. */
-static void expand(struct engine *engine, char *compressed, size_t wire_size, char *out,
-                   size_t size) {
-    PyGILState_STATE state = PyGILState_Ensure();
-    PyObject *none = PyObject_CallMethod(engine->compressor, "expand", "NN",
-                                         PyMemoryView_FromMemory(compressed, wire_size, PyBUF_READ),
-                                         PyMemoryView_FromMemory(out, size, PyBUF_WRITE));
-    if (!none) PyErr_WriteUnraisable(engine->compressor);
-    Py_XDECREF(none);
-    PyGILState_Release(state);
 }

@@ -72,7 +72,7 @@ static void prepare(struct engine *engine, struct sender *sender) {
         header->size = chunk->route->size;
         header->checksum = chunk->checksum;
         sender->payload = task->result + header->offset;
-        if (sender->current->compresses) compressed = chunk->compressed;
+        compressed = chunk->compressed;
     } else {
         header->size = chunk->route->payload_size;
         if ((sender->payload = ready_made(chunk))) {
@@ -82,8 +82,7 @@ static void prepare(struct engine *engine, struct sender *sender) {
             header->checksum = compute(engine, chunk, sender->scratch->data);
             sender->payload = sender->scratch->data;
         }
-        if (sender->current->compresses) compressed = compress(engine, sender->payload, header->size);
-        if (compressed) {
+        if (task->compresses && (compressed = compress(sender->payload, header->size))) {
             free(sender->scratch);
             sender->scratch = compressed;
         }
@@ -190,7 +189,7 @@ static bool begin_payload(struct engine *engine, struct receiver *receiver) {
     UNLOCK(engine);
     if (possible && receiver->reading == PAYLOAD) {
         if (!receiver->chunk) receiver->buffer = new_buffer(header->size);
-        if (header->wire_size < header->size) receiver->compressed = new_buffer(header->wire_size);
+        if (header->wire_size < header->size) receiver->compressed = new_buffer(header->size + SLACK);
     }
     return possible;
 }
@@ -242,7 +241,7 @@ static bool end_payload(struct engine *engine, struct receiver *receiver) {
     if (receiver->reading == PAYLOAD) {
         char *data = destination(receiver);
         if (receiver->compressed)
-            expand(engine, receiver->compressed->data, header->wire_size, data, header->size);
+            level.expand(data, header->size, (uint8_t *)receiver->compressed->data, header->wire_size);
         if (level.checksum(data, header->size, header->offset) != header->checksum) {
             LOCK(engine);
             report_damage(engine, header);

@@ -17,7 +17,6 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from samestep.agent import _data_path
-from samestep.agent.compressor import ChunkCompressor
 from samestep.agent.stripes import THREADS, Stripes
 from samestep.agent.tables import Tables, make_tables
 from samestep.core.entries import Machine
@@ -70,9 +69,9 @@ class _Running:
 class ThreadedDataPath:
     def __init__(self, loop: AbstractEventLoop, secret: bytes, timeout_s: float) -> None:
         self.now = time.monotonic
-        self._loop, self._pool, self._compressor = loop, Pool(), ChunkCompressor()
+        self._loop, self._pool = loop, Pool()
         bell = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
-        self._engine = _data_path.new_engine(bell, THREADS, _EARLY_BYTES, self._compressor)
+        self._engine = _data_path.new_engine(bell, THREADS, _EARLY_BYTES)
         self.stripes = Stripes(loop, self._engine, secret, timeout_s, self._unreachable)
         self.delays = self.stripes.delays
         self._tables: WeakKeyDictionary[Plan, tuple[Spans, Tables]] = WeakKeyDictionary()
@@ -95,7 +94,7 @@ class ThreadedDataPath:
         _data_path.move_to(self._engine, view, step)
         if self._has_sent:  # The workers hear of the commit first.
             self._has_sent = False
-            self._loop.call_soon(self._measure_links, step)
+            self._loop.call_soon(self.stripes.measure)
         if news := _data_path.news(self._engine):  # This frees what has just been cancelled.
             self._loop.call_soon(self._tell, news)
 
@@ -132,8 +131,7 @@ class ThreadedDataPath:
         sizes = tables.sent_bytes.items()
         self.stripes.expect((plan.machines[place].id, size) for place, size in sizes)
         self._has_sent |= bool(sizes)
-        compresses = np.array([machine.id in self._compressor.peers for machine in plan.machines])
-        running.result, running.held = result, (tables, inputs, senders, compresses)
+        running.result, running.held = result, (tables, inputs, senders)
         _data_path.start(
             self._engine,
             running,
@@ -144,14 +142,11 @@ class ThreadedDataPath:
             result,
             running.heard_at,
             senders,
-            compresses,
+            self.stripes.compresses,
         )
         while self._adders < _ADDERS:
             threading.Thread(target=self._add, args=[self._adders], daemon=True).start()
             self._adders += 1
-
-    def _measure_links(self, step: int) -> None:
-        self._compressor.review(self.stripes.measure(), step)
 
     def _add(self, index: int) -> None:
         confine(0, index, _ADDERS)

@@ -4,7 +4,8 @@ With few peers, every thread has a stripe to each peer, and a chunk stays on one
 first byte to its last. With many peers, each gets one stripe, and the threads divide the peers
 among them. All peers share one budget of unacknowledged bytes, so that many senders cannot flood
 one receiver. A peer's share follows the bytes that it is sent, and grows with its round trip. Each
-further stripe adds to that budget, so more than one is used only on fast links.
+further stripe adds to that budget, so more than one is used only on fast links. Chunks are
+compressed unless the links are faster still.
 """
 
 import os
@@ -16,13 +17,12 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
-from typing import NamedTuple
 
 from samestep.agent import _data_path
 from samestep.core.entries import Machine
 from samestep.core.messages.peers import Greeting
 from samestep.system.cores import CORES
-from samestep.transport.flow import Flow, drop_unsent, flow_of, limit_in_flight
+from samestep.transport.flow import Flow, drop_unsent, flow_of, leaves_host, limit_in_flight
 from samestep.transport.link import Link
 from samestep.transport.tcp import Endpoint
 
@@ -30,18 +30,12 @@ THREADS = min(len(CORES), 8)
 _MOST_STRIPES = 8
 _MOST_LINKS = 32  # Peers get several stripes each only if the total stays within this.
 _FAST, _SLOW = 400e6, 200e6  # Bytes a second. Between them, the stripes in use stay as they are.
-_SAMPLE_BYTES = 4 << 20  # The kernel's clock is too coarse to time less on a fast link.
+_TOO_FAST_TO_COMPRESS = 1e9
+_SAMPLE_BYTES, _SAMPLE_S = 4 << 20, 0.02  # The kernel's clock is too coarse to time less.
 _IN_FLIGHT_BYTES = 4 << 20  # For round trips of up to `_NEAR_S`, and in proportion beyond.
 _NEAR_S = 0.002
 _LEAST_SHARE_BYTES = 128 << 10
 _SLACK = 1.25  # A limit that is within this factor of the right one is left alone.
-
-
-class Sent(NamedTuple):
-    """What went to one peer, and how long the network took over it."""
-
-    size: int
-    wire_s: float
 
 
 @dataclass(slots=True)
@@ -54,6 +48,7 @@ class _Stripe:
     socket: "socket.socket | None" = None
     flow: Flow = field(default_factory=Flow)  # As of the last measurement.
     limit: float = 0
+    leaves_host: bool = False
 
 
 class Stripes:
@@ -68,13 +63,13 @@ class Stripes:
         unreachable: Callable[[Machine, str], None],
     ) -> None:
         self.count = 1  # How many stripes go to each peer.
-        self._fast = False
+        self.compresses = self._fast = False
         self._engine, self._unreachable = engine, unreachable
         self._endpoint = Endpoint(
             loop, secret, Greeting, self._answered, self._unanswered, timeout_s=timeout_s
         )
         self._numbers = count()
-        self._stripes: dict[tuple[int, int], _Stripe] = {}  # By agent id and the stripe's index.
+        self._stripes: dict[tuple[int, int, int], _Stripe] = {}  # By agent id, index and count.
         self._dialling: dict[Link, _Stripe] = {}
         self._planned: Counter[int] = Counter()  # This step's bytes so far, by agent id.
         self._shares: dict[int, float] = {}
@@ -92,14 +87,15 @@ class Stripes:
     def sender(self, machine: Machine, index: int) -> "_data_path.Sender":
         """A sender that can be used at once. It connects and authenticates in the background."""
         index, stripes = (index, self.count) if self._fast else (0, 1)
-        if (machine.id, index) not in self._stripes:
+        key = machine.id, index, stripes  # A lone stripe has another thread than the first of many.
+        if key not in self._stripes:
             number, thread = next(self._numbers), self._deal(index, stripes, incoming=False)
             sender = _data_path.new_sender(self._engine, thread, number)
             link = self._endpoint.dial(machine.address)
             link.send(Greeting(machine.id, (index, stripes)))
             stripe = _Stripe(machine, number, sender, link)
-            self._stripes[machine.id, index] = self._dialling[link] = stripe
-        return self._stripes[machine.id, index].sender
+            self._stripes[key] = self._dialling[link] = stripe
+        return self._stripes[key].sender
 
     def expect(self, sizes: Iterable[tuple[int, int]]) -> None:
         """Shares out the budget anew, given the bytes that a reduction sends to each agent."""
@@ -111,28 +107,24 @@ class Stripes:
         for stripe in self._stripes.values():
             self._limit(stripe)
 
-    def measure(self) -> dict[int, Sent]:
-        """What has gone to each agent since the last call. Call it between steps."""
+    def measure(self) -> None:
+        """Judges the links by what they have carried since the last call. Call it between steps."""
         self._planned.clear()
-        sent: dict[int, Sent] = {}
-        for (agent, _), stripe in self._stripes.items():
-            if stripe.socket is None:
-                continue
-            before = stripe.flow
-            stripe.flow = flow = flow_of(stripe.socket)
-            if size := flow.acknowledged_bytes - before.acknowledged_bytes:
+        size, wire_s = 0, 0.0
+        for stripe in self._stripes.values():
+            if stripe.socket is not None:
+                before, stripe.flow = stripe.flow, (flow := flow_of(stripe.socket))
+                size += flow.acknowledged_bytes - before.acknowledged_bytes
                 # Any amount takes a round trip on the way to its owner, and one on the way back.
-                wire_s = flow.wire_s - before.wire_s - 2 * flow.round_trip_s
-                others = sent.get(agent, Sent(0, 0.0))
-                sent[agent] = Sent(others.size + size, max(others.wire_s, wire_s))
-        if (size := sum(each.size for each in sent.values())) >= _SAMPLE_BYTES:
-            wire_s = max(each.wire_s for each in sent.values())
+                wire_s = max(wire_s, flow.wire_s - before.wire_s - 2 * flow.round_trip_s)
+        if size >= _SAMPLE_BYTES or wire_s >= _SAMPLE_S:
             self._fast = size > wire_s * (_SLOW if self._fast else _FAST)
-        return sent
+            wired = any(stripe.leaves_host for stripe in self._stripes.values())
+            self.compresses = wired and size < wire_s * _TOO_FAST_TO_COMPRESS
 
     def delays(self) -> dict[int, float]:
         """As of the last measurement."""
-        return {agent: stripe.flow.delay_s for (agent, _), stripe in self._stripes.items()}
+        return {agent: stripe.flow.delay_s for (agent, *_), stripe in self._stripes.items()}
 
     def accept(self, link: Link, greeting: Greeting, stripe: int, stripes: int) -> None:
         """Answers an authenticated peer, and gives its connection to a thread."""
@@ -167,7 +159,7 @@ class Stripes:
     def _answered(self, link: Link, _greeting: Greeting, _payload: memoryview | None) -> None:
         stripe = self._dialling.pop(link)
         stripe.socket = link.socket.dup()
-        stripe.flow = flow_of(stripe.socket)
+        stripe.flow, stripe.leaves_host = flow_of(stripe.socket), leaves_host(stripe.socket)
         self._limit(stripe)
         self._endpoint.watch(stripe.socket, stripe.machine.address, partial(self._fail, stripe))
         _data_path.connect_sender(stripe.sender, link.detach())

@@ -38,6 +38,12 @@ def is_connected(sock: socket.socket) -> bool:
     return False
 
 
+def leaves_host(sock: socket.socket) -> bool:
+    with suppress(OSError):
+        return bool(sock.getpeername()[0] != sock.getsockname()[0])
+    return False
+
+
 def retry_steadily(sock: socket.socket) -> None:
     """Stops the pauses between a lost packet's tries from doubling past two seconds."""
     with suppress(OSError):  # It came with Linux 6.15. Before that, a full link costs more time.
