@@ -1,5 +1,7 @@
 """Every error that samestep raises on purpose, and the exit codes that report them."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from enum import IntEnum
 
 
@@ -34,6 +36,15 @@ class Exit(IntEnum):
     NO_FILES = 71  # An agent ran out of descriptors. A launcher reports this as FAILED.
     STOPPED = 75  # Stopped on request, with a checkpoint. This is EX_TEMPFAIL: run it again.
     INTERRUPTED = 130
+
+
+@contextmanager
+def trying_to(what: str) -> Iterator[None]:
+    """Turns an OSError into a `DataError` that says what could not be done."""
+    try:
+        yield
+    except OSError as error:
+        raise DataError(f"cannot {what}: {error.strerror}") from error
 
 
 _TRACEBACK_HEADING = "\n\nIn full:\n"

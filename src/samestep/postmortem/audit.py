@@ -1,6 +1,7 @@
 """The checks of `samestep verify`. Each returns what it has shown, or raises `DataError`."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 from itertools import groupby
 
 import numpy as np
@@ -17,7 +18,7 @@ from samestep.core.entries import (
     chained,
     digest_of,
 )
-from samestep.core.errors import DataError
+from samestep.core.errors import DataError, trying_to
 from samestep.core.order.order import Order
 from samestep.core.reduce.spec import spell
 from samestep.postmortem.ledger_reader import LedgerReader
@@ -85,14 +86,10 @@ def check_checkpoints(
             raise DataError(f"{paths[0]} lies ahead of the ledger, which has lost its last steps")
         named = history.checkpoints.get(step)
         for path in paths if named and named.digest == digest else ():
-            try:
+            with trying_to(f"read {path}"), suppress(FileNotFoundError):  # It was just pruned.
                 if file_digest(path) != digest:
                     raise DataError(f"{path} does not have the digest that the ledger names")
-            except FileNotFoundError:
-                continue  # The job has just pruned it.
-            except OSError as error:
-                raise DataError(f"cannot read {path}: {error.strerror}") from error
-            sound.append(step)
+                sound.append(step)
     found = f"every file of steps [{spell(sound)}] has the digest that the ledger names"
     found = found if sound else "no file was found"
     absent = [f"{what}, of step {at}," for at, what in _promised(history) if at not in sound]

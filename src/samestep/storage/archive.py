@@ -7,13 +7,14 @@ and a deposed leader that is still writing can spoil nothing.
 
 import re
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from functools import reduce
 from typing import NamedTuple
 
 import msgspec
 from xxhash import xxh3_64_intdigest
 
-from samestep.core.errors import DataError
+from samestep.core.errors import DataError, trying_to
 from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
 
@@ -40,12 +41,9 @@ class Archive:
         self.path = checkpoint_dir / FOLDER
 
     def segments(self) -> list[Segment]:
-        try:
+        names = []
+        with trying_to(f"read {self.path}"), suppress(FileNotFoundError, NotADirectoryError):
             names = [file.name for file in self.path.iterdir()]
-        except (FileNotFoundError, NotADirectoryError):
-            return []
-        except OSError as error:
-            raise DataError(f"cannot read {self.path}: {error.strerror}") from error
         found = [match for name in names if (match := _NAME.fullmatch(name))]
         if other := {int(match[4]) for match in found} - {FORMAT_VERSION}:
             raise DataError(
@@ -74,19 +72,15 @@ class Archive:
 
     def write(self, segment: Segment, payloads: Sequence[bytes]) -> None:
         """Durably adds a segment, and removes those that it covers."""
-        try:
+        with trying_to(f"write to {self.path}"):
             write_durably(self._file(segment), msgspec.msgpack.encode(payloads))
-        except OSError as error:
-            raise DataError(f"cannot write to {self.path}: {error.strerror}") from error
         others = (old for old in self.segments() if old != segment)
         self.remove(old for old in others if segment.start <= old.start <= old.stop <= segment.stop)
 
     def remove(self, segments: Iterable[Segment]) -> None:
-        try:
+        with trying_to(f"write to {self.path}"):
             for segment in segments:
                 self._file(segment).unlink(missing_ok=True)
-        except OSError as error:
-            raise DataError(f"cannot write to {self.path}: {error.strerror}") from error
 
     def create(self, payloads: Sequence[bytes]) -> None:
         self.write(Segment(0, len(payloads), reduce(extended, payloads, 0)), payloads)
@@ -109,9 +103,8 @@ class Archive:
     def _load(self, segment: Segment) -> list[bytes]:
         path = self._file(segment)
         try:
-            payloads = msgspec.msgpack.decode(path.read_bytes(), type=list[bytes])
-        except OSError as error:
-            raise DataError(f"cannot read {path}: {error.strerror}") from error
+            with trying_to(f"read {path}"):
+                payloads = msgspec.msgpack.decode(path.read_bytes(), type=list[bytes])
         except msgspec.DecodeError as error:
             raise DataError(f"{path} is damaged ({error})") from None
         return payloads[: segment.stop - segment.start]

@@ -10,7 +10,7 @@ from contextlib import suppress
 import numpy as np
 from numpy.typing import NDArray
 
-from samestep.core.errors import DataError
+from samestep.core.errors import DataError, trying_to
 from samestep.core.reduce.arithmetic import checksum
 from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
@@ -56,10 +56,8 @@ class Checkpoints:
     def save(self, step: int, state: NDArray[np.uint8], *, job: int) -> int:
         digest = checksum(state)
         path = self._folders[0] / f"step-{step:09d}-{digest:016x}.{job:016x}.safetensors"
-        try:
+        with trying_to(f"write {path}"):
             write_durably(path, state.data)
-        except OSError as error:
-            raise DataError(f"cannot write {path}: {error.strerror}") from error
         return digest
 
     def load(

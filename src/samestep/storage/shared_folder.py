@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from samestep.core.errors import DataError, UsageError
+from samestep.core.errors import DataError, UsageError, trying_to
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim
@@ -24,10 +24,8 @@ _PATIENCE_S = 3.0  # A killed job takes a moment to release its lock.
 
 def claim_shared(folder: Location, job: int) -> None:
     """Call before writing or deleting there. Raises `UsageError` if it is another job's."""
-    try:
+    with trying_to(f"write to {folder}"):
         owner = FolderClaim(folder).make(job)
-    except OSError as error:
-        raise DataError(f"cannot write to {folder}: {error.strerror}") from error
     if owner != job:
         raise UsageError(
             f"the shared folder {folder} belongs to another job ({owner:x}, and this is {job:x}). "

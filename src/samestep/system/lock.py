@@ -5,7 +5,7 @@ import os
 import time
 from pathlib import Path
 
-from samestep.core.errors import DataError, UsageError
+from samestep.core.errors import UsageError, trying_to
 
 
 def lock_folder(folder: Path, refusal: str, *, patience_s: float = 0.0) -> int:
@@ -13,11 +13,9 @@ def lock_folder(folder: Path, refusal: str, *, patience_s: float = 0.0) -> int:
 
     If another process holds it for longer than `patience_s`, this raises `UsageError(refusal)`.
     """
-    try:
+    with trying_to(f"use {folder}"):
         folder.mkdir(parents=True, exist_ok=True)
         descriptor = os.open(folder, os.O_RDONLY)
-    except OSError as error:
-        raise DataError(f"cannot use {folder}: {error.strerror}") from error
     give_up = time.monotonic() + patience_s
     try:
         fcntl.lockf(descriptor, fcntl.LOCK_UN)  # Tries out the kind of lock that SQLite needs.
