@@ -32,9 +32,9 @@ from samestep.state.state import State
 from samestep.state.tensors import as_array, tensor_copy, tensor_kind
 from samestep.system.own_code import is_own
 from samestep.worker.body.run import dtype_name
+from samestep.worker.map_reduce import names_in
 from samestep.worker.seeding import generators_kept, part_seed, seed_generators
 from samestep.worker.session import Session
-from samestep.worker.step import name_of
 
 MAX_BYTES = 256 << 10
 """The limit on one part's results. It is low because they pass through the leader."""
@@ -158,7 +158,7 @@ class Evaluator:
                 if tasks_done == 1:
                     check()
         finally:
-            self._tell(Evaluated())
+            self._session.tell(Evaluated())
         if tasks_done > 1:
             check()
         return reply
@@ -168,13 +168,9 @@ class Evaluator:
         for place, slot in enumerate(parts):
             subtree.add(place, leaf(slot))
             if call.rank is not None and time.monotonic() - told_at > _PROGRESS_S:
-                self._tell(Wanted(call, 1, working=True))
+                self._session.tell(Wanted(call, 1, working=True))
                 told_at = time.monotonic()
         return subtree.total
-
-    def _tell(self, message: Wanted | Evaluated) -> None:
-        self._session.queue(message)
-        self._session.flush()
 
     def _refuse_change(self, before: dict[str, int]) -> None:
         if changed := changed_names(before, digests(self._state.values)):
@@ -195,15 +191,10 @@ class Evaluator:
 
 
 def _leaf(values: Mapping[str, Any]) -> Sums:
-    if not isinstance(values, Mapping):
-        raise UsageError(
-            "the function given to evaluate must return a dict of arrays, "
-            f"not a {type(values).__name__}"
-        )
     sums, size = {}, 0
-    for key, value in values.items():
-        array = as_array(value)
-        dtype = dtype_name(name_of(key, None), array)
+    for group, key in names_in(values, "evaluate"):
+        array = as_array(value := values[key])
+        dtype = dtype_name((group, key), array)
         size += array.nbytes + len(key)
         if size > MAX_BYTES:
             raise UsageError(

@@ -9,7 +9,7 @@ import numpy as np
 
 from samestep.core.errors import UsageError
 from samestep.core.order.order import Order
-from samestep.core.reduce.spec import KEY_LIST
+from samestep.core.reduce.spec import KEY_LIST, Name
 from samestep.worker.body.run import BodyRun
 from samestep.worker.step import Part, Step, name_of
 
@@ -39,13 +39,18 @@ def map_slots(
     return keys
 
 
-def _contribute(run: BodyRun, slot: int, values: object, leaves: range) -> list[str]:
+def names_in(values: object, caller: str) -> list[Name]:
+    """The sorted keys of what a function returned to `caller`, which is the job's method."""
     if not isinstance(values, Mapping):
         raise UsageError(
-            "the function given to map_reduce must return a dict of arrays, "
+            f"the function given to {caller} must return a dict of arrays, "
             f"not a {type(values).__name__}"
         )
-    names = sorted([name_of(key, None) for key in values])
+    return sorted([name_of(key, None) for key in values])
+
+
+def _contribute(run: BodyRun, slot: int, values: Mapping[str, Any], leaves: range) -> list[str]:
+    names = names_in(values, "map_reduce")
     for name in names:
         run.contribute(slot, name, values[name[1]], "sum", (), leaves)
     return [key for _, key in names]

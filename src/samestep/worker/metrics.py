@@ -14,12 +14,13 @@ def as_metrics(values: Any, what: str) -> dict[str, float]:
     if not isinstance(values, dict) or len(values) > MAX_METRICS:
         raise UsageError(f"{what} must be a dict of at most {MAX_METRICS} numbers")
     for name in values:
-        if not (isinstance(name, str) and name.isprintable() and 0 < len(name) <= _MAX_NAME_LENGTH):
-            raise UsageError(
-                f"a name in {what} is 1 to {_MAX_NAME_LENGTH} printable characters, "
-                f"not {name!r:.120}"
-            )
+        check_name(name, f"a name in {what}", _MAX_NAME_LENGTH)
     return {str(name): _number(value, f"{name!r} in {what}") for name, value in values.items()}
+
+
+def check_name(name: object, what: str, longest: int) -> None:
+    if not (isinstance(name, str) and name.isprintable() and 0 < len(name) <= longest):
+        raise UsageError(f"{what} is 1 to {longest} printable characters, not {name!r:.120}")
 
 
 def _number(value: Any, what: str) -> float:

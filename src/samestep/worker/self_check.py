@@ -7,7 +7,7 @@ from samestep.core.messages.agents import Findings
 from samestep.state.digest import StateDigests, changed_names, survey
 from samestep.state.outside.carried import Carried
 from samestep.state.state import State
-from samestep.worker.metrics import as_metrics
+from samestep.worker.metrics import as_metrics, check_name
 from samestep.worker.step import Step
 
 _MAX_NAME_LENGTH = 200
@@ -83,11 +83,7 @@ class SelfCheck:
         self._names, self._metrics = None, {}
 
     def name_checkpoint(self, name: str) -> None:
-        if not (isinstance(name, str) and name.isprintable() and 0 < len(name) <= _MAX_NAME_LENGTH):
-            raise UsageError(
-                f"a checkpoint's name is 1 to {_MAX_NAME_LENGTH} printable characters, "
-                f"not {name!r:.80}"
-            )
+        check_name(name, "a checkpoint's name", _MAX_NAME_LENGTH)
         assert self._names is not None
         self._names[name] = self.look()
         if len(self._names) > _MAX_NAMES:
