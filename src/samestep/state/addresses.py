@@ -1,6 +1,7 @@
 """Where the elements of arrays lie in memory."""
 
 from bisect import bisect_right
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -24,10 +25,12 @@ def place_of(array: NDArray[Any]) -> MemoryPlace:
     return MemoryPlace(array.ctypes.data, array.shape, strides, array.dtype)
 
 
-def overlapping(arrays: dict[Any, NDArray[Any]]) -> list[list[Any]]:
+def overlapping(
+    arrays: dict[Any, Any], bounds: Callable[[Any], tuple[int, int]] = byte_bounds
+) -> list[list[Any]]:
     """Groups of the keys whose ranges of addresses overlap, each in the order of `arrays`."""
     keys = list(arrays)
-    spans = sorted((*byte_bounds(x), index) for index, x in enumerate(arrays.values()) if x.size)
+    spans = sorted((*bounds(x), index) for index, x in enumerate(arrays.values()) if x.nbytes)
     groups: list[list[int]] = []
     end = 0
     for low, high, index in spans:

@@ -96,7 +96,7 @@ class Aliasing:
         return {name: view for name, view in views.items() if view is not None}
 
     def moved(self, address: int, tensor: Any) -> None:
-        """Notes that a tensor with no alias has moved from `address`. Its home moves with it."""
+        """Notes that samestep has moved a tensor with no alias. Its home moves with it."""
         for name, home in self._homes.items():
             if home.place.address == address and name not in self._forgotten:
                 self._homes[name] = _Home(tensor, view_of(tensor))

@@ -72,17 +72,14 @@ def _scan_on_host(arrays: Sequence[Array]) -> list[tuple[int, bool]]:
     nbytes = sum(array.nbytes for array in arrays)
     if nbytes <= _PIECE_BYTES:
         return list(map(scan_one, arrays))
+    totals: list[list[tuple[int, bool]]] = [[] for _ in arrays]
     pieces = [
-        (index, number * _PIECE_BYTES, piece)
-        for index, array in enumerate(arrays)
+        (found, piece, number * _PIECE_BYTES)
+        for found, array in zip(totals, arrays, strict=True)
         for number, piece in enumerate(_cut(array) if array.flags.c_contiguous else [array])
     ]
-    found: list[tuple[int, tuple[int, bool]]] = []
-    _share(lambda piece: found.append((piece[0], scan_one(piece[2], piece[1]))), pieces, nbytes)
-    totals = [(0, False)] * len(arrays)
-    for index, (digest, has_nan) in found:
-        totals[index] = (totals[index][0] + digest) % 2**64, totals[index][1] or has_nan
-    return totals
+    _share(lambda piece: piece[0].append(scan_one(*piece[1:])), pieces, nbytes)
+    return [(sum(x for x, _ in found) % 2**64, any(x for _, x in found)) for found in totals]
 
 
 def scan_one(array: Array, offset: int = 0) -> tuple[int, bool]:

@@ -7,7 +7,6 @@ existing state is digested must also stop comparing the digests that older relea
 """
 
 import json
-import re
 from collections.abc import Iterator
 from itertools import islice
 from typing import Any, NamedTuple
@@ -16,8 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest as _digest
 
-from samestep.device.arrays import on_device
-from samestep.state.bulk import scan_all, scan_one
+from samestep.state.bulk import scan_all
 from samestep.state.tree import Flattener, child_name, is_stateful
 
 LONGEST_PERIOD = 64
@@ -31,7 +29,6 @@ _MAX_NAMES_PER_KEY = 2048  # Further arrays share their key's digest, so that vo
 _MAX_NANS_PER_KEY = 8
 _MAX_PLAIN_VALUES = 100
 _LONGEST_PLAIN = 80  # In characters, or items of a list.
-_SPELLED_FLOAT = re.compile(r'\["(?:float|scalar", "(b?float\d+))", "(\w+)"\]')
 
 
 class StateDigests(NamedTuple):
@@ -58,7 +55,7 @@ def survey(values: dict[Any, Any]) -> StateDigests:
         found |= named | {name: _digest(rest.encode())}
         arrays.update(label for label, array in flattener.arrays.items() if array.size > 1)
         with_nans = [label for label, (_, has_nan) in scans.items() if has_nan]
-        nans += ([name] * _spells_nan(outline) + with_nans)[:_MAX_NANS_PER_KEY]
+        nans += ([name] * flattener.has_plain_nan + with_nans)[:_MAX_NANS_PER_KEY]
         characters += len(outline)
         nbytes += sum(array.nbytes for array in flattener.arrays.values())
     cost = nbytes + characters * _BYTES_A_CHARACTER
@@ -77,7 +74,7 @@ def changed_names(old: dict[str, int], new: dict[str, int]) -> list[str]:
 
 
 def array_digest(array: NDArray[Any]) -> int:
-    return scan_all([array])[0][0] if on_device(array) else scan_one(array)[0]
+    return scan_all([array])[0][0]
 
 
 def plain_values(values: dict[Any, Any]) -> dict[str, str]:
@@ -95,11 +92,3 @@ def _plain(value: Any, name: str) -> Iterator[tuple[str, str]]:
             yield from _plain(item, child_name(name, index))
     elif isinstance(value, float | str | np.number) or (type(value) is int and abs(value) < 2**64):
         yield name.encode(errors="replace").decode(), ascii(str(value))[1:-1][:_LONGEST_PLAIN]
-
-
-def _spells_nan(outline: str) -> bool:
-    """Whether the JSON text of a state's tree holds a NaN, which it writes as hexadecimal bits."""
-    return any(
-        np.isnan(np.frombuffer(bytes.fromhex(bits), dtype or "float64")).any()
-        for dtype, bits in _SPELLED_FLOAT.findall(outline)
-    )

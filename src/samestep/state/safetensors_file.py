@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.errors import DataError, UsageError
+from samestep.state.bulk import copy_all
 
 DTYPE_NAMES: dict[np.dtype[Any], str] = {
     np.dtype(np.bool_): "BOOL",
@@ -32,20 +33,14 @@ METADATA = "__metadata__"
 _LENGTH_BYTES = 8
 _MAX_HEADER_BYTES = 100_000_000  # The safetensors library opens nothing larger.
 
-
 Pairs = list[tuple[NDArray[Any], NDArray[Any]]]  # Each is a target and its source.
-
-
-def _copy_each(pairs: Pairs) -> None:
-    for target, source in pairs:
-        np.copyto(target, source)
 
 
 def write(
     arrays: Mapping[str, NDArray[Any]],
     metadata: Mapping[str, str],
     allocate: Callable[[int], NDArray[np.uint8]],
-    copy: Callable[[Pairs], None] = _copy_each,
+    copy: Callable[[Pairs], None] = copy_all,
 ) -> NDArray[np.uint8]:
     """Writes the file into the buffer from one call of `allocate`, and sets all of its bytes."""
     # The format allows no gaps, so only widest-first keeps every array aligned.

@@ -22,7 +22,7 @@ from samestep.device import cuda
 from samestep.device.arrays import on_device
 from samestep.state import safetensors_file
 from samestep.state.aliasing import Aliasing, Arrays, Kinds, views_of
-from samestep.state.bulk import copy_all, scan_all
+from samestep.state.bulk import scan_all
 from samestep.state.contents import Content, parts
 from samestep.state.outside.guard import Guard
 from samestep.state.restore import Restorer
@@ -54,7 +54,7 @@ class State:
         # came from another program. How the state began can, so every snapshot carries that.
         self._declared = _outline(self.values, "")
         flat.arrays.clear()  # `Aliasing` counts the references to each array.
-        self._memory = Aliasing(flat.sources)
+        self.memory = Aliasing(flat.sources)
         self._layout, self.modes = Structure(found, flat.code), Modes(found)
         self._guard: Guard | None = None
         self._check_s, self._pass_ended_at = 0.0, time.monotonic()
@@ -67,7 +67,7 @@ class State:
 
     def end_pass(self, step: int = 1) -> None:
         """Call after each pass of the loop, before any snapshot of `step`, which follows it."""
-        self._memory.end_pass()
+        self.memory.end_pass()
         self.modes.note()
         self._lookups.settle()
         self._is_checked = False
@@ -84,10 +84,6 @@ class State:
         self._checked_layout(self._flatten()[1])
         self._check_s = time.thread_time() - began
 
-    def moved(self, address: int, tensor: Any) -> None:
-        """Notes that samestep has moved a tensor from `address`, so that snapshots ignore it."""
-        self._memory.moved(address, tensor)
-
     def check_once(self) -> None:
         """Calls `check`, unless there has been a check or a snapshot since the loop's last pass."""
         if not self._is_checked:
@@ -99,7 +95,7 @@ class State:
         record: Record = {
             "layout": self._checked_layout(flat),
             "modes": self.modes.changed,
-            "memory": self._memory.describe(views_of(flat.sources)),
+            "memory": self.memory.describe(views_of(flat.sources)),
             "containers": _first_names(flat.containers),
             "device": [name for name in flat.sources if on_device(flat.arrays[name])],
         }
@@ -113,7 +109,7 @@ class State:
             metadata["samestep.record"] = json.dumps(record, separators=(",", ":"))
         repeated = record.get("memory", {}).get("same", {})
         arrays = {name: array for name, array in flat.arrays.items() if name not in repeated}
-        return safetensors_file.write(arrays, metadata, allocate, copy_all)
+        return safetensors_file.write(arrays, metadata, allocate)
 
     def restore(self, buffer: Any) -> None:
         """Loads the snapshot in `buffer` into the state, in place, and keeps no reference to it."""
@@ -125,7 +121,7 @@ class State:
                     f"state {name!r} is {ours} in this program, but was {saved} when the job "
                     "began; give every rank and every restart the same state, or start a new run"
                 )
-        homes = self._memory.live_homes()  # This keeps them from being freed meanwhile.
+        homes = self.memory.live_homes()  # This keeps them from being freed meanwhile.
         self._load(tree, arrays, record)
         del homes
         found = list(parts(self.values))
@@ -141,7 +137,7 @@ class State:
                 f"state {wrong[0]!r} differs from the saved one after a restore; check that its "
                 "dtypes are unchanged and that load_state_dict restores all that state_dict returns"
             )
-        self._memory.restored(record.get("memory", {}), views_of(flat.sources))
+        self.memory.restored(record.get("memory", {}), views_of(flat.sources))
 
     def _load(self, tree: Node, arrays: Arrays, record: Record) -> None:
         groups = self._layout.rebuild(record.get("layout", {}), list(parts(self.values)))
@@ -152,13 +148,13 @@ class State:
         kinds: Kinds = {name: name in tensors for name in saved}
         if cuda.is_present():  # Otherwise what lay on a device comes back on the CPU.
             kinds |= dict.fromkeys(record.get("device", ()), "cuda")
-        targets = self._memory.fill(memory, saved, views_of(sources), kinds)
+        targets = self.memory.fill(memory, saved, views_of(sources), kinds)
         restorer = Restorer(arrays, targets, sources, record.get("containers", {}))
         with ExitStack() as stack:
             for optimizer in optimizers:
                 stack.enter_context(optimizer_kept(optimizer, groups.get(optimizer)))
             restorer.build(tree, self.values)
-        restorer.rebind(self._flatten()[1], self._memory.placed(memory), saved)
+        restorer.rebind(self._flatten()[1], self.memory.placed(memory), saved)
         for optimizer in optimizers if "orders" not in memory else ():
             lay_out_like_parameters(optimizer)
         for module in filter(is_module, objects):

@@ -88,6 +88,7 @@ class Flattener:
         self.containers: dict[str, Any] = {}  # Mutable containers outside any object.
         # For each array in an object, the innermost such object's name.
         self.owners: dict[str, str] = {}
+        self.has_plain_nan = False  # Whether a number outside the arrays is NaN.
         self._objects: list[str] = []
 
     def flatten(self, value: Any, name: str) -> Node:
@@ -97,6 +98,7 @@ class Flattener:
         if kind is int:
             return value if value.bit_length() < 64 else ["int", hex(value)]
         if kind is float:
+            self.has_plain_nan |= math.isnan(value)
             return value if math.isfinite(value) else ["float", struct.pack("<d", value).hex()]
         if is_array(value):
             tag = "tensor" if is_tensor(value) else "array"
@@ -107,6 +109,7 @@ class Flattener:
             return node
         if isinstance(value, np.generic):
             array = array_of(np.asarray(value), name)
+            self.has_plain_nan |= "float" in array.dtype.name and bool(np.isnan(value))
             return ["scalar", _dtype_name(array.dtype), array.tobytes().hex()]
         if kind is complex:
             return ["complex", struct.pack("<dd", value.real, value.imag).hex()]

@@ -153,7 +153,7 @@ def arrange(module: Any, layout: Description, found: dict[str, Any]) -> None:
         if label not in found:
             found[label] = torch.nn.Parameter(_tensor(None, *form), requires_grad=False)
         if _form(found[label]) != form:
-            _resize(found[label], _tensor(None, *form))
+            found[label].grad, found[label].data = None, _tensor(None, *form)
         parameters[key] = found[label]
     buffers = {key: _tensor(module._buffers.get(key), *form) for key, *form in layout["buffers"]}
     caches = {k: x for k, x in module._buffers.items() if k in module._non_persistent_buffers_set}
@@ -260,8 +260,3 @@ def _tensor(old: Any, shape: list[int], dtype: str) -> Any:
         return old
     torch = imported_torch()
     return torch.zeros(shape, dtype=getattr(torch, dtype), device="cpu")
-
-
-def _resize(parameter: Any, data: Any) -> None:
-    parameter.grad = None
-    parameter.data = data

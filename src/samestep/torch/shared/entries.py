@@ -5,6 +5,7 @@ from typing import NamedTuple
 import torch
 from torch import Tensor, nn
 
+from samestep.state.addresses import overlapping
 from samestep.state.tensors import ALIGNMENT
 from samestep.torch.shared.aliases import is_foreign
 from samestep.torch.shared.rules import Group, State
@@ -45,9 +46,9 @@ def list_entries(
     frozen = [x for x in parameters if not x.requires_grad and _is_plain(x) and not is_foreign(x)]
     entries = {each: Entry(each, None, {}, {WEIGHT: each}) for each in frozen}
     listed = [(each, group, states.get(each, {})) for group in groups for each in group.parameters]
-    overlapping = _overlapping([[each, *state.values()] for each, _, state in listed])
+    entangled = _overlapping([[each, *state.values()] for each, _, state in listed])
     for index, (each, group, state) in enumerate(listed):
-        is_trained, is_apart = each.requires_grad or state, index not in overlapping
+        is_trained, is_apart = each.requires_grad or state, index not in entangled
         if is_trained and is_apart and _is_plain(each) and group.covers(each, state):
             tensors = {key: state[key] for key in group.rule.keys} if state else {}
             entries[each] = Entry(each, group, state, {WEIGHT: each} | tensors)
@@ -56,20 +57,13 @@ def list_entries(
 
 def _overlapping(lists: list[list[object]]) -> set[int]:
     """The lists with a tensor that may share memory with another. Their updates have an order."""
-    spans = sorted(
-        (*_bounds(each), index)
+    tensors = {
+        (index, place): each
         for index, values in enumerate(lists)
-        for each in values
+        for place, each in enumerate(values)
         if isinstance(each, Tensor) and each.layout is torch.strided
-    )
-    found: set[int] = set()
-    end = last = 0
-    for low, high, index in spans:
-        if low < end:
-            found |= {last, index}
-        if high > end:
-            end, last = high, index
-    return found
+    }
+    return {index for group in overlapping(tensors, _bounds) if group[1:] for index, _ in group}
 
 
 def _bounds(tensor: Tensor) -> tuple[int, int]:

@@ -135,7 +135,7 @@ class OneCopy:
                 tensor.data = new
                 if aliases.is_alone(old):
                     self._left.append(old)
-                    state.moved(address, tensor)
+                    state.memory.moved(address, tensor)
                 else:  # Another thread has made an alias just now.
                     tensor.data = old
 
