@@ -1,8 +1,11 @@
 """Who gets which place in a view, given zones and the order of `--hosts`."""
 
+import pytest
+
 from samestep.core.entries import Machine, Policy
 from samestep.core.messages.agents import Heartbeat
 from samestep.protocol.leader.roster import Roster
+from samestep.protocol.leader.seating import seat
 
 
 def machines(zones):
@@ -39,3 +42,18 @@ def test_a_zone_has_neighbouring_places_and_keeps_a_spare():
 def test_a_lost_place_goes_to_a_spare_of_its_zone_if_there_is_one():
     a0, a1, b0, b1, spare_b, spare_c = machines("aabbbc")
     assert choose([a1, b1, spare_b, spare_c], 4, [a0, a1, b0, b1]) == [5, 1, 4, 3]
+
+
+@pytest.mark.parametrize("zones", ["      ", "aaabbb", "ababab"])
+@pytest.mark.parametrize("away", [[0], [2], [3], [5], [1, 2, 4]])
+def test_hosts_that_the_job_has_shrunk_without_go_back_to_their_places(zones, away):
+    full = seat([], machines(zones), 6, bool)
+    rest = [each for each in full if each.id not in away]
+    assert seat(rest, [each for each in full if each not in rest], len(away), bool) == full
+
+
+def test_further_machines_come_last_so_that_no_rank_changes():
+    *seated, spare = machines("    ")
+    unlisted = Machine(9, "", 1, "a")
+    assert seat(seated, [spare], 1, bool) == [*seated, spare]
+    assert seat(seated, [unlisted], 1, bool) == [*seated, unlisted]

@@ -4,21 +4,24 @@ import random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from samestep.core.entries import Machine, StateSource, View
+from samestep.core.entries import Machine, Policy, StateSource, View
+from samestep.core.messages.agents import Heartbeat
 from samestep.core.reduce import tree
 from samestep.core.reduce.spec import Spec
-from samestep.core.reduce.teams import Routing, Schedule, form
+from samestep.core.reduce.teams import Learned, Routing, Schedule, form
 from samestep.protocol import borders
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.leader.pace.counts import Forecast
+from samestep.protocol.leader.routing.choice import RoutingChoice
 from samestep.protocol.member.plans import Plans
 from samestep.protocol.shared_slots import shared_slots
 from tests.core.test_schedule import crossings, loads, traffic
 
 
 def view_of(zones, workers=8):
-    machines = tuple(Machine(at, "", workers, "", zone) for at, zone in enumerate(zones))
+    machines = tuple(Machine(at, "", workers, str(at), zone) for at, zone in enumerate(zones))
     return View(1, machines, 0, StateSource.LIVE, None, (), (), (), "", 0)
 
 
@@ -123,3 +126,17 @@ def test_machines_that_have_told_nothing_make_no_border():
     assert borders.find([b""] * 8) == ()
     rows = delays((8, 8), 0.05, random.Random(0))
     assert borders.find([b"", *rows[1:]]) == (8,)
+
+
+@pytest.mark.parametrize("lost", [(3,), (20,), (15, 16), (0, 31)])
+def test_a_job_that_shrinks_and_grows_again_keeps_its_border_and_crosses_it_once(lost):
+    whole = view_of([""] * 32)
+    smaller = replace(whole, machines=tuple(x for x in whole.machines if x.id not in lost))
+    learned = Learned(Schedule(16, borders=(16,)), 0)
+    heard = {x.id: Heartbeat(x, Policy(32), 1, (0, 0), 1, learned=learned) for x in whole.machines}
+    choice = RoutingChoice(heard)
+    for view in whole, smaller, whole:
+        choice.enter_view(view)
+        border = sum(machine.id < 16 for machine in view.machines)
+        assert choice.routing.schedule.borders == (border,)
+        assert crossings(sent(view, choice.routing, 256), border) == pytest.approx(1, abs=0.1)

@@ -19,15 +19,25 @@ _MOST_COVERED = 1 / 3  # A zone covers for its own machines while no more of its
 _ENDLESS = 1 << 62  # In a tree of so many leaves, the size of every subtree is a power of two.
 
 
-def even_counts(slots: int, machines: Sequence[Machine]) -> tuple[int, ...]:
+def even_counts(
+    slots: int, machines: Sequence[Machine], sides: Sequence[Sequence[int]] = ()
+) -> tuple[int, ...]:
     """Slots for each machine in proportion to its workers.
 
-    Those left over go one each to the first machines.
+    Those left over go one each to the first machines of the `sides`, which are teams. Each side
+    takes as many as leave it, and those after it, the fewest subtrees.
     """
     world_size = sum(machine.workers for machine in machines)
     counts = [slots * machine.workers // world_size for machine in machines]
-    over = slots - sum(counts)
-    return tuple(count + (place < over) for place, count in enumerate(counts))
+    over, later = slots - sum(counts), len(machines)
+    for side in sides or [range(len(machines))]:
+        held, later = sum(counts[place] for place in side), later - len(side)
+        totals = range(held + max(over - later, 0), held + min(over, len(side)) + 1)
+        _, total = min((x.bit_count() + (slots - x).bit_count(), x) for x in totals)
+        for place in side[: total - held]:
+            counts[place] += 1
+        over, slots = over - (total - held), slots - total
+    return tuple(counts)
 
 
 def shared_slots(
@@ -40,7 +50,7 @@ def shared_slots(
     """Each contributor's slots: those that it holds anyway, and a share of the followers'."""
     named = tuple(machine.zone for machine in machines)
     everyone = form(replace(schedule, team=_SMALLEST_TEAM, in_pairs=True), named)
-    wanted = dict(enumerate(counts or even_counts(slots, machines)))
+    wanted = dict(enumerate(counts or even_counts(slots, machines, form(schedule, named).sides)))
     held = dict(_dealt(((0, slots),), everyone, wanted))
     away = {place for place, machine in enumerate(machines) if machine.id in following}
 

@@ -76,6 +76,11 @@ class Team:
         return Team(tuple(indexes[each] for each in self.members if each in indexes))
 
     @property
+    def sides(self) -> list[Sequence[int]]:
+        """The members of its largest parts, between which a narrow link is likeliest."""
+        return [part.members for part in self.parts]
+
+    @property
     def width(self) -> int:
         """The most machines that meet at once, anywhere in it."""
         return max([len(self.parts or self.members), *(part.width for part in self.parts)])

@@ -21,7 +21,7 @@ def seat(
     count: int,
     is_sound: Callable[[Machine], bool],
 ) -> list[Machine]:
-    """Up to `count` of the spares, which come best first, in the order in which to append them.
+    """The seated machines, and up to `count` of the spares, which come best first.
 
     Zones are filled evenly, so that the spares that are left are spread over them too.
     """
@@ -32,7 +32,21 @@ def seat(
         turns[spare] = not is_sound(spare), sizes[spare.zone]
     chosen = sorted(sorted(spares, key=turns.__getitem__)[:count], key=listed_order)
     zones = list(dict.fromkeys(machine.zone for machine in (*seated[-1:], *chosen)))
-    return sorted(chosen, key=lambda machine: zones.index(machine.zone))
+    places = list(seated)
+    for machine in sorted(chosen, key=lambda machine: zones.index(machine.zone)):
+        gap = _gap_for(machine, places, len(seated) + count) if seated else None
+        places.insert(len(places) if gap is None else gap, machine)
+    return places
+
+
+def _gap_for(machine: Machine, places: Sequence[Machine], size: int) -> int | None:
+    """One of the first `size` hosts, which the job has shrunk without, goes back where it was."""
+    listed = [each for each in places if each.host_number < size]
+    if machine.host_number >= size or any(x.host_number == machine.host_number for x in listed):
+        return None
+    zones = list(dict.fromkeys(each.zone for each in (*places, machine)))
+    row = sorted([*listed, machine], key=lambda each: (zones.index(each.zone), each.host_number))
+    return None if row[-1] == machine else places.index(row[row.index(machine) + 1])
 
 
 def may_improve(machines: Sequence[Machine]) -> bool:

@@ -107,7 +107,9 @@ class Pace:
         if self._to_skip >= 0 or now < self._sampled_at + _SAMPLE_S:
             return
         self._sampled_at = now
-        even = np.array(even_counts(slots, view.machines)) if balance else _fixed(slots, view)
+        even = np.array(
+            even_counts(slots, view.machines, sides) if balance else _fixed(slots, view)
+        )
         counts = np.array(self.counts) if balance and self.counts else even
         busy = np.maximum([busy_s[place] for place in range(len(busy_s))], 1e-6)
         round_s = busy / np.where(counts, rounds(counts, view.machines), np.nan)

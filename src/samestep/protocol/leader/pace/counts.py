@@ -53,7 +53,7 @@ class Forecast(NamedTuple):
     def _traded_within(self, sides: Sequence[Sequence[int]], slots: int) -> Counts:
         machines = len(self.machines)
         unit = min(slots & -slots, 1 << max((slots // machines // 16).bit_length() - 1, 0))
-        even = np.array(even_counts(slots // unit, self.machines))
+        even = np.array(even_counts(slots // unit, self.machines, sides))
         choices = unit * np.arange(_MOST_SHARES * even.max() + 1)[:, None]
         times = self._times(choices)
         groups = []

@@ -3,8 +3,12 @@
 What was learned needs no ledger entry. The agents' heartbeats repeat it for the next leader.
 """
 
+from bisect import bisect_right
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from itertools import accumulate, pairwise
+
+from msgspec.structs import replace
 
 from samestep.core.entries import Machine, View
 from samestep.core.messages.agents import Heartbeat
@@ -25,6 +29,7 @@ class RoutingChoice:
         self._search, self._shares = Search(), SliceShares()
         self._machines: Sequence[Machine] = ()
         self._heaviest = 0.0
+        self._zone_of: dict[str, int] = {}  # By home, how many borders lay before its last place.
 
     @property
     def routing(self) -> Routing:
@@ -32,8 +37,7 @@ class RoutingChoice:
 
     @property
     def sides(self) -> list[Sequence[int]]:
-        """The places of the largest teams, between which a narrow link is likeliest."""
-        return [part.members for part in teams.form(self._search.best, self._zones).parts]
+        return teams.form(self._search.best, self._zones).sides
 
     def enter_view(self, view: View) -> None:
         machines, heartbeats = view.machines, self._heartbeats
@@ -42,6 +46,7 @@ class RoutingChoice:
         heard = (heartbeats[each.id] for each in machines if each.id in heartbeats)
         learned = {each.machine.id: each.learned for each in heard if each.learned}
         schedules = Counter(each.schedule for each in learned.values())
+        self._move_borders(machines)
         self._search.enter_view(
             self._zones,
             max(schedules, key=schedules.__getitem__, default=None),
@@ -63,6 +68,16 @@ class RoutingChoice:
             busy_s = max(tally.busy_s.values(), default=0.0)
             self._look_for_borders()
             self._search.learn(Times(step_s, step_s - busy_s))
+
+    def _move_borders(self, machines: Sequence[Machine]) -> None:
+        """Places shift when the job shrinks or grows, and the borders must stay where they are."""
+        if not (old := self._search.best.borders):
+            return
+        self._zone_of |= {x.home: bisect_right(old, at) for at, x in enumerate(self._machines)}
+        if len(machines) != len(self._machines):
+            zones = accumulate((self._zone_of.get(each.home, 0) for each in machines), max)
+            moved = tuple(at for at, (a, b) in enumerate(pairwise(zones), 1) if a != b)
+            self._search.best = replace(self._search.best, borders=moved)
 
     def _look_for_borders(self) -> None:
         self._steps += 1

@@ -70,7 +70,7 @@ class Search:
         if not known:
             self.best = remembered or candidates.safe(len(zones))
         if zones != known:
-            self.borders = () if known else self.best.borders
+            self.borders = self.best.borders
             self._look_again(urgent=len(zones) > len(known) if known else remembered is None)
         elif not same_machines and not self._rivals:
             self._look_again(urgent=False)
