@@ -164,10 +164,6 @@ and just after the change. A trial's first step opens connections, which shows i
 
 ## What is left
 
-- **An unnamed border** that is not at a multiple of a power of two costs up to twice the crossings
-  of a named one. Counted from the routes, zones of 24 and 40 take 2.3 against 1.5, and three of 21
-  take 7.1 against 4.0. Each connection's round trip under load might show where the border is.
-- **`balance` does not know zones.** Slots that move between zones, or that a following machine frees,
-  break a zone's subtree into several: 3 to 3.5 crossings in place of 1. The pace drops counts that
-  make steps longer. Trading slots within a zone first would be better.
+- **Unnamed borders, and `balance`,** cost up to three times the crossings. Both were mended later, in
+  [slots-and-zones.md](slots-and-zones.md).
 - **A machine with a slow link is never swapped**, even when its share has been the least for long.
