@@ -229,7 +229,7 @@ class Roster:
         heirs = self._heirs(vacant, spares, asked=asked)
         places = [heirs.get(each, each) for each in members if each in heirs or each.id in staying]
         others = [each for each in spares if each not in heirs.values()]
-        places += seating.seat(places, others, max(goal - len(members), 0), self._is_sound)
+        places = seating.seat(places, others, max(goal - len(members), 0), self._is_sound)
         least = self.policy.min_machines or (1 if self.may_shrink and staying else wanted)
         floor = min(wanted, least, len(members) if staying else wanted)
         if len(places) < floor or (len(places) < goal and not staying and not self._quiet):
