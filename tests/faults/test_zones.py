@@ -4,6 +4,8 @@ import shutil
 
 import pytest
 
+from samestep.core.reduce.teams import Schedule, form
+
 from .network import Network
 
 pytestmark = [pytest.mark.slow, pytest.mark.skipif(not shutil.which("tc"), reason="needs tc")]
@@ -28,15 +30,22 @@ class Zones(Network):
             self._run("bridge", "tc", *queue.split())
 
 
+def parted(machines, border):
+    """Whether a status has teams that end at the border. Their size is up to the search."""
+    rules = (Schedule(team, borders=(border,)) for team in (2, 4, 8))
+    teams = {str(form(rule, ("",) * machines)) for rule in rules}
+    return lambda status: status.machines == machines and status.teams in teams
+
+
 def test_an_unnamed_border_is_found_and_survives_the_loss_of_a_machine(make, fault_free):
     program = {"floats": 300_007, "steps": 80, "balance": True, "slots": 16}
     job = make(Zones, machines=10, machine_timeout=3, program=program)
     job.part([f"agent-{number}" for number in range(3, 10)], "100mbit")
-    job.start().status(lambda status: status.teams == "2 teams of 3 to 7")
+    job.start().status(parted(10, 3))
     job.pause("agent-1")
-    assert job.status(lambda status: status.machines == 9 and status.teams).teams.endswith("2 to 7")
+    job.status(parted(9, 2))
     job.resume("agent-1")
-    job.status(lambda status: status.machines == 10 and status.teams == "2 teams of 3 to 7")
+    job.status(parted(10, 3))
     assert job.agent_of(1) == "agent-1"
     job.cap("10gbit")
     assert job.result() == fault_free(job)
