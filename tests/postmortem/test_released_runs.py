@@ -91,3 +91,23 @@ def test_a_run_under_train_resumes_with_its_evaluations_and_named_checkpoints(sh
     assert samestep.load_state(shell.folder / "train")["scores"][:1] == named["scores"]
     assert samestep.load_state(shell.folder / "train", 3)["scores"] == []
     shell.run("replay", "--dir", "train", "--step", 4, "train_job.py")
+
+
+@slow
+@only_1f57569
+def test_a_run_whose_optimizer_had_empty_entries_replays_from_any_step(shell):
+    pytest.importorskip("torch")
+    for options in ("--until", 8), ("--until", 10, "--recover", "origin"):
+        shell.run("run", "--workers", 2, "--dir", "lookups", *options, "lookup_job.py", code=75)
+    ends_as_expected(shell, "lookups", "--dir", "lookups", "--recover", "origin", "lookup_job.py")
+    for step in 5, 6:
+        shell.run("replay", "--dir", "lookups", "--step", step, "lookup_job.py")
+    shell.run("fork", "lookups", "--at", 4, "--dir", "new", "--", "lookup_job.py")
+    ends_as_expected(shell, "lookups", "--dir", "new", "lookup_job.py")
+
+
+@slow
+@only_1f57569
+def test_a_run_that_one_rank_s_look_up_had_stopped_goes_on(shell):
+    pytest.importorskip("torch")
+    ends_as_expected(shell, "lookups", "--dir", "lookups-halted", "lookup_job.py", "--rank-0")

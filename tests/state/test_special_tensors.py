@@ -73,13 +73,14 @@ def test_a_lazy_layer_needs_a_dry_run(layer):
     assert decode(snapshot(State({"model": model})))["model"].keys() == model.state_dict().keys()
 
 
-def history(kind, *, reads, saved=None, start=0):
+def history(kind, *, reads, saved=None, start=0, tidy_from=0):
     """The first parameter has a gradient from step 2 on, and the last never has."""
     weights = nn.ParameterList(torch.ones(2) for _ in range(4))
     optimizer = kind([{"params": [weights[0], weights[2]]}, {"params": [weights[1], weights[3]]}])
     state, seen = State({"weights": weights, "optimizer": optimizer}), []
     if saved:
         state.restore(saved)
+    state.admitted(start, tidy_from)
     state.begin_loop()
     for step in range(start, 4):
         seen.append((snapshot(state), digests(state.values)))
@@ -88,7 +89,7 @@ def history(kind, *, reads, saved=None, start=0):
         for each in weights if reads else ():
             optimizer.state[each].get("exp_avg")
         optimizer.step()
-        state.end_pass()
+        state.end_pass(step + 1)
     return seen
 
 
@@ -100,19 +101,10 @@ def test_reading_an_optimizer_s_state_changes_no_snapshot_or_digest(kind):
     assert list(decode(plain[3][0])["optimizer"]["state"]) == [1, 2, 0] * (kind is optim.Adam)
 
 
-def test_a_snapshot_with_empty_entries_keeps_them():
-    """As earlier releases wrote it."""
-
-    def start():
-        model = nn.Linear(1, 1)
-        return model, optim.Adam(model.parameters())
-
-    class Untidy(optim.Adam):
-        def state_dict(self):
-            return super().state_dict() | {"state": {1: {}}}
-
-    model, _ = start()
-    saved = snapshot(State({"model": model, "optimizer": Untidy(model.parameters())}))
-    state = State(dict(zip(["model", "optimizer"], start(), strict=True)))
-    state.restore(saved)
-    assert snapshot(state) == saved
+def test_the_steps_that_an_earlier_release_recorded_keep_their_empty_entries():
+    seen = history(optim.Adam, reads=True, tidy_from=3)
+    entries = [list(decode(saved)["optimizer"]["state"]) for saved, _ in seen]
+    assert entries == [[], [0, 2, 1, 3], [0, 2, 1, 3], [0, 2, 1]]
+    for start, (saved, _) in enumerate(seen):
+        again = history(optim.Adam, reads=True, saved=saved, start=start, tidy_from=3)
+        assert again == seen[start:]

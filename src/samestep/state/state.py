@@ -48,7 +48,8 @@ class State:
             )
         self.values = {} if user_state is None else user_state
         found = list(parts(self.values))
-        self._lookups = Lookups(found)
+        self._lookups: Lookups | None = None
+        self._tidy_from = 0
         flat = self._flatten()[1]  # Refuses at once what could not be saved later.
         # Training may add keys and grow arrays, so a snapshot's contents cannot show whether it
         # came from another program. How the state began can, so every snapshot carries that.
@@ -60,6 +61,14 @@ class State:
         self._check_s, self._pass_ended_at = 0.0, time.monotonic()
         self._is_checked = False  # Whether it has been checked since the loop's last pass.
 
+    def admitted(self, step: int, tidy_from: int = 0) -> None:
+        """Call once it is the state of `step`.
+
+        From step `tidy_from` on, look-ups in an optimizer's state are neither saved nor digested.
+        """
+        self._tidy_from = tidy_from
+        self._tidy(step)
+
     def begin_loop(self) -> None:
         """Call once, when the program's own preparations are over."""
         self.modes.begin()
@@ -69,7 +78,7 @@ class State:
         """Call after each pass of the loop, before any snapshot of `step`, which follows it."""
         self.memory.end_pass()
         self.modes.note()
-        self._lookups.settle()
+        self._tidy(step)
         self._is_checked = False
         before, self._pass_ended_at = self._pass_ended_at, time.monotonic()
         # A step waits for every rank that checks, so all ranks should check at the same steps. Each
@@ -124,9 +133,7 @@ class State:
         homes = self.memory.live_homes()  # This keeps them from being freed meanwhile.
         self._load(tree, arrays, record)
         del homes
-        found = list(parts(self.values))
-        self.modes.follow(found)
-        self._lookups.restored(found)
+        self.modes.follow(list(parts(self.values)))
         self.modes.restore(record.get("modes", {}), rebuilt="layout" in record)
         our_tree, flat = self._flatten()
         keys = zip(self.values, our_tree[1], tree[1], strict=True)
@@ -138,6 +145,12 @@ class State:
                 "dtypes are unchanged and that load_state_dict restores all that state_dict returns"
             )
         self.memory.restored(record.get("memory", {}), views_of(flat.sources))
+
+    def _tidy(self, step: int) -> None:
+        if self._lookups is not None:
+            self._lookups.settle()
+        elif step >= self._tidy_from:
+            self._lookups = Lookups(list(parts(self.values)))
 
     def _load(self, tree: Node, arrays: Arrays, record: Record) -> None:
         groups = self._layout.rebuild(record.get("layout", {}), list(parts(self.values)))

@@ -110,6 +110,7 @@ class Job:
         """Whether the job had committed steps before this process joined it."""
         if snapshot is not None:
             state.restore(snapshot)
+        state.admitted(admit.step, admit.tidy_from)
         program = digest_of((start.command, sorted(start.code.items())))
         self._evaluator = Evaluator(link, state, order.seed, program=program)
         self._loop = Loop(link, admit, order, feed, state, self._evaluator)

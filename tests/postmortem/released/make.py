@@ -75,7 +75,11 @@ def runs_since_1f57569(expected):
     trials = {"trial-last-rank": (2, 2), "trial-all": (1, 1), "trial-origin": (1, 2)}
     for folder, (workers, starts) in trials.items():
         kill_in_self_test(folder, workers, starts)
-    return ["corpus.txt", "corpus.json", "corpus.json.samestep", "train", "unsaved", *trials]
+    expected["lookups"] = ending(run("looked-up", "lookup_job.py"))
+    run("lookups", "--until", "6", "lookup_job.py", code=75)
+    run("lookups-halted", "lookup_job.py", "--rank-0", code=4)
+    corpus = "corpus.txt", "corpus.json", "corpus.json.samestep"
+    return [*corpus, "train", "unsaved", *trials, "lookups", "lookups-halted"]
 
 
 with tempfile.TemporaryDirectory(prefix="runs-") as scratch:

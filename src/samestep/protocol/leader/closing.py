@@ -35,7 +35,7 @@ def close_step(
     step = directive.step
     if directive.action is Action.FINISH:
         return None  # The tally still holds the votes that closed the job.
-    if mismatch := state_mismatch(term.recorded_state(step), tally):
+    if mismatch := state_mismatch(history, term.recorded_state(step), tally):
         raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
     if _must_save_first(term, tally):
         return None
@@ -77,7 +77,7 @@ def _must_save_first(term: Term, tally: Tally) -> bool:
     if schedule.step != step:
         return False
     metrics = tally.findings.metrics, tally.late_metrics
-    schedule.agreed(step, state_check(tally), names, metrics, lasting=lasting)
+    schedule.agreed(step, state_check(tally, term.history), names, metrics, lasting=lasting)
     if not term.directive.save:
         term.tell_all(replace(term.directive, save=True))
     return schedule.essential

@@ -45,19 +45,19 @@ def make_commit(
         dict(scalars[:MAX_SCALARS]),
         replace(tally.timing or Timing(), commit_us=commit_us),
         time,
-        state_check(tally),
+        state_check(tally, history),
         metrics=tally.findings.metrics,
         late_metrics=tally.late_metrics,
     )
 
 
-def state_check(tally: Tally) -> StateCheck | None:
+def state_check(tally: Tally, history: History) -> StateCheck | None:
     if not tally.checked:
         return None
     digests = sorted(tally.findings.state.items())
     parts = _short_digests([digest for _, digest in digests])
-    nans, unsaved = tally.findings.nans, tally.findings.unsaved
-    return StateCheck(digest_of(digests), parts, nans, unsaved, tidy=True)
+    found, tidy = tally.findings, tally.step >= history.checks.tidy_from
+    return StateCheck(digest_of(digests), parts, found.nans, found.unsaved, tidy)
 
 
 def differing_keys(
@@ -72,9 +72,9 @@ def differing_keys(
     return _differing_names(first_keys, first.key_digests, second.key_digests)
 
 
-def state_mismatch(recorded: StateCheck | None, tally: Tally) -> str:
+def state_mismatch(history: History, recorded: StateCheck | None, tally: Tally) -> str:
     """How the ranks' state differs from the recorded one, or an empty string."""
-    found = recorded and state_check(tally)
+    found = recorded and state_check(tally, history)
     if recorded is None or found is None or found.digest == recorded.digest:
         return ""
     old, new = recorded.part_digests, found.part_digests

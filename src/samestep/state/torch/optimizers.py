@@ -17,37 +17,24 @@ class Lookups:
     """
 
     def __init__(self, parts: list[Content]) -> None:
+        """Make it when all ranks have the same filled entries. Those keep their order."""
         self._parts = [part for part in parts if is_optimizer(part.get())]
-        self._keeps_empty = False
         # By optimizer, the ids of the keys whose entries have their final place.
         self._placed: WeakKeyDictionary[Any, set[int]] = WeakKeyDictionary()
-        self._hooks: list[Any] = []
-        self.settle()
+        self.settle(reorder=False)
 
-    def restored(self, parts: list[Content]) -> None:
-        self._parts = [part for part in parts if is_optimizer(part.get())]
-        for optimizer in (part.get() for part in self._parts):
-            self._placed_in(optimizer).update(map(id, optimizer.state))
-            # Only earlier releases saved empty entries, and their ledgers' digests include them.
-            self._keeps_empty |= len(_filled(optimizer.state)) < len(optimizer.state)
-        for hook in self._hooks if self._keeps_empty else ():
-            hook.remove()
-
-    def settle(self) -> None:
+    def settle(self, *, reorder: bool = True) -> None:
         """Puts the entries that were filled since the last call in the order of the parameters."""
         for optimizer in filter(is_optimizer, (part.get() for part in self._parts)):
-            state, placed = optimizer.state, self._placed_in(optimizer)
+            if optimizer not in self._placed:
+                optimizer.register_state_dict_post_hook(_leave_out_empty_entries)
+            state, placed = optimizer.state, self._placed.get(optimizer, set())
             order = [id(key) for key in _filled(state) if is_tensor(key)]
             fresh, self._placed[optimizer] = set(order) - placed, set(order)
             new = [each for each in parameters_of(optimizer) if id(each) in fresh] if fresh else []
-            if order[len(order) - len(new) :] != list(map(id, new)):
+            if reorder and order[len(order) - len(new) :] != list(map(id, new)):
                 for parameter in new:
                     state[parameter] = state.pop(parameter)
-
-    def _placed_in(self, optimizer: Any) -> set[int]:
-        if optimizer not in self._placed and not self._keeps_empty:
-            self._hooks.append(optimizer.register_state_dict_post_hook(_leave_out_empty_entries))
-        return self._placed.setdefault(optimizer, set())
 
 
 def _leave_out_empty_entries(_optimizer: Any, saved: dict[str, Any]) -> None:
