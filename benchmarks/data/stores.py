@@ -72,6 +72,7 @@ def main() -> None:
     parser.add_argument("--step-ms", type=float, default=100)
     parser.add_argument("--delay-ms", type=float, default=30)
     parser.add_argument("--corpora", nargs="+", default=["blocks", "parquet", "shuffled"])
+    parser.add_argument("--repeats", type=int, default=3)
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
         os.chdir(scratch)
@@ -83,7 +84,7 @@ def main() -> None:
             relay.delay_s = args.delay_ms / 1000
             for name in args.corpora:
                 digests = set()
-                for root in "data", "s3://bucket/data":
+                for root in ["data", "s3://bucket/data"] * args.repeats:
                     run, relay.requests = tempfile.mkdtemp(dir=scratch), 0
                     program = f"{root}/{name}.json", args.steps, args.batch * args.workers
                     times, digest = samestep(

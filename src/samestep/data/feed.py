@@ -21,7 +21,7 @@ from samestep.core.errors import DataError
 from samestep.core.order.order import Order
 from samestep.core.order.shuffle import Ids
 from samestep.core.order.steps import cut_starts
-from samestep.data.manifest import Manifest
+from samestep.data.manifest import Manifest, Source
 from samestep.data.reader import Reader
 
 STRETCH_IDS = 16384
@@ -127,14 +127,7 @@ class Feed:
     @cached_property
     def _records_ahead(self) -> int:
         """How many records fit in a stretch, if all came from the source with the largest ones."""
-        most = STRETCH_RECORDS
-        for source in self._manifest.sources:
-            if files := source.files:
-                room = STORE_STRETCH_BYTES if files.in_store else STRETCH_BYTES
-                most = min(most, room * sum(source.counts) // (sum(files.sizes) + 1))
-                if source.blocks and files.columnar:  # A row keeps its whole block in memory.
-                    most = min(most, source.blocks.rows)
-        return most
+        return min(map(_most_ahead, self._manifest.sources))
 
     def _read_ahead(self, stretch: _Stretch) -> Future[Sequence[Any]]:
         if stretch.stored is None:
@@ -153,3 +146,15 @@ class Feed:
             if stretch and stretch.stored:
                 stretch.stored.cancel()
         self._next = None
+
+
+def _most_ahead(source: Source) -> int:
+    if not (files := source.files):
+        return STRETCH_RECORDS
+    records = sum(source.counts)
+    if files.in_store:
+        size = files.record_bytes or sum(files.sizes)
+        return min(STRETCH_IDS, STORE_STRETCH_BYTES * records // (size + 1))
+    most = min(STRETCH_RECORDS, STRETCH_BYTES * records // (sum(files.sizes) + 1))
+    # A row keeps its whole block in memory.
+    return min(most, source.blocks.rows) if source.blocks and files.columnar else most
