@@ -9,7 +9,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from functools import cache
-from typing import NoReturn
+from typing import Any, NoReturn, cast
 
 from samestep.core.errors import Exit, JobFailed
 from samestep.core.messages.agents import ExitOrder
@@ -118,30 +118,23 @@ class Session:
         return bool(self._deferred) and isinstance(self._deferred[0][0], Result)
 
     def receive_reply(self, key: int) -> Grant | Answer:
-        """The next task or the answer of an evaluation.
-
-        Other messages are deferred, since the loop may be in the middle of updating the state.
-        """
-        while True:
-            message, data = self._read()
-            if not isinstance(message, Grant | Answer):
-                self._deferred.append((message, data))
-            elif message.key == key:
-                return message
+        """The next task or the answer of an evaluation."""
+        while (reply := self._read_only(Grant | Answer)[0]).key != key:
+            pass
+        return cast(Grant | Answer, reply)
 
     def meet(self, meet: Meet, memory: Bytes | None = None) -> tuple[Met, Bytes | None]:
-        """Waits until the machine's other workers have called this too.
-
-        Other messages are deferred, since the state is in the middle of an update.
-        """
+        """Waits until the machine's other workers have called this too."""
         self.queue(meet, memory)
-        began = time.perf_counter()
-        while True:
-            message, data = self._read()
-            if isinstance(message, Met):
-                self.waited_s += time.perf_counter() - began
-                return message, data
-            self._deferred.append((message, data))
+        began, answer = time.perf_counter(), self._read_only(Met)
+        self.waited_s += time.perf_counter() - began
+        return answer
+
+    def _read_only(self, kind: Any) -> tuple[Any, Bytes | None]:
+        """Defers all other messages, since the state may be in the middle of an update."""
+        while not isinstance((received := self._read())[0], kind):
+            self._deferred.append(received)
+        return received
 
     def _donate(self, step: int) -> None:
         assert self.state is not None
