@@ -29,7 +29,7 @@ def run_with(shell, setup="", dynamo="", **variables):
     return shell.run(*RUN, "--workers", 2, script, env=env | variables)
 
 
-@pytest.mark.parametrize("setup", ["", "os.environ['OTHER'] = 'a'"])
+@pytest.mark.parametrize("setup", ["", "os.environ['OTHER'] = os.getenv('FAST_MATH')"])
 def test_workers_get_it_from_the_template(shell, setup):
     assert said(run_with(shell, setup, FAST_MATH="b")) == [[True, "b"]] * 2
 

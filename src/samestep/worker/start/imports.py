@@ -41,7 +41,10 @@ def load_shared(libraries: list[str]) -> None:
 
 
 def words(script: list[ast.stmt], folder: Path) -> set[str]:
-    """The strings and keywords in the script, and in the modules of `folder` that it leads to."""
+    """The strings and keywords in the script, and in the modules of `folder` that it leads to.
+
+    A string that is only looked up, as in `os.environ.get("HOME")`, is left out.
+    """
     nodes, imported = list(ast.walk(ast.Module(script, []))), set[str]()
     for node in nodes:
         for name in {name.partition(".")[0] for name in _imported_by(node)} - imported:
@@ -49,8 +52,18 @@ def words(script: list[ast.stmt], folder: Path) -> set[str]:
             for file in *folder.glob(f"{name}.py"), *folder.glob(f"{name}/**/*.py"):
                 with suppress(OSError, SyntaxError, ValueError), catch_warnings(action="ignore"):
                     nodes += ast.walk(ast.parse(file.read_bytes()))
-    strings = {x.value for x in nodes if isinstance(x, ast.Constant) and isinstance(x.value, str)}
+    others = set(nodes).difference(map(_looked_up, nodes))
+    strings = {x.value for x in others if isinstance(x, ast.Constant) and isinstance(x.value, str)}
     return strings | {x.arg for x in nodes if isinstance(x, ast.keyword) and x.arg}
+
+
+def _looked_up(node: ast.AST) -> ast.AST | None:
+    match node:
+        case ast.Subscript(slice=key, ctx=ast.Load()):
+            return key
+        case ast.Call(func=ast.Attribute(attr="get" | "getenv"), args=[key, *_]):
+            return key
+    return None
 
 
 def _leading(script: list[ast.stmt]) -> Iterator[str]:
