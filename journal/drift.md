@@ -28,6 +28,26 @@ One window stays open, in any design that does not hash every step: a difference
 ranks could have shown. If rank 0 alone changes the state once, and dies before the next check, the
 job goes on with the others' state.
 
+## A checkpoint with one writer
+
+The writers of a checkpoint compared a digest of their files. With one machine, or one sound disk,
+nothing was compared. The votes covered most of it, but had two gaps: they left out the layers'
+settings, and the checkpoint before a stop could fall on a step at which a large state is not
+digested. Both are now closed in the votes, which all ranks cast, and the files are no longer hashed
+a second time.
+
+| Option, weighed on programs and not built unless kept | Outcome |
+| --- | --- |
+| Report the file's digest even if the write fails | It misses a hung disk, and every job on one machine |
+| Vote on the settings that the snapshot holds | It stops a correct program whose function sets a layer to suit its records, as in `pool.kernel_size = x.size(2)`. The writers' comparison had that fault on several machines |
+| Vote at every step on what the *loop* did to the layers | Kept. It costs a second walk over the modules, and finds a drift in the step after it |
+| Ask every rank for a digest once a stop is requested | It needs a second kind of vote |
+| Check the state in the step before a stop | Kept. `--until` knows that step ahead. A requested stop waits one more step if the running one is not checked, which happens only with a state of over about 1 MiB |
+
+Train and eval mode are still compared after the function has run, since it may call `train()`. So a
+module that one rank leaves in eval mode in the job's very last pass no longer stops a job on several
+machines. On one machine it never did.
+
 ## NaN
 
 The same survey looks for NaNs, by array. Arrays that had one from the start are meant to. `max`

@@ -92,6 +92,12 @@ So when slot 0 gives a placeholder its shape, the step makes a second pass in wh
 begin with slot 0's buffers. Slot 0 asks for it with a weight of NaN, which is sent before the
 backward pass, so no other step waits any longer.
 
+That second pass is a repeated call in a run without faults, and we looked for a way to end it. The
+other slots could wait for slot 0's buffers whenever a buffer is empty, and the weights would be the
+same. But the step's digest also covers the first pass's gradients, which only that call can give.
+Every such job would get another chain of digests than its release gave it, and stored runs would
+need the two passes to replay. Stored runs count for more, so it stays, and the manual says so.
+
 ## GradScaler
 
 The check for lost gradients took a skipped first step for accumulation. It now counts only steps

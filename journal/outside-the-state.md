@@ -87,11 +87,18 @@ loop begins, finds an `enumerate`, `zip` or `islice` that holds a running genera
   That reasoning was wrong, as a review showed with two programs that then exited 0 or 75 with a
   drifted checkpoint. Votes leave out layers' settings, and the checkpoint before a stop may fall on a
   step at which a large state is not compared. The halt is back. Writers now compare a digest of
-  everything in the file but the record of the arrays' memory (`state/comparison.py`).
+  everything in the file but the record of the arrays' memory. That too was replaced: see
+  [drift.md](drift.md#a-checkpoint-with-one-writer).
 - **A look-up in `optimizer.state`.** It leaves an empty entry, and later another order. Sorting the
   entries would change the digest of every stored job that thaws a layer. So new entries are put in
-  the order in which torch's optimizers make them, and empty ones are left out. A state restored from
-  an older snapshot with empty entries keeps them. Such a job cannot be replayed from step 0.
+  the order in which torch's optimizers make them, and empty ones are left out.
+  But 1f57569 digested them. Keeping them once a restored snapshot had any was not enough: a run of
+  that release, resumed under `--recover origin`, exited 4 at step 2, since the snapshot of step 0
+  has none yet. A mark in new snapshots would change the digest of step 0, which the ledger holds.
+  Keeping them for the whole of an old job would stop one again that a single rank's look-up had
+  stopped. So each recorded state says whether it is *tidy*, and workers leave entries out from the
+  step after the last one that is not. The mark must also be false for a state that the new code
+  records before that step, or a replay of a cut ledger would begin too soon.
 - **A weight in a mapped file.** A restore now compares before it writes. That also leaves the pages
   of a private mapping shared, and a writable file untouched.
 
@@ -120,4 +127,4 @@ attribute put on an optimizer or on a parameter, a `BytesIO` or `array.array`, `
 an array's iterator. One false name was found: the dicts given to an optimizer are its own groups.
 These stay unnamed: the contents of a queue, a `.grad` that adds up outside the model, and writes
 through `.data` to a tensor on NumPy's memory. Quantized, complex32 and float4 tensors in the state
-are still refused by name.
+are still refused by name. We tried each under 1f57569, which refuses them too.

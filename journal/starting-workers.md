@@ -231,6 +231,34 @@ no optimizer pays for that once on each machine: 77 MiB, and the import's time.
 It still looks for the names of those variables in the script. That can only make it load less, and
 without it a script that sets `HF_HOME` after its imports would start twice in a run with no fault.
 
+### A start that runs twice
+
+The search read only the script. So a helper module that set `TORCH_LOGS` or `HF_HOME` after
+`import torch` made every worker start again, in a run with no fault. Three ways were built.
+
+| 8 workers on 4 cores, a tiny model with AdamW | Memory, MiB | First step, s | A killed worker, s | Starts twice with no fault |
+| --- | --- | --- | --- | --- |
+| The template loads for every worker | 394, 383 | 6.3, 5.6 | 0.19 | If a variable is set in a way that the search cannot see |
+| First workers load for themselves, and the template afterwards (`experiments/first_workers_load_themselves.patch`) | 1,138, 1,148 | 7.6, 5.8 | 0.20 | Never |
+| Nothing is loaded ahead | Not run | Not run | 1.44 | Never |
+
+Memory is the proportional size of the template and the workers, in two alternating runs. A kill is
+the median of three from `benchmarks/recovery.py --program adamw --workers 4`. The machine was an
+AMD EPYC of 32 cores under a load of about 35.
+
+The second way costs 95 MiB for each worker, but that is not why it lost. A program that replaces
+`torch.nn.MSELoss` after `import torch, transformers` has its own class in
+`transformers.loss.loss_utils` if it loads that module itself, and torch's if the template did. We
+ran both. So a first worker and its replacement would compute with different functions, although
+their variables are equal. That is the old fault of the standbys, and worse than a second start,
+which changes no bit and says what to do. The third way is exact, and about 200 lines shorter, but
+a kill takes seven times as long.
+
+So the first stays, and the search now follows imports through the program's own modules. It
+leaves out a name that is only looked up, or every helper that reads `HOME` would slow recovery.
+A second start is left where an installed library sets the variable, or its name comes from a file
+or is computed. No search of the source can see those.
+
 ### What the proofs cost
 
 From `experiments/proof_costs.py` and the traces. The tiny model's figures are medians of three runs,
