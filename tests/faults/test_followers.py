@@ -217,17 +217,42 @@ def kill_and_hold_the_successor(job, rank, point):
 
 
 @slow
+@pytest.mark.parametrize("machines", [1, 3])
 @pytest.mark.parametrize("victim", ["nobody", "newcomer", "leader"])
-def test_a_newcomer_proves_itself_while_the_job_goes_on(make, fault_free, victim):
-    job = balancing(make, program={"map_reduce": True, "steps": 200})
-    trap = kill_and_hold_the_successor(job, 3, "proving")
+def test_a_newcomer_proves_itself_while_the_job_goes_on(make, fault_free, victim, machines):
+    job = balancing(make, machines=machines, program={"map_reduce": True, "steps": 200})
+    trap = kill_and_hold_the_successor(job, 1, "proving")
     goes_on_to(job, job.status().committed_steps + 10)
     if victim != "nobody":
         job.kill(trap.pid) if victim == "newcomer" else job.restart(job.leader())
     trap.release()
     assert ends_as_without_faults(job, fault_free)
-    assert job.passed("proving") == job.passed("starting", who=3)[1:]
-    assert restarted(job) == {3}
+    assert job.passed("proving") == job.passed("starting", who=1)[1:]
+    assert restarted(job) == {1}
+
+
+@slow
+@pytest.mark.parametrize("habit", [{"evaluate": "named"}, {"name_at": 120}, {"break_at": 120}])
+def test_a_worker_that_follows_alone_does_in_its_passes_what_the_others_did(make, habit):
+    program = habit | {"map_reduce": True, "steps": 130}
+    job = balancing(make, machines=1, program=program)
+    trap = kill_and_hold_the_successor(job, 1, "proving")
+    goes_on_to(job, 120)
+    assert not job.status().named
+    trap.release()
+    status, model = job.ends(Exit.FINISHED), job.model(2)
+    calm = balancing(make, machines=1, coordinators=1, program=program | {"slot_ms": 0}).start()
+    assert (status.digest, model) == (calm.ends(Exit.FINISHED).digest, calm.model(2))
+    assert status.named == ({"best": 121} if "name_at" in habit else {})
+    assert len(job.passed("starting")) == 3
+
+
+@slow
+def test_a_body_that_fails_without_a_part_cannot_follow_alone(make, fault_free):
+    job = balancing(make, machines=1, program={"needs_parts": True, "steps": 200})
+    job.kill(job.hold("committed", STRUCK, 1).pid)
+    assert ends_as_without_faults(job, fault_free)
+    assert "from now on the job waits" in job.log()
 
 
 @slow
@@ -346,14 +371,15 @@ def test_under_train_a_donor_a_newcomer_or_a_stand_in_dies(make, trained, point,
 
 
 @slow
-def test_under_train_one_machine_goes_on_while_a_worker_starts(make, trained):
-    job = balancing(make, machines=1, workers=3)
+@pytest.mark.parametrize("point", ["starting", "restoring"])
+def test_under_train_one_machine_goes_on_while_a_worker_starts(make, trained, point):
+    job = balancing(make, machines=1, workers=3, program={"slot_ms": 30})
     job.script = HERE / "training_program.py"
     trap = job.hold("computing", STRUCK, 0)
-    start = job.trap("starting", 0, 0)
+    start = job.trap(point, 0, 0)
     job.kill(trap.pid)
     job.caught(start)
-    goes_on_to(job, STRUCK + 10)
+    goes_on_to(job, max(job.status().committed_steps + 3, STRUCK + 10))
     start.release()
     assert job.result() == trained
     assert restarted(job) == {0}

@@ -252,6 +252,15 @@ class FollowerFaults(JobFaults):
         return self.step_s * self.random.uniform(1, 12)
 
 
+class LoneFaults(FollowerFaults):
+    TRIGGERS = ("Donate", "Donation", "Admit", "Joined")
+
+    def __init__(self, job, budget):
+        super().__init__(job, budget)
+        self.kinds = [*self.kinds[:2], "stall_worker", *["kill_worker"] * 5]
+        self.mean_gap_s *= 3
+
+
 def shrunk(random):
     """Limits so low that a few machines and a short vector take every path of a large job."""
     stack = ExitStack()
@@ -279,10 +288,13 @@ def shrunk(random):
     return stack
 
 
-def simulate(world, *, balance=False):
-    """With `balance` the job always balances, and is long and patient enough to be followed."""
+def simulate(world, *, balance=False, alone=False):
+    """With `balance` the job always balances, and is long and patient enough to be followed.
+
+    With `alone` it has one machine, whose workers are killed one at a time.
+    """
     random = world.random
-    machines = random.choice([1, 2, 2, 3, 3, 4, 6])
+    machines = 1 if alone else random.choice([1, 2, 2, 3, 3, 4, 6])
     patience = 5 if balance else 1
     policy = Policy(
         machines,
@@ -299,7 +311,7 @@ def simulate(world, *, balance=False):
         job = Job(
             world,
             coordinators=random.choice([1, 3, 3, 3, 5]),
-            workers=[random.choice(sizes) for _ in range(machines + random.randint(0, 2))],
+            workers=[random.choice(sizes) + alone for _ in range(machines + random.randint(0, 2))],
             policy=policy,
             steps=random.choice([20, 30] if balance else [5, 7, 10]),
             slots=random.choice([None, None, 2, 7, 16][2 * balance :]),
@@ -323,7 +335,7 @@ def simulate(world, *, balance=False):
         )
         if job.start.settings.stateless and job.habits.forgets == "update":
             job.habits.forgets = ""
-        kind = FollowerFaults if balance else JobFaults
+        kind = LoneFaults if alone else FollowerFaults if balance else JobFaults
         run_to_the_end(job, kind)
         if job.referee.ending.code is Exit.FINISHED and random.random() < 0.2:
             job.extend(steps=3, machines=random.randint(1, len(job.homes)))

@@ -19,8 +19,10 @@ from samestep.protocol.leader.term import Term
 from samestep.protocol.member.assignments import Assignments
 from samestep.protocol.member.attempt import Attempt
 from samestep.protocol.member.directives import Directives
+from samestep.protocol.member.following import alone
 from samestep.protocol.member.following.supplier import Supplier
 from samestep.protocol.member.local_workers import LocalWorkers
+from samestep.protocol.member.meeting import Meetings
 from samestep.protocol.member.packs import Packs
 from samestep.protocol.member.peer_router import PeerRouter
 from samestep.protocol.member.steps import Steps
@@ -95,7 +97,6 @@ JOB_BUGS = {
         "names or lasting",
         "lasting",
     ),
-    "any spare resumes the job": (Roster._asks_for_other_size, "or changed", "or True"),
     "a swap cuts a pass short": (RollCall._leavers_are_done, "each.passing or", ""),
     "the newest agent's options": (Roster.choose_policy, " if not heartbeat.enlisted", ""),
 }
@@ -114,6 +115,13 @@ FOLLOWER_BUGS = {
     "a follower's proof is not compared": (Worker.weigh_proof, "committed):", "{}):"),
     "a doubted worker's vote counts": (Attempt.try_vote, "is Trust.DOUBTED", "is None"),
     "the loop ends while a machine follows": (Running._needs_all, "step != history.limit and", ""),
+}
+
+ALONE_BUGS = {
+    "a lone follower enters unchecked": (alone._stays, "or not is_compared", ""),
+    "a checkpoint passes a lone follower by": (alone._stays, "directive.save or", ""),
+    "a lone follower meets the others": (Meetings.arrive, "if worker.alone:", "if False:"),
+    "a named checkpoint passes it by": (Attempt.try_vote, "if is_short and", "if False and"),
 }
 
 

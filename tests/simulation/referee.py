@@ -55,7 +55,7 @@ class Referee:
         self._done = {}  # The state that each (agent, step, rank, world size) finished with.
         self._computed = {}  # By view and step, the ranks for which an agent has voted.
         self._voters = {}  # Likewise their workers, and whether each has digested its state.
-        self._followed = set()
+        self._followed, self._last_votes = set(), {}
         self._applied = {}
         self._finishers = set()
         self._finished_at = None  # A paused worker may hear of it while the others replay.
@@ -182,10 +182,14 @@ class Referee:
         self._done[worker.agent.machine.id, task.step, task.rank, task.world_size] = worker.state
 
     def voted(self, agent, vote):
+        if self._last_votes.get(agent) is vote:  # Its workers may have been replaced since.
+            return
+        self._last_votes[agent] = vote
         if vote.step < self.history.cursor:  # The ledger has the results to compare with.
             self._followed.difference_update(agent.member.context.local_workers.all)
         is_back = agent.machine.id in agent.member.context.view.behind
         self._world.events["follower taken back"] += is_back
+        self.following(x for x in agent.member.context.local_workers.all if x.absent and x.step)
         ranks = {worker.rank for worker in agent.member.context.local_workers.present}
         self._computed.setdefault((vote.view, vote.step), set()).update(ranks)
         self._voters.setdefault((vote.view, vote.step), {}).update(
@@ -215,6 +219,9 @@ class Referee:
         view = self.history.view
         for agent in self._job.agents():
             context = agent.member.context
+            if context.view == view:
+                owing = [x for x in context.local_workers.all if x.backlog and x.step < step]
+                require(not owing, f"checkpoint {step} passed a worker of {agent.address} by")
             if context.view == view and context.place is not None and view.behind:
                 held = context.local_workers.holds
                 require(

@@ -81,7 +81,7 @@ class Agent(Process):
 
     def _check_workers(self):
         context = self.member.context
-        kept = {worker.step for worker in context.local_workers.all if worker.can_donate}
+        kept = {x.step + len(x.backlog) for x in context.local_workers.all if x.can_donate}
         require(kept <= {context.step}, f"{self.address} kept a worker of another step")
 
     def _note_vote(self):

@@ -9,6 +9,7 @@ SCENARIOS = {
     "ledger": consensus.simulate,
     "job": job.simulate,
     "followers": partial(job.simulate, balance=True),
+    "alone": partial(job.simulate, balance=True, alone=True),
 }
 
 

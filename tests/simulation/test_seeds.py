@@ -9,7 +9,7 @@ from samestep.core.reduce import teams
 
 from . import scale
 from .job import Job
-from .planted import FOLLOWER_BUGS, JOB_BUGS, LEDGER_BUGS, plant
+from .planted import ALONE_BUGS, FOLLOWER_BUGS, JOB_BUGS, LEDGER_BUGS, plant
 from .runner import run_seed
 from .world import Violation, World
 
@@ -32,6 +32,7 @@ MUST_HAPPEN = {
         *("late machine covered", "follower taken back", "shared update", "Break"),
         *("slots added by a worker that lingered", "proof by a follower"),
     },
+    "alone": {"proof by a follower", "update by a worker that follows alone", "failed proof"},
 }
 _QUICKLY_FOUND = {
     *("early rejoin", "an acknowledgement counted twice", "acknowledged before the sync"),
@@ -43,7 +44,12 @@ _QUICKLY_FOUND = {
     ("scenario", "first"),
     [
         pytest.param(scenario, first, marks=[pytest.mark.slow] * (first >= quick))
-        for scenario, quick, seeds in [("ledger", 1, 3000), ("job", 1, 3000), ("followers", 0, 900)]
+        for scenario, quick, seeds in [
+            ("ledger", 1, 3000),
+            ("job", 1, 3000),
+            ("followers", 0, 900),
+            ("alone", 0, 450),
+        ]
         for first in range(0, seeds, 150)
     ],
 )
@@ -74,6 +80,7 @@ def test_a_seed_replays_exactly(scenario, capsys):
             ("ledger", LEDGER_BUGS),
             ("job", JOB_BUGS),
             ("followers", FOLLOWER_BUGS),
+            ("alone", ALONE_BUGS),
         ]
         for name, bug in bugs.items()
         if name != "no confirm round"  # It takes a story.

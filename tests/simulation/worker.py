@@ -126,7 +126,10 @@ class Worker(Process):
             written.add(met.index)
             self._say(Meet())
 
-        if met.writing:
+        if not met.notes:
+            self.world.events["update by a worker that follows alone"] += 1
+            self._work(self.world.duration(0.03), self._end_pass, self._fresh)
+        elif met.writing:
             self.world.events["shared update"] += 1
             self._shares = len(met.notes)
             written.discard(met.index)  # A replay writes the same step again.

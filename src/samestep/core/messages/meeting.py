@@ -13,6 +13,6 @@ class Meet(Record, frozen=True, tag=True):
 class Met(Record, frozen=True, tag=True):
     """From the agent: all the workers have come. It brings their shared memory, if there is any."""
 
-    notes: tuple[bytes, ...]  # One from each worker that came,
-    index: int  # and which of them is this worker's.
+    notes: tuple[bytes, ...]  # One from each worker that came. None if this one is behind them.
+    index: int  # Which of them is this worker's.
     writing: bool  # All were ready. They write from now on, and then must meet again.

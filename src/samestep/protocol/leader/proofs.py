@@ -7,9 +7,9 @@ job starts below its cursor, and replays at least one step and one update, which
 recorded. So these workers need nothing of their own to be trusted.
 
 A worker that joins a running job is given a copy of a live state. It repeats another worker's
-slots, and their contributions must hash alike. If its machine follows, that is slot 0 of a
-committed step, and nobody waits for it. Otherwise it is work of the current step, which a trusted
-worker, the *witness*, vouches for. After the update, the whole states are compared.
+slots, and their contributions must hash alike. If it follows, that is slot 0 of a committed
+step, and nobody waits for it. Otherwise it is work of the current step, which a trusted worker,
+the *witness*, vouches for. After the update, the whole states are compared.
 
 Hashes that differ may only mean that the program's results depend on its rank. A step is then put
 on *trial*: the ledger notes its results, and the job must arrive at them from a checkpoint.

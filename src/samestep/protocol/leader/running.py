@@ -212,9 +212,9 @@ class Running:
                 x for x in term.member_heartbeats if x.machine.id not in self._cover.following
             ]
             self._witness = proofs.witness(self._view, working)
-        # Workers that have begun the step would have to compute it again in order to hash.
-        is_wanted = self._unproven_followers()
-        self._hashes, term.unbegun = bool(is_wanted) and term.unbegun == step, None
+        # A witness that has not begun the step can hash slot 0 alone, which makes the proof short.
+        is_short = not term.balances and self._witness == 0 and term.unbegun == step
+        self._hashes, term.unbegun = is_short or bool(self._unproven_followers()), None
         return self._directive_for(step)
 
     def _directive_for(self, step: int) -> Directive:

@@ -25,7 +25,7 @@ class Assignments:
     def __init__(self, port: MemberPort, local_workers: LocalWorkers) -> None:
         self._port, self._local_workers = port, local_workers
         self._runs = 0
-        self._lingers = self._proves = False
+        self._lingers = False
 
     def can_prove(self, directive: Directive, *, witness: bool) -> bool:
         """Whether the directive lets each restored worker prove itself. If not, none may run.
@@ -58,12 +58,10 @@ class Assignments:
         trusted = [worker for worker in workers if worker.trusted]
         donors = trusted[-1:] if saves_soon or any(x.step is None for x in workers) else []
         claims = layout.counts is not None and directive.action is Action.RUN
-        self._proves = claims and directive.witness is not None
-        # If the witness's machine has slot 0, the worker that computes it vouches for it.
-        has_first = claims and any(start == 0 for start, _ in layout.own_slots)
-        chosen = trusted[0] if witness and trusted and not has_first else None
+        chosen = trusted[0] if witness and trusted else None
+        hashes = directive.hashes or (claims and any(x.absent and x.owes_proof for x in workers))
         # A witness whose own slots are sure to have records need compute nothing for the proof.
-        start, hashes = self._local_workers.start, self._proves or directive.hashes
+        start = self._local_workers.start
         own_slots = not (claims or hashes) and _has_records(directive, layout, start)
         proof = directive.witness if own_slots or directive.witness is None else 0
         world_size = layout.world_size
@@ -71,7 +69,7 @@ class Assignments:
         due: list[tuple[Worker, Assignment]] = []
         kept: list[tuple[Worker, Assignment]] = []
         for worker in workers:
-            if worker.step != step or worker.exited or worker.finished:
+            if worker.step != step or worker.absent or worker.exited or worker.finished:
                 continue
             assignment = Assignment(
                 step,
@@ -84,8 +82,8 @@ class Assignments:
                 directive.last,
                 proof if worker.untested or (worker is chosen and not own_slots) else None,
                 layout.own_slots if claims else None,
-                claims and layout.all_work and not self._proves,
-                hashes=hashes,
+                claims and layout.all_work,
+                hashes=hashes or (claims and worker is chosen and proof is not None),
             )
             unchecked = must_check and worker.run and not worker.run.checks
             if worker.run is None or unchecked or not _serves(worker.run.assignment, assignment):
@@ -108,9 +106,7 @@ class Assignments:
             go = Go(self._runs, assignment, directive.check, is_new, save=directive.save)
             if donors and worker is donors[0]:
                 go = replace(go, saves_soon=True)
-            if self._only_proves(worker):
-                go = replace(go, first=Slots(self._runs, (), last=True))
-            elif claims:
+            if claims:
                 likely = dealer.likely(worker.local_rank)
                 go = replace(go, first=self._grant(worker, now, settle=False), likely=likely)
             self._port.workers.send(worker.local_rank, go)
@@ -123,20 +119,19 @@ class Assignments:
         return [worker for worker, _ in due]
 
     def follow(self, step: int, slots: int, world_size: int, *, proves: bool) -> None:
-        """Starts the body with no slot, on each worker that does not run it so already.
+        """Starts the body with no slot, on each worker that does not run it so already."""
+        for worker in (each for each in self._local_workers.all if each.step == step):
+            run, idle = worker.run, _idle(worker, slots, world_size, proves=proves)
+            if not (run and run.follows and run.assignment == idle):
+                worker.set_run(self.start_idle(worker, slots, world_size, proves=proves))
 
-        With `proves`, the workers that owe a proof go on to repeat slot 0.
-        """
-        for worker in self._local_workers.all:
-            idle = Assignment(step, Action.RUN, slots, worker.rank, world_size, False, shared=())
-            if proves and worker.owes_proof:
-                idle = replace(idle, proof=0)
-            run = worker.run
-            if worker.step == step and not (run and run.follows and run.assignment == idle):
-                self._runs += 1
-                worker.set_run(WorkerRun(self._runs, idle, (), follows=True))
-                go = Go(self._runs, idle, first=Slots(self._runs, (), last=True))
-                self._port.workers.send(worker.local_rank, go)
+    def start_idle(self, worker: Worker, slots: int, world_size: int, *, proves: bool) -> WorkerRun:
+        """With `proves`, a worker that owes a proof goes on to repeat slot 0."""
+        self._runs += 1
+        idle = _idle(worker, slots, world_size, proves=proves)
+        go = Go(self._runs, idle, first=Slots(self._runs, (), last=True))
+        self._port.workers.send(worker.local_rank, go)
+        return WorkerRun(self._runs, idle, (), follows=True)
 
     def claim(self, worker: Worker, claim: SlotClaim) -> None:
         """With `balance`, answers a worker that is ready for more slots."""
@@ -156,21 +151,12 @@ class Assignments:
         """
         workers = self._local_workers.all
         taken = {worker.local_rank: worker.run.slots for worker in workers if worker.run}
-        closed = [
-            x.local_rank
-            for x in workers
-            if x.absent or self._only_proves(x) or (x.run and not x.run.takes_slots)
-        ]
+        closed = [x.local_rank for x in workers if x.absent or (x.run and not x.run.takes_slots)]
         cores = layout.view.machines[layout.place].cores
         self._local_workers.dealer.deal(layout.own_slots, taken, closed, cores)
         free = size(layout.own_slots) - sum(map(size, taken.values()))
-        all_work = layout.all_work and not self._proves
-        owed = len(self._local_workers.present) - len(taken) if all_work else 0
+        owed = len(self._local_workers.present) - len(taken) if layout.all_work else 0
         return free >= owed and (not free or len(closed) < len(workers))
-
-    def _only_proves(self, worker: Worker) -> bool:
-        """With `balance`, a new worker leaves the slots to any trusted one of its machine."""
-        return self._proves and worker.untested and any(x.trusted for x in self._local_workers.all)
 
     def _grant(self, worker: Worker, now: float, *, settle: bool) -> Slots:
         assert worker.run is not None
@@ -178,6 +164,14 @@ class Assignments:
         lingers = last and self._lingers and not settle
         worker.run.add_slots(spans, last=last and not lingers)
         return Slots(worker.run.number, spans, last and not lingers, lingers)
+
+
+def _idle(worker: Worker, slots: int, world_size: int, *, proves: bool) -> Assignment:
+    assert worker.step is not None
+    proof = 0 if proves and worker.owes_proof else None
+    return Assignment(
+        worker.step, Action.RUN, slots, worker.rank, world_size, False, proof=proof, shared=()
+    )
 
 
 def _has_records(directive: Directive, layout: MachineLayout, start: Start | None) -> bool:
@@ -191,11 +185,12 @@ def _has_records(directive: Directive, layout: MachineLayout, start: Start | Non
 def _serves(old: Assignment, new: Assignment) -> bool:
     """Whether a run of `old` will do for `new`.
 
-    It will even if its proof is no longer wanted, or its machine has been given further slots.
+    It will even if its proof is no longer wanted, or its machine has been given further slots. No
+    run is repeated for the digests that a follower wants, since a later step's serve as well.
     """
     if old.shared and new.shared and all(_within(span, new.shared) for span in old.shared):
         old = replace(old, shared=new.shared)
-    return new in (old, replace(old, proof=None, hashes=False))
+    return new in (old, replace(old, proof=None, hashes=new.hashes))
 
 
 def _within(span: Span, spans: Spans) -> bool:

@@ -136,7 +136,11 @@ class Attempt:
         dones = [worker.run.done for worker in workers if worker.run and worker.run.done]
         if not dones or len(dones) < len(workers):
             return
+        is_short = any(worker.owes_passes for worker in self._local_workers.all)
+        if is_short and any(done.findings.names for done in dones):
+            return  # A resume from that checkpoint would skip those passes.
         own = Tally(self._tally.view, self.step)
+        own.checked = not is_short
         own.machines.add(self.layout.place)
         own.outcomes, own.arrivals = self._outcomes, self.exchange.arrivals
         own.late_metrics = dict(self._local_workers.late_metrics)

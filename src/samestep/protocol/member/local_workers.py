@@ -9,7 +9,8 @@ from functools import reduce
 
 from samestep.core.entries import LateMetrics, Start, StateSource, View
 from samestep.core.errors import Exit, with_traceback
-from samestep.core.messages.workers import Crashing
+from samestep.core.messages.agents import Vote
+from samestep.core.messages.workers import Crashing, Done
 from samestep.core.reduce.tree import Spans, joined
 from samestep.protocol.agreement import require_same
 from samestep.protocol.halt import MustHalt
@@ -32,6 +33,7 @@ class LocalWorkers:
         self.rewind = False  # The program failed in a pass, so all workers must go back before it.
         self.needs_parts = False  # The program's body has failed on a follower, for lack of a part.
         self.late_metrics: LateMetrics = {}  # They go with the next vote.
+        self.admits_absent = False  # Whether a new worker may follow alone.
         self._processes = processes
         self._started = False
         self._world_size = 0
@@ -87,7 +89,10 @@ class LocalWorkers:
             else:
                 # A worker that has finished runs the rest of the program under its old rank.
                 usable = worker.rank == rank if worker.finished else not worker.exited
-                fits = keeps and worker.step == step and usable
+                if worker.backlog:  # It runs the passes that it owes under the rank that it had.
+                    usable &= worker.rank == rank and view.source is StateSource.LIVE
+                    usable &= len(view.machines) == 1
+                fits = keeps and worker.step + len(worker.backlog) == step and usable
             worker.take_rank(rank)
             if not fits:
                 self.replace(worker)
@@ -143,7 +148,8 @@ class LocalWorkers:
         where = _where(worker)
         story = f"rank {worker.rank} {how} {where}"
         words = worker.last_words or Crashing("")
-        if worker.last_words and worker.run and worker.run.follows and not worker.in_pass:
+        run = worker.run or worker.late_run
+        if worker.last_words and run and run.follows and not worker.in_pass:
             # An older worker may have failed on the slots that it had before, so it shows nothing.
             self.needs_parts |= not worker.trusted
             self.replace(worker)
@@ -162,16 +168,16 @@ class LocalWorkers:
         self.replace(worker)
         return story
 
-    def keep_metrics(self, step: int) -> None:
+    def keep_metrics(self, step: int, dones: list[Done]) -> None:
         """A follower has no vote, so it keeps what its workers report of the pass for `step`."""
-        dones = (worker.run.done for worker in self.all if worker.run and worker.run.done)
         metrics: dict[str, float] = reduce(largest, (each.findings.metrics for each in dones), {})
         if metrics and len(self.late_metrics) * len(metrics) < MAX_LATE_METRICS:
-            self.late_metrics[step] = metrics
+            self.late_metrics[step] = largest(self.late_metrics.get(step, {}), metrics)
 
-    def progressed(self) -> None:
+    def progressed(self, vote: Vote) -> None:
         """A new step is committed with its vote, so earlier deaths have not stopped the job."""
-        self.late_metrics.clear()
+        unsent = self.late_metrics.items()
+        self.late_metrics = {at: each for at, each in unsent if vote.late_metrics.get(at) != each}
         if self._deaths and not any(worker.absent for worker in self.all):
             self._deaths.clear()
 

@@ -21,6 +21,9 @@ class Meetings:
         self._called = False  # Whether any worker has come since the last meeting ended.
 
     def arrive(self, worker: Worker, meet: Meet, memory: Bytes) -> None:
+        if worker.alone:
+            self._port.workers.send(worker.local_rank, Met((), 0, writing=False))
+            return
         worker.begin_meeting(meet)
         self._called = True
         if memory.size:
@@ -33,7 +36,9 @@ class Meetings:
             return
         workers = self._local_workers.all
         expected = [
-            worker for worker in workers if worker.writing or (worker.in_pass and not worker.exited)
+            each
+            for each in workers
+            if each.writing or (each.in_pass and not each.exited and not each.alone)
         ]
         meets = [worker.meeting for worker in expected if worker.meeting is not None]
         if len(meets) < len(expected):

@@ -84,8 +84,9 @@ class StateTransfer:
         """
         newcomers = [
             worker
-            for worker in self._local_workers.present
+            for worker in self._local_workers.all
             if worker.step is None and not worker.exited and self._me in self._view.machines
+            if not worker.absent or (worker.joining and self._local_workers.admits_absent)
         ]
         if self._state is None:
             if (newcomers or self._takers) and not self._asked:

@@ -14,6 +14,7 @@ from samestep.protocol.layout import MachineLayout, among_contributors
 from samestep.protocol.member.attempt import Attempt
 from samestep.protocol.member.checkpoints import CheckpointWriter
 from samestep.protocol.member.context import Context
+from samestep.protocol.member.following import alone
 from samestep.protocol.member.following.follower import Follower
 from samestep.protocol.member.following.parcels import Item
 from samestep.protocol.member.following.supplier import Supplier
@@ -54,9 +55,11 @@ class Steps:
         on_trial = not all(worker.trusted for worker in done)
         for worker in done:
             attempt.deliver(worker)
+        assert attempt.vote is not None
+        alone.keep(self._context, attempt.for_followers, attempt.vote)
         self._move_on(done, attempt.for_followers, voted=True)
         if not replayed:
-            local_workers.progressed()
+            local_workers.progressed(attempt.vote)
         self._heartbeats.followed = False
         if on_trial:
             self._heartbeats.send()
@@ -72,6 +75,7 @@ class Steps:
         if context.place is None and context.step != directive.step:
             self._begin_step(directive.step)
         try:
+            alone.catch_up(context, heartbeats)
             if context.follows:
                 self._follow(view)
                 return
@@ -95,8 +99,10 @@ class Steps:
             self._transfer(view).advance(admit=context.directive.admit)
             if (results := follower.run()) is None:
                 return
-            context.local_workers.keep_metrics(context.step - 1)
-            self._move_on(context.local_workers.present, results, voted=False)
+            workers = context.local_workers.present
+            dones = [worker.run.done for worker in workers if worker.run and worker.run.done]
+            context.local_workers.keep_metrics(context.step - 1, dones)
+            self._move_on(workers, results, voted=False)
         else:
             if not follower.fetcher.asked_for_state:
                 self._begin_step(context.directive.step)
@@ -108,7 +114,8 @@ class Steps:
 
     def _move_on(self, workers: list[Worker], results: list[Item], *, voted: bool) -> None:
         context, step = self._context, self._context.step
-        if context.directive.counts is not None and context.view and context.view.machines[1:]:
+        start = context.local_workers.start  # A new leader's first directive has no `counts`.
+        if start and start.balance and context.view and context.view.machines[1:]:
             self.supplier.keep(step, results)
         for worker in workers:
             worker.commit(step, voted=voted)
@@ -134,10 +141,13 @@ class Steps:
         context, step, directive = self._context, self._context.step, self._context.directive
         if context.transfer is not None:
             return context.transfer
-        context.local_workers.excuse(
-            starting=directive.covers or context.follows,
-            joining=directive.covers and directive.witness is None and not context.follows,
-        )
+        workers = context.local_workers
+        workers.admits_absent = alone.excuse(context)
+        if not workers.admits_absent:
+            workers.excuse(
+                starting=directive.covers or context.follows,
+                joining=directive.covers and directive.witness is None and not context.follows,
+            )
 
         def changed(trouble: str) -> None:
             current = (context.directive.view, context.step) == (view.number, step)
@@ -149,7 +159,6 @@ class Steps:
             else:
                 self.advance()
 
-        workers = context.local_workers
         context.transfer = StateTransfer(
             self._port, workers, context.me, view, step, changed, directive=directive
         )
@@ -160,6 +169,7 @@ class Steps:
         context = self._context
         directive, step = context.directive, context.step
         witness = any(worker.rank == directive.witness for worker in context.local_workers.all)
+        witness &= len(view.machines) > 1 or any(x.untested for x in context.local_workers.present)
         if directive.admit and not context.assignments.can_prove(directive, witness=witness):
             self._heartbeats.abort("a restored worker has no witness")
             return

@@ -8,8 +8,10 @@ A *pass* is the code in the program's `for` loop, which runs once for each commi
 can exit in any phase. It then keeps that phase, because the leader needs to know how far it got.
 """
 
+from collections import deque
 from collections.abc import Mapping
 from enum import Enum, auto
+from typing import NamedTuple
 
 from samestep.core.entries import Start
 from samestep.core.messages.agents import Action, Trust
@@ -17,6 +19,7 @@ from samestep.core.messages.evaluation import Ask
 from samestep.core.messages.meeting import Meet
 from samestep.core.messages.workers import Crashing
 from samestep.protocol.leader.proofs import TRUST, Evidence, evidence_of
+from samestep.protocol.member.following.parcels import Item
 from samestep.protocol.member.worker_run import WorkerRun
 
 
@@ -72,6 +75,13 @@ class IllegalTransition(RuntimeError):
     """An event came in a phase that does not allow it."""
 
 
+class Owed(NamedTuple):
+    """A committed step that a worker has yet to apply. See `following.alone`."""
+
+    results: list[Item]
+    known: Mapping[str, int]  # The digests of its slot 0, if they were taken.
+
+
 class Worker:
     """Other classes read these fields, but change them only through the methods."""
 
@@ -84,6 +94,9 @@ class Worker:
         self.step: int | None = None  # The step whose state it has, once it is admitted.
         self.absent = False  # It is new, and the current step does not wait for it.
         self.run: WorkerRun | None = None
+        self.backlog: deque[Owed] = deque()  # The steps by which it is behind its own machine,
+        self.late_run: WorkerRun | None = None  # and its run of the first of them.
+        self.alone = False  # Whether its last pass was for such a step.
         self.meeting: Meet | None = None  # Set while it waits for the machine's other workers.
         self.writing = False  # Whether it is writing to the memory that those workers share.
         self.donating = False  # Whether it has been asked for its state and has yet to send it.
@@ -112,7 +125,18 @@ class Worker:
         self._move(Event.STEP_COMMITTED if ran else Event.STEP_SKIPPED)
         if ran and voted:
             self.weigh(Evidence.MATCHED if self.run.computes else Evidence.IDLED)
-        self.step, self.run = step + 1, None
+        self.step, self.run, self.alone = step + 1, None, False
+
+    def owe(self, step: Owed) -> None:
+        self.backlog.append(step)
+
+    def commit_alone(self) -> None:
+        """Moves on from the first step of its backlog."""
+        assert self.step is not None
+        self.run, self.late_run = self.late_run, None
+        self.weigh_proof(self.backlog.popleft().known)
+        self.commit(self.step, voted=False)
+        self.alone = True
 
     def end_pass(self) -> None:
         self._move(Event.PASS_ENDED)
@@ -136,8 +160,10 @@ class Worker:
             self.trust = TRUST[self.trust].get(evidence, self.trust)
 
     def weigh_proof(self, committed: Mapping[str, int]) -> None:
-        """Call when it has repeated a slot as a follower, with the digests that were committed."""
+        """Call when it has ended a run as a follower, with slot 0's committed digests."""
         assert self.run is not None and self.run.done is not None
+        if self.run.assignment.proof is None:
+            return
         if evidence := evidence_of(self.run.done.findings.work, committed):
             self.weigh(evidence)
         else:  # The slot needs the result of a group, which no follower gets.
@@ -161,6 +187,9 @@ class Worker:
 
     def set_run(self, run: WorkerRun | None) -> None:
         self.run = run
+
+    def set_late_run(self, run: WorkerRun) -> None:
+        self.late_run = run
 
     def set_donating(self, donating: bool) -> None:
         self.donating = donating
@@ -193,8 +222,13 @@ class Worker:
 
     @property
     def looping(self) -> bool:
-        """Whether it began the pass for the last committed step, and has not left the loop."""
-        return self.in_pass or self.phase is Phase.PASS_ENDED
+        """Whether it began the last committed step's pass, or will, and has not left the loop."""
+        return self.in_pass or self.phase is Phase.PASS_ENDED or bool(self.backlog)
+
+    @property
+    def owes_passes(self) -> bool:
+        """Whether the steps go on without it, and it has yet to end a pass that others have."""
+        return self.absent and (self.in_pass or bool(self.backlog))
 
     @property
     def left(self) -> bool:

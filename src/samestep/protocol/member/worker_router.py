@@ -53,6 +53,8 @@ class WorkerRouter:
             case Began():
                 worker.end_pass()
                 context.meetings.review()
+                if worker.absent and context.attempt is not None:
+                    context.attempt.try_vote()
                 is_roll_call = context.directive.action is Action.WAIT
                 if is_roll_call and not any(each.in_pass for each in self._local_workers.all):
                     self._heartbeats.send()  # A swap waits for this.
@@ -82,11 +84,12 @@ class WorkerRouter:
     def _from_body(
         self, worker: Worker, message: Contribution | Waiting | Done, data: Bytes
     ) -> None:
-        if worker.run is None or not worker.run.note(message, data):
+        run = worker.run or worker.late_run
+        if run is None or not run.note(message, data):
             return
-        if attempt := self._context.attempt:
+        if worker.run and (attempt := self._context.attempt):
             attempt.from_body(worker, message, data)
-        elif self._context.follows:
+        elif worker.late_run or self._context.follows:
             self._steps.advance()
 
     def exited(self, local_rank: int, how: str | None, *, killed: bool) -> None:

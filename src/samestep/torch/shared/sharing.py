@@ -140,7 +140,7 @@ class Sharing:
     def _meet(self, note: _Note, due: dict[int, Entry]) -> tuple[Met, list[_Note]]:
         is_ready = not note.wants_filling and not note.equal.isdisjoint(due)
         met, _ = self._session.meet(Meet(msgspec.msgpack.encode(note), writing=is_ready))
-        self.index, self.count = met.index, len(met.notes)
+        self.index, self.count = met.index, len(met.notes) or 1
         return met, list(map(_decode, met.notes))
 
     def _fill(self, entries: list[Entry], notes: list[_Note]) -> None:

@@ -27,11 +27,12 @@ class OutOfReach(BaseException):
 class StandIn(BodyRun):
     """Runs as `rank`, and reads the results of `real`, this worker's own run of the same step.
 
-    With `balance`, no rank's slots are fixed, so it computes slot 0.
+    It computes slot 0 alone if that is hashed by itself, as it always is with `balance`.
     """
 
     def __init__(self, session: Session, real: BodyRun, rank: int) -> None:
-        first = None if real.assignment.shared is None else Slots(0, ((0, 1),), last=True)
+        is_whole = real.assignment.shared is None and not real.assignment.hashes
+        first = None if is_whole else Slots(0, ((0, 1),), last=True)
         super().__init__(
             session, Go(0, replace(real.assignment, rank=rank, hashes=False), first=first)
         )
@@ -50,7 +51,8 @@ class StandIn(BodyRun):
         members: tuple[tuple[int, int], ...],
         leaves: range,
     ) -> None:
-        if any(max(a[0], b[0]) < min(a[1], b[1]) for a in self._real.held.spans for b in members):
+        near = self._real.assignment.shared or self._real.held.spans
+        if any(max(a[0], b[0]) < min(a[1], b[1]) for a in near for b in members):
             self._reachable.add(name[0])
         super().contribute(slot, name, value, op, members, leaves)
 

@@ -16,10 +16,12 @@ from samestep.protocol.halt import MustHalt
 from samestep.protocol.leader.proofs import Evidence
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.following.fetcher import Fetcher
-from samestep.protocol.member.following.parcels import Item, Parcel
+from samestep.protocol.member.following.parcels import Item
 from samestep.protocol.member.following.supplier import names_in
 from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.worker import Worker
+from samestep.protocol.member.worker_run import WorkerRun
+from samestep.protocol.ports import MemberPort
 
 _DEADLINES = 3  # As long as a rank that holds the job up is given: one deadline, and then two.
 
@@ -48,11 +50,7 @@ class Follower:
         context = self._context
         workers, committed = context.local_workers.all, context.step < context.directive.step
         if left := [each.rank for each in workers if each.exited or (each.left and committed)]:
-            raise MustHalt(
-                Exit.MISMATCH,
-                f"step {context.step}: rank {spell(left)} left the loop, while the others went on. "
-                "To end a job early, all ranks must leave at the same step.",
-            )
+            raise left_early(context.step, left)
 
     def restore(self) -> int | None:
         """Gives the workers a state once all have called `join`. Returns its step, if it has."""
@@ -88,7 +86,11 @@ class Follower:
             context.step, directive.slots, context.view.world_size, proves=known is not None
         )
         parcel = self.fetcher.results.get(context.step)
-        if parcel is not None and not all(self._deliver(each, parcel) for each in workers):
+        if parcel is not None and not all(
+            deliver(self._port, each, each.run, parcel.sender, parcel.items)
+            for each in workers
+            if each.run
+        ):
             self.fetcher.reject(parcel.sender, parcel.step)
             parcel = None
         if not self.fetcher.want_results():
@@ -98,8 +100,7 @@ class Follower:
             self._report_if_caught_up()
         elif committed and all(worker.run and worker.run.done for worker in workers):
             for worker in workers:
-                if known is not None and worker.owes_proof:
-                    worker.weigh_proof(known)
+                worker.weigh_proof(known or {})
             return parcel.items
         return None
 
@@ -107,20 +108,6 @@ class Follower:
         self.fetcher.tick()
         self._context.following_at = max(self._context.following_at, self.fetcher.heard_at)
         self._evict_stuck_workers()
-
-    def _deliver(self, worker: Worker, parcel: Parcel) -> bool:
-        """Returns False if the worker waits for a result that the parcel lacks."""
-        if (run := worker.run) is None:
-            return True
-        if run.parcel_from != parcel.sender:
-            run.parcel_from = parcel.sender
-            for result in parcel.items:
-                assert result.spec is not None
-                run.note_delivery(set(names_in(result)))
-                message = Result(result.spec, result is not parcel.items[-1], result.listing)
-                self._port.workers.send(worker.local_rank, message, result.data)
-        run.end_wait_if_delivered()
-        return run.waiting is None
 
     def _report_if_caught_up(self) -> None:
         context = self._context
@@ -134,7 +121,8 @@ class Follower:
         lagging = context.step < context.directive.step
         before, self._at_work = self._at_work, {}
         for worker in context.local_workers.all:
-            unawaited = worker.absent or (context.follows and (lagging or worker.step is None))
+            is_new = worker.step is None and (worker.absent or context.follows)
+            unawaited = is_new or worker.owes_passes or (context.follows and lagging)
             if unawaited and worker.busy:
                 step, since = before.get(worker, (worker.step, now))
                 self._at_work[worker] = worker.step, since if step == worker.step else now
@@ -144,3 +132,26 @@ class Follower:
         for worker in stuck:
             context.local_workers.replace(worker, show_stack=True)
             self._heartbeats.abort(f"rank {worker.rank} stayed late and was replaced")
+
+
+def deliver(
+    port: MemberPort, worker: Worker, run: WorkerRun, sender: int, results: list[Item]
+) -> bool:
+    """Returns False if the run waits for a result that is not among these."""
+    if run.parcel_from != sender:
+        run.parcel_from = sender
+        for result in results:
+            assert result.spec is not None
+            run.note_delivery(set(names_in(result)))
+            message = Result(result.spec, result is not results[-1], result.listing)
+            port.workers.send(worker.local_rank, message, result.data)
+    run.end_wait_if_delivered()
+    return run.waiting is None
+
+
+def left_early(step: int, ranks: list[int]) -> MustHalt:
+    return MustHalt(
+        Exit.MISMATCH,
+        f"step {step}: rank {spell(ranks)} left the loop, while the others went on. "
+        "To end a job early, all ranks must leave at the same step.",
+    )

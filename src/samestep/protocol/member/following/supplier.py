@@ -76,9 +76,7 @@ class Supplier:
             self._port.workers.send(trusted[-1].local_rank, Donate(self._context.step))
 
     def _send_results(self, step: int, machine: Machine) -> None:
-        results = self._kept[step]
-        if not any(KEY_LIST in names_in(result) for result in results):
-            results = [*results, _key_list(results)]
+        results = with_key_list(self._kept[step])
         parcels.send(self._port, Parcel(self._context.me.id, step, results), machine)
 
 
@@ -87,8 +85,11 @@ def names_in(result: Item) -> Collection[Name]:
     return packing.described(result.listing).places if result.listing else (result.spec.name,)
 
 
-def _key_list(results: list[Item]) -> Item:
+def with_key_list(results: list[Item]) -> list[Item]:
     """`map_reduce` tells a rank with no slot which keys there are. Its step may have had none."""
+    if any(KEY_LIST in names_in(result) for result in results):
+        return results
     keys = sorted(key for result in results for _, key in names_in(result))
     text = np.frombuffer(json.dumps(keys).encode(), np.uint8)
-    return Item(Spec(*KEY_LIST, "broadcast", "uint8", text.shape, False, (), 0, 1), text)
+    spec = Spec(*KEY_LIST, "broadcast", "uint8", text.shape, False, (), 0, 1)
+    return [*results, Item(spec, text)]

@@ -1,0 +1,72 @@
+"""A job's only machine cannot follow, so there a new worker follows *alone*.
+
+It is admitted as soon as it has called `join`, and is absent from the steps that its machine goes
+on with. Their results wait in its backlog. It applies them at its own pace, proves itself on one of
+them, and then enters at a step at which the states are compared.
+"""
+
+from samestep.core.messages.agents import Directive, Trust, Vote
+from samestep.core.messages.workers import Committed
+from samestep.protocol.leader import cover
+from samestep.protocol.member.context import Context
+from samestep.protocol.member.following.follower import deliver, left_early
+from samestep.protocol.member.following.parcels import Item
+from samestep.protocol.member.following.supplier import with_key_list
+from samestep.protocol.member.heartbeats import Heartbeats
+from samestep.protocol.member.worker import Owed, Worker
+
+
+def excuse(context: Context) -> bool:
+    """Says which workers the step goes on without. Returns False if none may follow alone."""
+    workers, directive, view = context.local_workers.all, context.directive, context.view
+    is_only = view is not None and len(view.machines) == 1
+    if not (is_only and directive.covers and any(worker.trusted for worker in workers)):
+        return False
+    for worker in workers:
+        worker.set_absent(worker.step is None or (worker.absent and _stays(worker, directive)))
+    return True
+
+
+def keep(context: Context, results: list[Item], vote: Vote) -> None:
+    """Call when the current step is committed."""
+    for worker in context.local_workers.all:
+        if worker.absent and worker.step is not None:
+            worker.owe(Owed(with_key_list(results), vote.findings.work))
+
+
+def catch_up(context: Context, heartbeats: Heartbeats) -> None:
+    """Takes each worker as far through its backlog as it can go now. Raises `MustHalt`."""
+    port, local_workers = context.port, context.local_workers
+    for worker in local_workers.all:
+        while worker.backlog and worker.step is not None and context.view is not None:
+            if worker.left or worker.exited:
+                raise left_early(worker.step, [worker.rank])
+            results, known = worker.backlog[0]
+            if (run := worker.late_run) is None:
+                slots, world_size = context.directive.slots, context.view.world_size
+                run = context.assignments.start_idle(worker, slots, world_size, proves=bool(known))
+                worker.set_late_run(run)
+            if not deliver(port, worker, run, context.me.id, results):
+                local_workers.replace(worker)
+                heartbeats.abort(f"rank {worker.rank} waits for a result that no step had")
+            if run.done is None:
+                break
+            local_workers.keep_metrics(worker.step - 1, [run.done])
+            worker.commit_alone()
+            port.workers.send(worker.local_rank, Committed())
+            if run.assignment.proof is not None:
+                heartbeats.send()
+
+
+def _stays(worker: Worker, directive: Directive) -> bool:
+    """No checkpoint may pass it by, and its backlog is bounded as a follower's results are."""
+    steps = len(worker.backlog)
+    size = steps and steps * sum(len(each.data) for each in worker.backlog[-1].results)
+    if directive.save or steps >= cover.MOST_KEPT_STEPS:
+        return False
+    if size >= cover.KEPT_BYTES and steps >= cover.LEAST_KEPT_STEPS:
+        return False
+    if worker.trust is Trust.DOUBTED:
+        return steps > 1  # Its vote is what puts a step on trial.
+    is_compared = directive.witness is not None if worker.untested else directive.check
+    return worker.owes_proof or steps > 1 or not is_compared
