@@ -23,11 +23,13 @@ test-slow: $(WITH_TORCH) bytecode
 	$(BIN)/pytest -m slow --dist worksteal -n $$(( $$(nproc) / 3 + 1 ))
 
 # Every test file that names torch, on the lowest version that the package allows. That takes 6 GB.
+# The released runs are left out, since only the torch that made them gives their bits.
 test-old-torch: bytecode
 	$(PYTHON) -m venv $(OLD)
 	$(OLD)/bin/pip install --quiet --editable '.[dev]' 'torch==2.4.0' 'transformers==4.45.0'
 	$(OLD)/bin/pytest -m '' --dist worksteal -n $$(( $$(nproc) / 3 + 1 )) \
-		tests/pytorch $$(grep -rl torch tests --include 'test_*.py' --exclude-dir pytorch)
+		tests/pytorch $$(grep -rl torch tests --include 'test_*.py' --exclude-dir pytorch \
+			--exclude test_released_runs.py)
 
 # Under PYTHONDONTWRITEBYTECODE, each process that a test starts would compile the source again.
 bytecode: $(INSTALLED)
