@@ -175,8 +175,19 @@ def contribution(reduction, key, count, needed):
     if is_float and reduction.key != "grad" and size > 30:
         values[:24] = random.Random(key).choices(_SPECIALS, k=24)
         values[24:27] = -0.0, 1e-42, 1e-7
-    with np.errstate(over="ignore"):
+    if reduction.dtype is np.float32 and size > 100_000:
+        _roughen(values, random.Random(reduction.name + str(size)))
+    with np.errstate(over="ignore", invalid="ignore"):
         return values.astype(reduction.dtype, copy=False).reshape(reduction.shape)
+
+
+def _roughen(values, rng):
+    """Stretches that compress unlike the rest: zeros, bfloat16's values, and any bits at all."""
+    starts = rng.sample(range(27, len(values)), 3)
+    zeros, short, wild = (values.view(np.uint32)[n : n + rng.randrange(200_000)] for n in starts)
+    zeros[:] = 0
+    short &= 0xFFFF0000
+    wild *= 2654435761
 
 
 def update(state, results, results_fingerprint):
