@@ -118,3 +118,5 @@ and past that bound the machine's other workers would be lost too. The log warns
   alone found it. Simulated jobs that only stall must now meet no time-out and keep every worker.
 - Metrics travel with votes, so a rank that was late *because* it evaluated lost that very result.
   A follower now keeps its metrics for its next vote.
+
+`newcomers.md` later took the donor's copy, the proof and the swap's repeated step out of the job's way.

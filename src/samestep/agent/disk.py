@@ -29,7 +29,7 @@ class BackgroundDisk:
         self._loop, self._shared, self._claim = loop, shared, FolderClaim(folder)
         self._checkpoints = Checkpoints([shared, folder / FOLDER] if shared else [folder / FOLDER])
         self.job = self._claim.owner()
-        self.admitted = False  # Whether this agent has been given a place in a view.
+        self.admitted = False  # Whether this agent has been told of a view, if only as a spare.
         self._thread = ThreadPoolExecutor(1, "checkpoints")
         self._files = set(self._checkpoints.paths())
         self._old_drafts = self._checkpoints.drafts()  # Nobody is still writing these.

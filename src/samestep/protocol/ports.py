@@ -112,7 +112,7 @@ class Disk(Protocol):
         """The job that this agent's folder belongs to, or 0 if it is free."""
 
     def claim(self, job: int) -> None:
-        """Makes a free folder this job's. It is called on taking a place in a view."""
+        """Makes a free folder this job's. It is called on hearing of a view."""
 
     def files(self) -> Sequence[tuple[int, int]]:
         """The step and digest of each checkpoint."""
