@@ -24,6 +24,7 @@ from options import parser, positive
 from report import family, read_ticks
 
 USUAL_STEPS = 20
+HICCUPS_FROM = 60  # A fixed step, so that every system meets the same ones.
 HANG_S, SILENCE_S = 6.0, 15.0  # The second is longer than the time-out for a machine.
 PATIENCE_S = 300
 
@@ -114,10 +115,12 @@ def fault_a_minute(job: Job) -> None:
         job.run_for(began + job.system.given.minute - time.monotonic())
 
 
-def hiccups(job: Job) -> None:
+def hiccups(job: Job, chance: float = 0.01) -> None:
     """No fault, but a slot is now and then a little late. Covering that should cost nothing."""
-    (job.folder / "hiccups").touch()
-    job.run_for(job.system.given.minute)
+    job.run_steps(HICCUPS_FROM - len(job.times()))
+    (job.folder / "hiccups").write_text(str(chance))
+    job.since = time.time()
+    job.run_steps(round(3 * job.system.given.minute))
 
 
 ROWS: dict[str, Callable[[Job], None]] = {
@@ -130,6 +133,7 @@ ROWS: dict[str, Callable[[Job], None]] = {
     "growth": growth,
     "fault-a-minute": fault_a_minute,
     "hiccups": hiccups,
+    "rare-hiccups": lambda job: hiccups(job, 0.001),
     "killed-worker-135M": killed_worker,  # A Llama that really trains, on 4 workers.
 }
 NOT_FOR_TORCHFT = "swap", "growth", "killed-worker-135M"
@@ -150,7 +154,7 @@ def measure(row: str, given: argparse.Namespace) -> str:
             job.run_steps(USUAL_STEPS)
             usual_s, job.since = np.median(np.diff(job.times()[-USUAL_STEPS:])), time.time()
             ROWS[row](job)
-            if row not in ("fault-a-minute", "hiccups"):
+            if row not in ("fault-a-minute", "hiccups", "rare-hiccups"):
                 job.run_for(given.start + 8)  # Whoever was lost comes back meanwhile.
                 job.run_steps(USUAL_STEPS // 2)
         finally:

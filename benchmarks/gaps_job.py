@@ -8,20 +8,24 @@ import argparse
 import os
 import random
 import time
+from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
 
 import numpy as np
 
 SLOWNESS = 2  # Of a machine for which the folder has a file `slow-MACHINE`.
-HICCUP_CHANCE, HICCUP_S = 0.01, 0.25  # For each slot, if the folder has a file `hiccups`.
+HICCUP_S = 0.25  # If the folder has a file `hiccups`, that gives each slot's chance of one.
 
 
-def compute_slot(given: argparse.Namespace) -> None:
+def compute_slot(given: argparse.Namespace, record: float) -> None:
+    """Every system meets the same hiccups, and a slot that is computed again has none."""
     is_slow = (given.folder / f"slow-{os.environ['MACHINE']}").exists()
     time.sleep(given.slot_s * (SLOWNESS if is_slow else 1))
-    if (given.folder / "hiccups").exists() and random.SystemRandom().random() < HICCUP_CHANCE:
-        time.sleep(HICCUP_S)
+    with suppress(FileNotFoundError, FileExistsError):
+        if random.Random(record).random() < float((given.folder / "hiccups").read_text() or 0):
+            (given.folder / f"hiccup-{record}").touch(exist_ok=False)
+            time.sleep(HICCUP_S)
 
 
 def tick(given: argparse.Namespace, step: int) -> None:
@@ -35,7 +39,7 @@ def under_samestep(given: argparse.Namespace) -> None:
     state = {"weights": np.zeros(given.floats, np.float32)}
 
     def gradient(part: samestep.Part) -> dict[str, np.ndarray]:
-        compute_slot(given)
+        compute_slot(given, int(part.ids[0]))
         return {"grad": np.sin(state["weights"][:1]) + np.full(given.floats, part.ids[0] % 7, "f")}
 
     data = samestep.Manifest.from_counts([10**9])
@@ -68,7 +72,7 @@ def under_torchft(given: argparse.Namespace) -> None:
     while True:
         manager.start_quorum()
         for _ in range(given.rounds):
-            compute_slot(given)
+            compute_slot(given, random.random())
         grad = torch.ones(given.floats)
         manager.allreduce(grad).wait()
         if manager.should_commit():

@@ -22,7 +22,7 @@ from samestep.protocol.leader.roster import Roster
 # Each machine keeps up to this much of results for followers, but no fewer and no more steps.
 KEPT_BYTES, LEAST_KEPT_STEPS, MOST_KEPT_STEPS = 1 << 30, 4, 10_000
 _CATCH_UP_S = 0.05  # A follower that is no further behind, or by one step, has caught up.
-_SOON_STEPS = 3  # A late machine that is back within this many steps was hardly worth covering.
+_SOON_STEPS = 2  # A late machine that goes on within this many steps was hardly worth covering.
 _SILENT_HEARTBEATS = 3
 _LINGER_S = 0.02  # A shorter step costs little to compute again, and would feel the extra message.
 
@@ -42,7 +42,7 @@ class Cover:
         self.lateness = Lateness(history)
         self._history, self._roster = history, roster
         self._needs_all_at: int | None = None
-        self._late_at: dict[int, int] = {}  # The step at which each follower was found late.
+        self._late_at: dict[int, int] = {}  # The step at which each was lately found late.
         self._check_until = -1
         self._put_off_at: float | None = None  # Since when a checkpoint has waited for a follower.
         self._lingers_from, self._rest_steps = 0, 100
@@ -91,7 +91,7 @@ class Cover:
 
     def next_step(self, step: int, result_bytes: int, *, needs_all: bool) -> None:
         """Chooses who follows at `step`. The step before had results of this size."""
-        self.lateness.step_passed()
+        self._judge_guesses(step)
         before, heartbeats = self.following, self._roster.heartbeats
         kept = min(max(KEPT_BYTES // max(result_bytes, 1), LEAST_KEPT_STEPS), MOST_KEPT_STEPS)
         needed = {each: _first_needed(heartbeats.get(each)) for each in before}
@@ -104,11 +104,8 @@ class Cover:
             self._relieve(self._short_of_workers())
         else:
             self.following = ()
-        if back := set(before) - set(self.following):
+        if set(before) - set(self.following):
             self._check_until = step + 1
-            late_at = [self._late_at.pop(each) for each in back & self._late_at.keys()]
-            if late_at and step <= max(late_at) + _SOON_STEPS:
-                self.lateness.guessed_wrong()
         if before != self.following:
             self._unusual_until = step
 
@@ -156,6 +153,14 @@ class Cover:
         rest = [each for each in self.contributors if each.id not in agents]
         trusted = any(Trust.TRUSTED in each.trust for each in self._heartbeats(rest))
         return trusted and len(rest) >= (self._roster.policy.min_machines or 1)
+
+    def _judge_guesses(self, step: int) -> None:
+        """Catching up may take long, so it is enough that a late machine has moved on."""
+        recent = {each: at for each, at in self._late_at.items() if step <= at + _SOON_STEPS}
+        heartbeats = ((self._fresh(each), at) for each, at in recent.items())
+        wrong = any(x and (x.caught_up or x.step > at) for x, at in heartbeats)
+        self._late_at = {} if wrong else recent
+        self.lateness.step_passed(guessed_wrong=wrong)
 
     def _relieve(self, agents: Sequence[int]) -> None:
         for agent in agents:

@@ -39,13 +39,14 @@ class CoverReview:
         if len(agents) < 2 or not cover.is_on(step) or self._left:
             return None
         work = cover.work(step) + _CHECKPOINT_STEPS * self._saves
-        if not lateness.is_overdue(now - self._opened_at, work=work):
+        if not (overdue_s := lateness.overdue_s(now - self._opened_at, work=work)):
             return None
         if self._poll is not None:
             answers, asked_s = self._since(self._poll[0]), now - self._poll[1]
             if len(answers) < len(agents) and asked_s < lateness.answer_s:
                 return None
-            if (late := lateness.late(agents, answers, step)) and cover.may_lose(late):
+            late = lateness.late(agents, answers, step, overdue_s)
+            if late and cover.may_lose(late):
                 cover.found_late(late, step)
                 addresses = ", ".join(term.members[agent].address for agent in late[:3])
                 return EndOfView(f"the others cover for {addresses}", planned=True, late=(*late,))

@@ -1,7 +1,10 @@
 """Decides that a machine is later than recent steps make likely, long before any time-out would.
 
-A wrong guess changes no bit, and costs part of a step. Each one doubles the patience, which then
+A wrong guess changes no bit, and costs about a step. Each one doubles the patience, which then
 wears off so slowly that wrong guesses take under a hundredth of the job's time.
+
+An agent seldom falls silent for a moment, but a worker often pauses, to read or to log. So a
+machine that answers is waited for about as long as covering it would take.
 """
 
 from collections.abc import Sequence
@@ -14,7 +17,8 @@ _LEAST_STEPS = 3  # With fewer, nothing is known to be likely.
 _LEAST_MARGIN_S = 0.1
 _MARGIN = 0.25  # A step may take this much longer than the ninth longest of ten.
 _ANSWER_S = 0.05  # An agent that is alive answers within this time, or a tenth of a step.
-_WEAR = 0.995  # At each step.
+_COVER_STEPS = 0.75  # What it costs to cover a machine, and to take it back.
+_WEAR = 0.998  # At each step.
 
 
 class Lateness:
@@ -48,20 +52,21 @@ class Lateness:
         """How long to wait for one more answer. Few machines would take long to cover for many."""
         return self.answer_s + self.usual_s * max(silent / max(answered, 1) - 1, 0)
 
-    def is_overdue(self, elapsed_s: float, *, work: float) -> bool:
-        """`work` says how many usual steps this one may be worth."""
-        return 0 < work * self.usual_s < elapsed_s - self.margin_s
+    def overdue_s(self, elapsed_s: float, *, work: float) -> float:
+        """How late the step is, or 0 within the margin. It may be worth `work` usual steps."""
+        over_s = elapsed_s - work * self.usual_s
+        return over_s if self.usual_s and over_s > self.margin_s else 0.0
 
-    def late(self, agents: Sequence[int], answers: Sequence[Heartbeat], step: int) -> list[int]:
+    def late(
+        self, agents: Sequence[int], answers: Sequence[Heartbeat], step: int, overdue_s: float
+    ) -> list[int]:
         """Those of the agents that are silent or at work, if at least half wait for them."""
         ready = [x for x in answers if x.step == step and not (x.busy or x.unhurried)]
         if 2 * sum(each.waited_s >= self.margin_s / 2 for each in ready) < len(agents):
             return []
-        blameless = {each.machine.id for each in ready}
+        has_waited = overdue_s >= self._patience * _COVER_STEPS * self.usual_s
+        blameless = {each.machine.id for each in (ready if has_waited else answers)}
         return [agent for agent in agents if agent not in blameless]
 
-    def step_passed(self) -> None:
-        self._patience = max(self._patience * _WEAR, 1.0)
-
-    def guessed_wrong(self) -> None:
-        self._patience *= 2
+    def step_passed(self, *, guessed_wrong: bool) -> None:
+        self._patience = max(self._patience * (2 if guessed_wrong else _WEAR), 1.0)
