@@ -78,3 +78,15 @@ def test_slots_move_only_where_the_extra_vectors_pay():
     )
     assert sorted(cheap.tolist()) == [4, 8, 8, 8, 9, 9, 9, 9]
     assert {count.bit_count() for count in dear.tolist()} <= {0, 1}
+
+
+def test_the_least_busy_machines_take_a_followers_odd_slots():
+    machines, loads = [Machine(at, "", 8, "") for at in range(16)], bytes(range(100, 84, -1))
+    table = shared_slots(128, machines, (), (0,), FEW_HOPS, loads)
+    assert [tree.size(spans) for spans in table] == [8] * 7 + [9] * 8
+
+
+def test_a_slow_machine_covers_only_in_proportion_to_its_own_slots():
+    machines = [Machine(at, "", 1, "") for at in range(4)]
+    table = shared_slots(130, machines, (40, 40, 10, 40), (0,), FEW_HOPS)
+    assert [tree.size(spans) for spans in table] == [58, 15, 57]

@@ -24,10 +24,13 @@ def pace_of(view, known=None):
 class Fleet:
     """A slot usually takes a second. The workers may have `true_cores` to compute on."""
 
-    def __init__(self, count, *, workers, slots, balance, cores=0, true_cores=0, noise=0, seed=0):
+    def __init__(
+        self, count, *, workers, slots, balance, cores=0, true_cores=0, noise=0, vector_s=0, seed=0
+    ):
         self.view, self.slots, self.balance = view_of(count, workers, cores), slots, balance
         self.pace, self.now = pace_of(self.view), 0.0
         self._workers, self._cores = workers, true_cores or cores or workers
+        self._vector_s = vector_s  # Each further one holds its sender up for so long.
         self._noise, self._draw = noise, np.random.default_rng(seed)
 
     def play(self, slowness, steps=120):
@@ -38,10 +41,12 @@ class Fleet:
             assert counts.sum() == self.slots
             rounds = np.maximum(np.ceil(counts / self._workers), counts / self._cores)
             busy = rounds * slowness * self._draw.lognormal(0, self._noise, len(slowness))
-            took.append(busy.max() + 0.1)
+            further = np.bitwise_count(counts).clip(1) - 1
+            took.append((busy + self._vector_s * further).max() + 0.1)
             self.now += took[-1]
+            exchange_s = 0.1 + 2 * self._vector_s
             options = {"slots": self.slots, "balance": self.balance}
-            self.pace.learn(dict(enumerate(busy)), took[-1], 0.1, self.now, **options)
+            self.pace.learn(dict(enumerate(busy)), took[-1], exchange_s, self.now, **options)
         return took
 
 
@@ -134,3 +139,20 @@ def test_a_place_is_left_alone_only_while_its_new_machines_stay_slow(well_steps,
             fleet.pace.swapped(leaving)
             made += 1
     assert made == swaps
+
+
+def test_after_a_resize_the_known_speeds_count_at_once():
+    fleet = Fleet(8, workers=2, slots=256, balance=True, noise=0.02)
+    fleet.play([4] + [1] * 7, 10)
+    assert fleet.pace.loads[0] > 2 * max(fleet.pace.loads[1:])
+    fleet.pace.enter_view(view_of(7, workers=2))
+    fleet.pace.fit_counts(256, ())
+    assert sum(fleet.pace.counts) == 256 and fleet.pace.counts[0] < 12
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_balance_costs_nothing_where_a_further_vector_takes_as_long_as_a_slot(seed):
+    slowness = np.random.default_rng(seed).lognormal(0, 0.15, 32)
+    job = {"workers": 8, "cores": 4, "slots": 256, "noise": 0.09, "vector_s": 0.8, "seed": seed}
+    balanced, fixed = (Fleet(32, balance=on, **job).play(slowness) for on in (True, False))
+    assert sum(balanced) < 1.01 * sum(fixed)

@@ -71,8 +71,9 @@ class MachineLayout:
         counts: tuple[int, ...] | None = None,
         following: tuple[int, ...] = (),
         schedule: Schedule = FEW_HOPS,
+        loads: bytes = b"",
     ) -> None:
-        self.given = slots, counts, following, schedule
+        self.given = slots, counts, following, schedule, loads
         self.slots, self.counts, self.following = slots, counts, following
         self.view = among_contributors(view, following)
         # These two are about the whole view: each place's zone, and the places that contribute.
@@ -85,7 +86,9 @@ class MachineLayout:
         if counts is None:
             self.slots_by_place = [slots_by_rank(slots, self.world_size, run) for run in ranks]
         else:
-            self.slots_by_place = shared_slots(slots, view.machines, counts, following, schedule)
+            self.slots_by_place = shared_slots(
+                slots, view.machines, counts, following, schedule, loads
+            )
         self.own_slots = self.slots_by_place[self.place]
         sizes = zip(self.slots_by_place, self.view.machines, strict=True)
         # On a machine that is short of cores, the dealer may let some workers rest.

@@ -27,10 +27,16 @@ def even_counts(
     Those left over go one each to the first machines of the `sides`, which are teams. Each side
     takes as many as leave it, and those after it, the fewest subtrees.
     """
-    world_size = sum(machine.workers for machine in machines)
-    counts = [slots * machine.workers // world_size for machine in machines]
-    over, later = slots - sum(counts), len(machines)
-    for side in sides or [range(len(machines))]:
+    return _in_proportion(slots, [machine.workers for machine in machines], sides)
+
+
+def _in_proportion(
+    slots: int, weights: Sequence[int], sides: Sequence[Sequence[int]] = ()
+) -> tuple[int, ...]:
+    whole = sum(weights)
+    counts = [slots * weight // whole for weight in weights]
+    over, later = slots - sum(counts), len(counts)
+    for side in sides or [range(len(counts))]:
         held, later = sum(counts[place] for place in side), later - len(side)
         totals = range(held + max(over - later, 0), held + min(over, len(side)) + 1)
         _, total = min((x.bit_count() + (slots - x).bit_count(), x) for x in totals)
@@ -46,8 +52,12 @@ def shared_slots(
     counts: Sequence[int],
     following: Collection[int],
     schedule: Schedule,
+    loads: bytes = b"",
 ) -> list[Spans]:
-    """Each contributor's slots: those that it holds anyway, and a share of the followers'."""
+    """Each contributor's slots: those that it holds anyway, and a share of the followers'.
+
+    The odd ones go to the machines with the least `loads`, in the nearest of the schedule's teams.
+    """
     named = tuple(machine.zone for machine in machines)
     everyone = form(replace(schedule, team=_SMALLEST_TEAM, in_pairs=True), named)
     wanted = dict(enumerate(counts or even_counts(slots, machines, form(schedule, named).sides)))
@@ -64,9 +74,11 @@ def shared_slots(
         gone = zone & away
         freed = tree.joined(span for place in gone for span in held.pop(place, ()))
         # The more leading bits two places have in common, the smaller a team they share.
-        nearest = sorted(zone - gone, key=lambda place: min(place ^ each for each in gone))
-        shares = even_counts(tree.size(freed), [machines[place] for place in nearest])
-        for place, spans in _dealt(freed, everyone, dict(zip(nearest, shares, strict=True))):
+        far = {place: min(place ^ each for each in gone) for place in zone - gone}
+        takers = sorted(far, key=lambda x: (far[x] // schedule.team, loads[x : x + 1], far[x]))
+        weights = [wanted[place] for place in takers]
+        shares = _in_proportion(tree.size(freed), weights if any(weights) else [1] * len(takers))
+        for place, spans in _dealt(freed, everyone, dict(zip(takers, shares, strict=True))):
             held[place] = tree.joined((*held.get(place, ()), *spans))
     return [held.get(place, ()) for place in range(len(machines)) if place not in away]
 

@@ -66,6 +66,7 @@ class Directive(Record, frozen=True, tag=True):
     counts: tuple[int, ...] | None = None  # With `balance`, each place's slots. Empty means even.
     # The rest is for `balance` too. See `protocol.leader.cover`.
     following: tuple[int, ...] = ()  # The ids of the machines that hold no slot and have no vote.
+    loads: bytes = b""  # While some do, how busy each place is. The least busy cover first.
     covers: bool = False  # The step does not wait for a new worker that has yet to be admitted.
     lingers: bool = False  # Workers stay in their loop over the parts, in case they must cover.
     keep_from: int = 0  # Followers may still need the results of the steps from this one on.

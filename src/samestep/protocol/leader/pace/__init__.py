@@ -1,9 +1,9 @@
 """Which machines hold the job up, and what the leader does about them. No result depends on it.
 
 With `balance`, slow machines give slots to fast ones as soon as their speeds are known, and take
-them back as soon. New counts of slots come from a forecast, and are dropped if steps get longer.
-A machine that stays slow changes places with a spare. The ledger has what is known, for the next
-leader.
+them back as soon. New counts of slots come from a forecast, and are dropped if steps get no
+shorter. A machine that stays slow changes places with a spare. The ledger has what is known, for
+the next leader.
 
 A machine's place is its index in the view. A round is the time that one slot takes on a core of
 its own.
@@ -29,7 +29,6 @@ _SAMPLE_S = 0.02  # Of steps that are shorter, only some are looked at.
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 1.0, 8.0
 _TRIAL_STEPS = 3
 _LEAST_GAIN = 0.03  # The fraction of a step that new counts must be forecast to save.
-_MOST_LOSS = 0.1  # They are dropped if steps get longer by this fraction.
 _FIRST_REST, _LONGEST_REST = 10, 320  # Steps without a change, after counts were dropped.
 
 _SLOW = 1.25  # A slow machine takes this many times as long as the usual one for the same work.
@@ -55,6 +54,15 @@ class _Step(NamedTuple):
     round_s: Floats  # By place. NaN for a machine that had no slot.
 
 
+class _Usual(NamedTuple):
+    """What a forecast needs besides the machines' slownesses."""
+
+    step_s: float
+    round_s: float
+    send_s: float
+    chance_s: float
+
+
 class Pace:
     def __init__(self, known: Pacing) -> None:
         self.known = known  # It is replaced when there is news for the ledger.
@@ -70,6 +78,8 @@ class Pace:
         # While new counts are being tried, the old counts and the time that a step took with them.
         self._before: tuple[tuple[int, ...], float] | None = None
         self._rest, self._next_rest = 0, _FIRST_REST
+        self._usual: _Usual | None = None
+        self._is_fitted = True
         self._worth_swapping: list[Slow] = []
         self._swaps: Counter[int] = Counter()
         self._well: Counter[int] = Counter()  # The steps since each swapped place was last slow.
@@ -82,12 +92,26 @@ class Pace:
             self._note_known()
         # A newcomer begins with its place's count, so that the others' slots stay as they are.
         if self.known.workers != tuple(machine.workers for machine in view.machines):
-            self.counts = ()
+            self.counts, self._is_fitted = (), False
         self._machines, agents = view.machines, [machine.id for machine in view.machines]
         self._speeds = Speeds(agents, self.known.slowness, self.known.noise)
         self._recent.clear()
         self.slow, self._worth_swapping, self._age, self._rest = {}, [], 0, 0
         self._decided_at = -np.inf
+
+    def fit_counts(self, slots: int, sides: Sequence[Sequence[int]]) -> None:
+        """After a resize, goes by the known speeds at once, since an even split may be far off."""
+        if not self._is_fitted and self._usual:
+            self._rebalance(np.array(even_counts(slots, self._machines, sides)), self._usual, sides)
+        self._is_fitted, self._before = True, None
+
+    @property
+    def loads(self) -> bytes:
+        """By place, how long it would take over a further slot, on a scale where 64 is usual."""
+        counts = np.array(self.counts or [machine.workers for machine in self._machines])
+        each = counts / [machine.workers for machine in self._machines]
+        loads = 64 * self._speeds.slowness * np.maximum(each / each.mean(), 1)
+        return loads.clip(0, 255).astype(np.uint8).tobytes()
 
     def learn(
         self,
@@ -132,8 +156,8 @@ class Pace:
             self._decided_at, self._pause_s = now, min(2 * self._pause_s, _LONGEST_PAUSE_S)
             send_s = median(each.exchange_s for each in self._recent) / 2
             chance_s = usual_s * float(np.median(even_rounds)) * self._speeds.noise + 1e-6
-            forecast = Forecast(view.machines, usual_s * slowness, send_s, chance_s, sides)
-            self._rebalance(forecast, counts, step_s)
+            self._usual = _Usual(step_s, usual_s, send_s, chance_s)
+            self._rebalance(counts, self._usual, sides)
 
     def was_slow(self) -> list[int]:
         """The agents that the ledger knows to have been slow."""
@@ -145,19 +169,19 @@ class Pace:
         """Also ends the trial of new counts, when it is time."""
         if self._before is not None and self._age >= _TRIAL_STEPS:
             (counts, before_s), self._before = self._before, None
-            if step_s > (1 + _MOST_LOSS) * before_s:
+            if step_s > before_s:
                 self._take(counts)
-                self._rest, self._next_rest = (
-                    self._next_rest,
-                    min(2 * self._next_rest, _LONGEST_REST),
-                )
+                self._rest = self._next_rest
+                self._next_rest = min(2 * self._next_rest, _LONGEST_REST)
         self._rest = max(self._rest - 1, 0)
         return self._before is None and not self._rest
 
-    def _rebalance(self, forecast: Forecast, counts: Counts, step_s: float) -> None:
+    def _rebalance(self, counts: Counts, usual: _Usual, sides: Sequence[Sequence[int]]) -> None:
+        round_s = usual.round_s * self._speeds.slowness
+        forecast = Forecast(self._machines, round_s, usual.send_s, usual.chance_s, sides)
         best = forecast.best_counts(int(counts.sum()))
-        if forecast.step_s(counts) - forecast.step_s(best) > _LEAST_GAIN * step_s:
-            self._before = self.counts, step_s
+        if forecast.step_s(counts) - forecast.step_s(best) > _LEAST_GAIN * usual.step_s:
+            self._before = self.counts, usual.step_s
             self._take(tuple(best.tolist()))
 
     def _take(self, counts: tuple[int, ...]) -> None:
