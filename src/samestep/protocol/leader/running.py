@@ -30,6 +30,7 @@ class Running:
         )
         self._self_test_step = proofs.self_test_step(term.history, view, term.roster.policy)
         term.routing_choice.enter_view(view)
+        term.pace.fit_counts(term.history.slots, term.routing_choice.sides)
         self._cover.enter_view(view, needs_all=self._needs_all(view.start))
         self._agreement = Agreement(term.history, term.members, later=self._cover.following)
         term.tell_all(self._open(view.start), view)
@@ -255,6 +256,7 @@ class Running:
             witness=self._witness if witnessed else None,
             counts=term.pace.counts if term.balances else None,
             following=cover.following,
+            loads=term.pace.loads if cover.following else b"",
             covers=cover.is_on(step) and self._view.source is StateSource.LIVE,
             lingers=cover.lingers(step),
             keep_from=cover.keep_from,
@@ -273,7 +275,7 @@ class Running:
             term.pace.learn(
                 tally.busy_s,
                 now - self._opened_at,
-                (tally.timing or Timing()).reduce_us / 1e6,
+                _exchange_s(tally),
                 now,
                 slots=term.directive.slots,
                 balance=term.balances,
@@ -281,3 +283,9 @@ class Running:
             )
             if not term.directive.following:
                 term.routing_choice.learn(tally, now - self._opened_at)
+
+
+def _exchange_s(tally: Tally) -> float:
+    """How long the reductions took on the last machine to begin them, compute or no compute."""
+    spans = [max(times.values()) - times[place] for place, times in tally.arrivals.items()]
+    return max(min(spans, default=0.0), (tally.timing or Timing()).reduce_us / 1e6)

@@ -173,7 +173,8 @@ class Steps:
         if directive.admit and not context.assignments.can_prove(directive, witness=witness):
             self._heartbeats.abort("a restored worker has no witness")
             return
-        wanted = directive.slots, directive.counts, directive.following, directive.routing.schedule
+        shared = directive.counts, directive.following, directive.routing.schedule, directive.loads
+        wanted = directive.slots, *shared
         if self._plans is None or self._plans.layout.given != wanted:
             self._plans = Plans(MachineLayout(view, place, *wanted))
         plans, attempt = self._plans, context.attempt

@@ -111,7 +111,7 @@ class Pace:
         counts = np.array(self.counts or [machine.workers for machine in self._machines])
         each = counts / [machine.workers for machine in self._machines]
         loads = 64 * self._speeds.slowness * np.maximum(each / each.mean(), 1)
-        return loads.clip(0, 255).astype(np.uint8).tobytes()
+        return bytes(loads.clip(0, 255).astype(np.uint8))
 
     def learn(
         self,
