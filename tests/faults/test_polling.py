@@ -1,4 +1,4 @@
-"""No process polls through a step of ordinary length, or while any thread lacks a core."""
+"""No process polls through a step of ordinary length, or on a crowded machine."""
 
 from types import SimpleNamespace
 
@@ -7,18 +7,15 @@ import pytest
 from samestep.system import polling
 
 TURN_S = 0.0001
-CORES = 4
+ROOM = 4  # Threads, on twice as many cores.
 
 
 class Core:
     """A clock, a scheduler and an event loop."""
 
     def __init__(self):
-        self.now, self.offers, self.runnable, self.due = 100.0, 0, 1, []
+        self.now, self.runnable, self.due = 100.0, 1, []
         self.call_soon = self.due.append
-
-    def offer(self):
-        self.offers += 1
 
     def awake_s(self, seconds):
         """Lets time pass, and says for how much of it the loop polled."""
@@ -36,7 +33,7 @@ class Core:
 def core(monkeypatch):
     core = Core()
     monkeypatch.setattr(polling, "time", SimpleNamespace(monotonic=lambda: core.now))
-    system = SimpleNamespace(sched_yield=core.offer, sched_getaffinity=lambda _: range(CORES))
+    system = SimpleNamespace(sched_getaffinity=lambda _: range(2 * ROOM))
     monkeypatch.setattr(polling, "os", system)
     monkeypatch.setattr(polling, "_runnable_threads", lambda: core.runnable)
     core.busy_poll = polling.BusyPoll(core)
@@ -67,26 +64,24 @@ def test_polling_ends_when_a_thread_has_work(core):
 
 
 def test_a_crowded_machine_is_left_alone_until_it_has_room(core):
-    core.runnable = CORES + 1
+    core.runnable = ROOM + 1
     assert steps(core, 0.001, 100) == 0
-    assert core.offers == 0
-    core.runnable = CORES
+    core.runnable = ROOM
     assert steps(core, 0.001, 100) > 0.099
-    assert core.offers >= 100
 
 
-def test_polling_ends_at_once_when_a_thread_lacks_a_core(core):
+def test_polling_ends_at_once_when_the_machine_gets_crowded(core):
     steps(core, 0.001, 5)
-    core.runnable = CORES + 1
+    core.runnable = ROOM + 1
     assert core.awake_s(0.005) <= 2 * TURN_S
 
 
 def test_a_thread_that_only_passes_by_costs_little_polling(core):
     awake_s = 0.0
     for _ in range(10):
-        core.runnable = CORES + 1
+        core.runnable = ROOM + 1
         awake_s += steps(core, 0.001, 1)
-        core.runnable = CORES
+        core.runnable = ROOM
         awake_s += steps(core, 0.001, 9)
     assert awake_s > 0.08
 

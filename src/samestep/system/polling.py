@@ -27,7 +27,7 @@ def _load_file() -> int:
 
 
 class PollingLimit:
-    """Polling pays only while every thread that wants a core has one.
+    """Polling pays only while half of the cores are idle, so that no thread that wakes must wait.
 
     `agent` is the process whose cores the job shares, since a worker may be confined to fewer.
     """
@@ -39,9 +39,7 @@ class PollingLimit:
     def may_poll(self, until: float) -> bool:
         now = time.monotonic()
         if self._looked_at + _LOOK_S < now < until:
-            self._looked_at, self._has_room = now, _runnable_threads() <= self._cores
-            if self._has_room:
-                os.sched_yield()  # Linux may have woken a thread here, although other cores idle.
+            self._looked_at, self._has_room = now, 2 * _runnable_threads() <= self._cores
         return self._has_room and now < until
 
 
