@@ -44,7 +44,7 @@ def temporaries(code: CodeType, offset: int) -> frozenset[str]:
 
     They carry nothing. If a `for` is waiting, it is taken to have at least one more pass.
     """
-    listing = list(dis.get_instructions(code))
+    listing = _listing(code)
     places = {each.offset: place for place, each in enumerate(listing)}
     uses, jumps = list(map(_uses, listing)), {*dis.hasjrel, *dis.hasjabs}
     start = max(place for at, place in places.items() if at <= offset) + 1
@@ -76,6 +76,11 @@ def temporaries(code: CodeType, offset: int) -> frozenset[str]:
     return frozenset([*unread, *names("STORE", targets)])
 
 
+@cache
+def _listing(code: CodeType) -> list[dis.Instruction]:
+    return list(dis.get_instructions(code))
+
+
 def _reads_first(uses: list[tuple[str, str]], name: str) -> bool:
     return next((verb for verb, used in uses if used == name), None) == "LOAD"
 
@@ -84,7 +89,7 @@ def _uses(instruction: dis.Instruction) -> list[tuple[str, str]]:
     """What it does with variables, in order. Making a function counts as all that it may load."""
     argument = instruction.argval
     if isinstance(argument, CodeType):
-        inner = (use for each in dis.get_instructions(argument) for use in _uses(each))
+        inner = (use for each in _listing(argument) for use in _uses(each))
         return [(verb, x) for verb, x in inner if verb == "LOAD" and x not in argument.co_varnames]
     if not _OF_A_VARIABLE.search(instruction.opname):
         return []

@@ -67,7 +67,10 @@ def _objects_in_reach() -> list[Any]:
     for frame in list(dropwhile(lambda frame: not is_own(frame.f_code), frames)) or frames:
         if (variables := variables_of(frame)) is None:
             level += [each for each in gc.get_objects() if has_state_dict(type(each))]
-        level += variables, frame.f_globals
+        level.append(variables)
+        # samestep's own globals hold nothing of the program's, and would be most of the search.
+        if not str(frame.f_globals.get("__name__")).startswith("samestep."):
+            level.append(frame.f_globals)
     seen: dict[int, Any] = {}
     while level and len(seen) < _MOST_OBJECTS:
         fresh = {id(x): x for x in filter(gc.is_tracked, level) if id(x) not in seen}
