@@ -16,7 +16,7 @@ class Tally:
         self.view, self.step = view, step
         self.machines: set[int] = set()
         self.outcomes: dict[Spec, ResultDigest] = {}
-        self.findings = Findings()
+        self.findings = self._last_merged = Findings()  # Most ranks repeat the one before.
         self.checked = True  # Whether every rank so far has digested its state.
         self.dispute = ""
         self.timing: Timing | None = None
@@ -29,7 +29,7 @@ class Tally:
         """Ignores a vote from another attempt. Raises `MustHalt` if it contradicts the others."""
         if (vote.view, vote.step) != (self.view, self.step):
             return
-        if vote.findings != self.findings:
+        if vote.findings != self._last_merged:
             self._merge(vote.findings, vote.ranks)
         for outcome in vote.outcomes:
             if self.outcomes.setdefault(outcome.spec, outcome).checksum != outcome.checksum:
@@ -45,14 +45,16 @@ class Tally:
             self.late_metrics[step] = largest(self.late_metrics.get(step, {}), metrics)
         self.checked &= vote.checked
         self.dispute = self.dispute or vote.dispute
-        self.timing = _slower(self.timing, vote.timing) if self.timing else vote.timing
+        self.timing = _slower(self.timing, vote.timing)
 
     def add_rank(self, findings: Findings, timing: Timing) -> None:
         """Adds what one worker found. Its rank is in `timing`."""
-        filled = [name for name in ("state", "work", "modes") if getattr(findings, name)]
-        filled += ["names"] * (findings.names is not None)
-        ranks, checked = dict.fromkeys(filled, timing.slowest_rank), bool(findings.state)
-        self.add(Vote(self.view, self.step, (), (), findings, ranks, timing, checked))
+        if findings != self._last_merged:
+            filled = [name for name in ("state", "work", "modes") if getattr(findings, name)]
+            filled += ["names"] * (findings.names is not None)
+            self._merge(findings, dict.fromkeys(filled, timing.slowest_rank))
+        self.checked &= bool(findings.state)
+        self.timing = _slower(self.timing, timing)
 
     def vote(self) -> Vote:
         return Vote(
@@ -74,7 +76,7 @@ class Tally:
         def between(field: str) -> str:
             return "between rank {} and rank {}".format(*sorted((self._ranks[field], ranks[field])))
 
-        ours = self.findings
+        ours, self._last_merged = self.findings, theirs
         if key := _differing(ours.state, theirs.state):
             raise MustHalt(
                 Exit.NOT_REPRODUCIBLE,
@@ -122,7 +124,9 @@ def largest(ours: dict[str, float], theirs: dict[str, float]) -> dict[str, float
     return both if len(both) <= MAX_METRICS else dict(sorted(both.items())[:MAX_METRICS])
 
 
-def _slower(a: Timing, b: Timing) -> Timing:
+def _slower(a: Timing | None, b: Timing) -> Timing:
+    if a is None:
+        return b
     busy_a, busy_b = a.read_us + a.compute_us, b.read_us + b.compute_us
     fastest = min(busy_a - a.wait_us, busy_b - b.wait_us)
     return replace(
