@@ -14,6 +14,7 @@ from samestep.core.entries import Checkpoint, Entry, Evaluation, Fork
 from samestep.core.errors import UsageError
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.rerun import refuse_parents_steps, rerun_to, write_history
+from samestep.protocol.history import History, forked_job_id
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
@@ -42,25 +43,27 @@ def create_fork(
     entry = Fork(str(files.location), at, skips, time.time())
     added: list[Entry] = [entry]
     # From its first step on, the fork's program may evaluate something else.
-    kept = [e for e in ledger.before(at) if not (isinstance(e, Evaluation) and e.step >= at)]
-    job = LedgerReader([*kept, entry]).history.job
+    kept = (e for e in ledger.before(at) if not (isinstance(e, Evaluation) and e.step >= at))
+    job = forked_job_id(ledger.history.job, entry)
     if not ledger.start.settings.stateless:
-        checkpoint = _copy_checkpoint(files, at, folder, job)
+        checkpoint = _copy_checkpoint(files, ledger.history, at, folder, job)
         if checkpoint is None:
             if at == ledger.history.origin > 0:
                 raise UsageError(
                     f"{files.given} has lost its first checkpoint: fork its parent instead"
                 )
             with rerun_to(at, files, ledger, script, workers) as rebuilt:
-                checkpoint = _copy_checkpoint(rebuilt, at, folder, job)
+                checkpoint = _copy_checkpoint(rebuilt, rebuilt.history(), at, folder, job)
         assert checkpoint is not None
         added.append(checkpoint)
     write_history(folder, kept, added, f"forked from {files.location} at step {at}")
     FolderClaim(folder).make(job)
 
 
-def _copy_checkpoint(source: RunFiles, step: int, folder: Path, job: int) -> Checkpoint | None:
-    named, store = source.history().checkpoints.get(step), source.checkpoints()
+def _copy_checkpoint(
+    source: RunFiles, history: History, step: int, folder: Path, job: int
+) -> Checkpoint | None:
+    named, store = history.checkpoints.get(step), source.checkpoints()
     if named is None or store.sound_copy(step, named.digest) is None:
         return None
     state = store.load(step, named.digest, lambda size: np.empty(size, np.uint8))

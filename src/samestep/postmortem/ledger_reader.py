@@ -1,9 +1,9 @@
 """A job's ledger in memory, and the questions that the post-mortem commands ask of it."""
 
 import logging
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import TypeVar
+from typing import TypeVar, overload
 
 from samestep.core import entries
 from samestep.core.entries import Commit, DataPhase, Entry, Start, View
@@ -18,16 +18,39 @@ log = logging.getLogger(__name__)
 Kind = TypeVar("Kind", Start, View)
 
 
+class _Encoded(Sequence[Entry]):
+    """Decodes an entry at each use. Decoded, a ledger would take six times the memory."""
+
+    def __init__(self, payloads: list[bytes]) -> None:
+        self._payloads = payloads
+
+    def __len__(self) -> int:
+        return len(self._payloads)
+
+    def __iter__(self) -> Iterator[Entry]:
+        return map(entries.decode, self._payloads)
+
+    @overload
+    def __getitem__(self, index: int) -> Entry: ...
+    @overload
+    def __getitem__(self, index: slice) -> Sequence[Entry]: ...
+    def __getitem__(self, index: int | slice) -> Entry | Sequence[Entry]:
+        found = self._payloads[index]
+        return _Encoded(found) if isinstance(found, list) else entries.decode(found)
+
+
 class LedgerReader:
-    def __init__(self, ledger: Iterable[Entry]) -> None:
-        self.entries = list(ledger)
-        self.history = History()
-        for index, entry in enumerate(self.entries):
+    def __init__(self, ledger: Sequence[Entry]) -> None:
+        self.entries, self.history = ledger, History()
+        self._turns: list[tuple[int, Entry]] = []  # Each `Start` and `View`, by its first commit.
+        for index, entry in enumerate(ledger):
             self.history.apply(index, entry)
+            if isinstance(entry, (Start, View)):
+                self._turns.append((self.history.cursor, entry))
 
     @classmethod
     def decode(cls, payloads: Iterable[bytes]) -> "LedgerReader":
-        return cls(map(entries.decode, payloads))
+        return cls(_Encoded(list(payloads)))
 
     @classmethod
     def read(cls, folder: Path) -> "LedgerReader":
@@ -48,14 +71,14 @@ class LedgerReader:
         assert isinstance(commit, Commit)
         return commit
 
-    def before(self, step: int) -> list[Entry]:
+    def before(self, step: int) -> Sequence[Entry]:
         """The entries that precede this step's commit, or all if it has none."""
         history = self.history
         return self.entries[: history.commits.index_of(step) if step < history.cursor else None]
 
     def in_force(self, kind: type[Kind], step: int) -> Kind:
         """The latest `Start` or `View` entry before this step's commit."""
-        return next(each for each in reversed(self.before(step)) if isinstance(each, kind))
+        return next(x for at, x in reversed(self._turns) if at <= step and isinstance(x, kind))
 
     def slots(self, step: int) -> int:
         return self.commit(step).slots if step < self.history.cursor else self.history.slots

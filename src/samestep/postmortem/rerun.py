@@ -12,6 +12,7 @@ import time
 from collections.abc import Iterable, Iterator
 from contextlib import chdir, contextmanager
 from datetime import timedelta
+from itertools import chain
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -51,7 +52,7 @@ def write_history(folder: Path, kept: Iterable[Entry], added: Iterable[Entry], w
     """
     steps = (entry for entry in kept if not isinstance(entry, Checkpoint | Finish | Break | Trial))
     halt = Halt(Exit.STOPPED, why, (), time.time())
-    Archive(folder).create([entries.encode(entry) for entry in (*steps, *added, halt)])
+    Archive(folder).create(list(map(entries.encode, chain(steps, added, [halt]))))
 
 
 def refuse_parents_steps(ledger: LedgerReader, step: int) -> None:
@@ -81,8 +82,8 @@ def rerun_to(
     # The next commit and a checkpoint of `stop` both tell whether the last update came out right.
     added: list[Entry] = [ledger.commit(stop)] if 0 < stop < _last(ledger, start) else []
     added += (each for at, each in ledger.history.checkpoints.items() if at <= stop)
-    kept = [*ledger.before(step), ledger.commit(step)] if ledger.history.cursor else ledger.entries
-    later = ledger.entries[len(kept) :]
+    length = len(ledger.before(step)) + 1  # With the step's own commit, if it has one.
+    kept, later = ledger.entries[:length], ledger.entries[length:]
     added += (each for each in later if isinstance(each, Evaluation) and each.step <= stop)
     threads = start.environment.get("threads", "")
     with TemporaryDirectory(prefix="samestep-") as name:

@@ -41,6 +41,10 @@ def first_job_id(machines: tuple[Machine, ...], time: float) -> int:
     return digest_of(([machine.id for machine in machines], time)) >> 1
 
 
+def forked_job_id(parent: int, fork: Fork) -> int:
+    return digest_of((parent, fork.step, fork.time)) >> 1
+
+
 def edited_files(first: Start, second: Start) -> list[str]:
     """The files whose contents differ between two programs.
 
@@ -216,7 +220,7 @@ class History:
             case Fork():
                 self.forks.append(entry)
                 self._clean_halt = self._finished_at = None
-                self.job = digest_of((self.job, entry.step, entry.time)) >> 1
+                self.job = forked_job_id(self.job, entry)
                 self.finished, self.broke_at, self.trial = False, None, None
                 self.checks.nans, self.checks.unsaved, self.run_s = [], [], 0.0
 
