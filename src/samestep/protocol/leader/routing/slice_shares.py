@@ -13,10 +13,9 @@ from numpy.typing import NDArray
 
 from samestep.core.entries import Machine
 
-# The steps between two changes. Their median ignores one unusual step, and each change makes the
-# agents plan their reductions again.
-_STEPS = 4
+_STEPS = 4  # Between two changes. Their median ignores one unusual step.
 _DRIFT = 0.03
+_WORTH_PLANNING = 0.03  # The least change in some machine's bytes for which the agents plan again.
 _EQUAL, _LEAST, _MOST = 64, 4, 128
 
 ArrivalTimes = Mapping[int, Mapping[int, float]]
@@ -37,8 +36,10 @@ class SliceShares:
     def enter_view(self, machines: Sequence[Machine], remembered: Mapping[int, int]) -> None:
         """A machine keeps its share. `remembered` has those that an earlier leader gave agents."""
         self._machines, self._lateness = machines, []
-        known = {**remembered, **self._by_agent}
-        self._set([known.get(machine.id, _EQUAL) for machine in machines])
+        in_use = self.shares or [_EQUAL] * len(self._by_agent)
+        known = {**remembered, **dict(zip(self._by_agent, in_use, strict=True))}
+        self._by_agent = {each.id: known.get(each.id, _EQUAL) for each in machines}
+        self._announce(np.array(list(self._by_agent.values())))
 
     def learn(self, arrivals: ArrivalTimes) -> None:
         if not arrivals:
@@ -59,13 +60,15 @@ class SliceShares:
         for team in teams:
             mean = shares[team].mean()
             shares[team] = (shares[team] + _DRIFT * (mean - shares[team])) * _EQUAL / mean
-        self._set(np.clip(shares, _LEAST, _MOST).tolist())
+        shares = np.clip(shares, _LEAST, _MOST)
+        self._by_agent = dict(zip(self._by_agent, shares.tolist(), strict=True))
+        for known in np.full(count, _EQUAL), np.array(list(self.shares) or [_EQUAL]):
+            if np.all(abs(shares - known) < _WORTH_PLANNING * (unowned + known)):
+                return self._announce(known)
+        return self._announce(shares)
 
-    def _set(self, shares: list[float]) -> None:
-        self._by_agent = {
-            each.id: share for each, share in zip(self._machines, shares, strict=True)
-        }
-        rounded = bytes(map(round, shares))
+    def _announce(self, shares: NDArray[np.float64]) -> None:
+        rounded = bytes(map(round, shares.tolist()))
         self.shares = rounded if len(set(rounded)) > 1 else b""
 
 
