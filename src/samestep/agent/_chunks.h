@@ -102,11 +102,10 @@ static bool fits(const struct task *task, const struct header *header) {
     if (header->is_result)
         return !chunk->placed && header->sender == (uint64_t)route->parent &&
                header->size == (uint64_t)route->size && header->offset == (uint64_t)route->offset;
-    for (const struct buffer *other = chunk->missing ? chunk->received : NULL; other; other = other->next)
-        if (other->header.sender == header->sender) return false;
     const int64_t *source = task->children + route->first_child + route->children;
-    for (int64_t i = 0; chunk->missing && i < route->sources; i++, source += 2)
-        if (header->sender == (uint64_t)source[0]) return header->size == (uint64_t)source[1];
+    for (int64_t i = 0; i < route->sources; i++, source += 2)
+        if (header->sender == (uint64_t)source[0])
+            return header->size == (uint64_t)source[1] && !chunk->arrived[header->sender];
     return false;
 }
 
@@ -120,6 +119,7 @@ static struct chunk *take(struct task *task, struct buffer *buffer) {
     buffer->next = chunk->received;
     chunk->received = buffer;
     if (buffer->header.is_result) return chunk->placed = true, chunk;
+    chunk->arrived[buffer->header.sender] = true;
     chunk->missing--;
     return claim(chunk) ? chunk : NULL;
 }

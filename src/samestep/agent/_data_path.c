@@ -128,6 +128,7 @@ static void free_task(struct task *task) {
     for (size_t i = 0; i < task->chunk_count; i++) {
         free_buffers(task->chunks[i].received);
         free(task->chunks[i].compressed);
+        free(task->chunks[i].arrived);
     }
     free(task->own);
     free(task->senders);
@@ -190,8 +191,10 @@ static PyObject *py_start(PyObject *module, PyObject *args) {
     *task = given;
     task->owner = Py_NewRef(owner);
     task->unfinished = task->chunk_count;
-    for (size_t i = 0; i < task->chunk_count; i++)
+    for (size_t i = 0, places = PyList_Size(senders) / task->stripes; i < task->chunk_count; i++) {
         task->chunks[i] = (struct chunk){task, &routes[i], .missing = routes[i].sources};
+        if (routes[i].sources) task->chunks[i].arrived = must(calloc(places, sizeof(bool)));
+    }
     if (!read_lists(task, own, senders)) return free_task(task), NULL;
     LOCK(engine);
     size_t queued = begin_task(engine, task);

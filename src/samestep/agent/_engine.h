@@ -52,6 +52,7 @@ struct chunk {
     struct chunk *next;      /* In the queue of the threads that only add. */
     struct buffer *received; /* The children's payloads, or a result that came early. */
     struct buffer *compressed; /* The result as it goes to the children, if it has shrunk. */
+    bool *arrived; /* By place, if the route has sources: whose payloads have come. */
     int64_t missing;
     uint64_t checksum;
     bool claimed, placed;
