@@ -19,6 +19,8 @@ from options import parse_size, positive
 
 BLOCK = 1 << 20
 WARMUP = 3
+# Left to TCP, a bare step on 64 machines took 2,300 ms in place of 850. See journal/pacing.md.
+IN_FLIGHT_BYTES, LEAST_SHARE_BYTES = 4 << 20, 128 << 10
 
 
 def dial(host: str, port: int, machine: int) -> socket.socket:
@@ -41,6 +43,9 @@ class Mesh:
         self.incoming = {int.from_bytes(x.recv(2, socket.MSG_WAITALL)): x for x in accepted}
         for link in *self.outgoing.values(), *self.incoming.values():
             link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        share = max(IN_FLIGHT_BYTES // len(peers), LEAST_SHARE_BYTES)
+        for link in self.outgoing.values():
+            link.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, share // 2)  # Linux doubles it.
         self._threads = ThreadPoolExecutor(2 * len(peers))
         self._inboxes: dict[int, bytearray] = {}
 
@@ -82,6 +87,7 @@ class Mesh:
                     counts[peer] += received
 
         for peer, link in self.outgoing.items():
+            link.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2 * BLOCK)
             threading.Thread(target=send, args=[link], daemon=True).start()
             threading.Thread(target=receive, args=[peer], daemon=True).start()
         time.sleep(1)  # Until the others have begun,
