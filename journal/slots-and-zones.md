@@ -55,6 +55,10 @@ borders follow the machines, and a host goes back to its place in `--hosts`. 512
 over, and those go to the side whose total they make round. That is free, since some machine takes a ninth slot
 anyway. It serves until a zone of 32 has lost four.
 
+Growing also made the search try the wider rivals again at once, and on real machines the probe of one team then
+cost 4 s after every paused machine. A restarted machine began a round of trials too, so with a fault a minute they
+would always use their whole 2%. Now only a machine that is new to the job, or a change of over a quarter, does that.
+
 ## Finding a border
 
 | Sign | Why it does or does not serve |
@@ -85,3 +89,25 @@ than the times. Each is one run. Compression takes up to 14% off the crossings.
 | 400 Mbit/s, unnamed zones of 6 and 10 | 2.6 to 3.1; 530 to 620 | 1.2 to 1.4; 270 to 400 |
 
 In the third row the old code also kept its first teams of four, since with scattered slots no rival did better.
+
+## On 32 machines
+
+Four-core virtual machines in two sites with a round trip of 3 ms, 8 workers each, 64 MiB and no option set, at
+9b82aea. The time is the median from step 12 on, in one run. The delays are the median connection's at the
+leader's looks, up to the one that followed the probe of a single team.
+
+| Network | Zones | ms a step | Delay within a zone, ms | Across | The border was first seen at step |
+| --- | --- | --- | --- | --- | --- |
+| Flat | | 488 | 6 to 10 | 5 to 12 | Never |
+| 5 Gbit/s | 16 and 16 | 498 | 5 to 7 | 6 to 11, then 43 | 16 |
+| 1 Gbit/s | 16 and 16 | 563 | 6 | 13 to 25, then 45 | 2 |
+| 5 Gbit/s | 12 and 16 | 582 | 5 to 7 | 7 to 13, then 32 | 16 |
+| 1 Gbit/s | 12 and 16 | 761 | 5 | 13 to 26, then 54 | 2 |
+
+A link that the first schedule does not fill shows only once a probe has filled it, and that comes soon. No look
+found a wrong border. The last two rows cross 1.5 to 2 times.
+
+An earlier cluster, of 64, had taken 1,071 ms at 1 Gbit/s, where the link allows 537, and 1.27 times the flat network's time at
+5 Gbit/s. We had meant to look for idle time on the link, but there was little left to find. Compression had since
+moved into C, which lowers the link's time to about 460 ms, and this cluster had no very slow machine. We did not
+separate the two.

@@ -17,6 +17,7 @@ from samestep.protocol.leader.pace.counts import Forecast
 from samestep.protocol.leader.routing.choice import RoutingChoice
 from samestep.protocol.member.plans import Plans
 from samestep.protocol.shared_slots import shared_slots
+from samestep.protocol.tally import Tally
 from tests.core.test_schedule import crossings, loads, traffic
 
 
@@ -140,3 +141,22 @@ def test_a_job_that_shrinks_and_grows_again_keeps_its_border_and_crosses_it_once
         border = sum(machine.id < 16 for machine in view.machines)
         assert choice.routing.schedule.borders == (border,)
         assert crossings(sent(view, choice.routing, 256), border) == pytest.approx(1, abs=0.1)
+
+
+def test_only_a_machine_that_is_new_to_the_job_has_the_rivals_tried_again():
+    choice, view, tally = RoutingChoice({}), view_of([""] * 8), Tally(1, 0)
+    tally.outcomes[Spec("", "grad", "sum", "float32", (1 << 21,), False, (), 0, 8)] = None
+
+    def tries(machines, steps=100):
+        choice.enter_view(replace(view, machines=machines))
+        trials = []
+        for _ in range(steps):
+            choice.learn(tally, 1.0)
+            trials.append(choice.routing.trial)
+        return any(trials)
+
+    *others, last = view.machines
+    assert tries(view.machines, 150)
+    assert not tries(tuple(others))
+    assert not tries((*others, replace(last, id=99)))
+    assert tries((*others, replace(last, id=98, home="elsewhere")))

@@ -20,6 +20,7 @@ from samestep.protocol.leader.routing.slice_shares import SliceShares
 from samestep.protocol.tally import Tally
 
 _FADING = 0.98  # How much of the heaviest step is remembered after one more.
+_FEW = 1 / 4  # Of the machines. If no more go or come back, the rivals are not tried again.
 _LONGEST_PAUSE_STEPS = 256  # Between two looks for borders. The pause doubles in each view.
 
 
@@ -47,10 +48,11 @@ class RoutingChoice:
         learned = {each.machine.id: each.learned for each in heard if each.learned}
         schedules = Counter(each.schedule for each in learned.values())
         self._move_borders(machines)
+        few = abs(len(machines) - len(self._machines)) <= _FEW * len(machines)
         self._search.enter_view(
             self._zones,
             max(schedules, key=schedules.__getitem__, default=None),
-            same_machines=machines == self._machines,
+            same_machines=few and all(each.home in self._zone_of for each in machines),
         )
         shares = {agent: each.share for agent, each in learned.items() if each.share}
         self._shares.enter_view(machines, shares)
@@ -71,10 +73,9 @@ class RoutingChoice:
 
     def _move_borders(self, machines: Sequence[Machine]) -> None:
         """Places shift when the job shrinks or grows, and the borders must stay where they are."""
-        if not (old := self._search.best.borders):
-            return
+        old = self._search.best.borders
         self._zone_of |= {x.home: bisect_right(old, at) for at, x in enumerate(self._machines)}
-        if len(machines) != len(self._machines):
+        if old and len(machines) != len(self._machines):
             zones = accumulate((self._zone_of.get(each.home, 0) for each in machines), max)
             moved = tuple(at for at, (a, b) in enumerate(pairwise(zones), 1) if a != b)
             self._search.best = replace(self._search.best, borders=moved)

@@ -61,7 +61,10 @@ class Search:
     def enter_view(
         self, zones: tuple[str, ...], remembered: Schedule | None, *, same_machines: bool
     ) -> None:
-        """`remembered` is the best schedule of an earlier leader, if the machines know it."""
+        """`remembered` is the best schedule of an earlier leader, if the machines know it.
+
+        `same_machines` means that none is new to the job, and that few have gone or come back.
+        """
         if self.trial is not None:
             if self.trial.schedule == self._interrupted:  # It may be what ends the views.
                 self._rivals = [each for each in self._rivals if each != self._interrupted]
@@ -70,10 +73,10 @@ class Search:
         if not known:
             self.best = remembered or candidates.safe(len(zones))
         if zones != known:
-            self.borders = self.best.borders
+            self.borders = self._borders = moved = self.best.borders
+            self._rivals = [replace(x, borders=x.borders and moved) for x in self._rivals]
+        if not same_machines and (zones != known or not self._rivals):
             self._look_again(urgent=len(zones) > len(known) if known else remembered is None)
-        elif not same_machines and not self._rivals:
-            self._look_again(urgent=False)
         self._steps = self._run()
         self.trial = next(self._steps)
 
