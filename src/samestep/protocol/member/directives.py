@@ -62,6 +62,10 @@ class Directives:
                 return
             self._enter(view)
         context.directive = directive
+        # A spare claims its folder too, so that it is known when it comes back. But not during a
+        # roll call, whose view may be that of a fork's parent, or of a release without job ids.
+        if context.view and (context.place is not None or directive.action is not Action.WAIT):
+            self._port.disk.claim(context.view.job)
         self._heartbeats.enlisted |= not new_view and directive.step > old.step
         for worker in local_workers.all:
             if worker.rank == directive.restart and worker.step is not None:
@@ -106,7 +110,6 @@ class Directives:
         self._heartbeats.forget_trouble()
         self._port.network.enter(view)
         self._steps.begin_view(view, step, continuous=continuous)
-        self._port.disk.claim(view.job)  # A spare's too, so that it is known when it comes back.
         if place is None:
             if last is not None:  # Otherwise it keeps those that it has started on invitation.
                 context.local_workers.dismiss()
