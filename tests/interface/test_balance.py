@@ -72,6 +72,23 @@ def test_survivors_cover_a_lost_machine_evenly_and_it_comes_back(shell):
 
 
 @slow
+def test_a_slow_machine_stays_relieved_while_another_is_lost_and_comes_back(shell):
+    arguments, options = ("map_reduce", "--steps", 150), ["--machine-timeout", 2]
+    job = start(shell, 4, 1, *arguments, "--balance", "--slow", 1, options=options, folder="run")
+    seen = shell.status_when(lambda now: now.slow_machines and now.committed_steps > 20)
+    lost = next(each.pid for each in seen.agents if each.id == seen.workers[3].agent)
+    os.kill(lost, signal.SIGSTOP)
+    shrunk = shell.status_when(lambda now: now.machines == 3).committed_steps
+    shell.status_when(lambda now: now.committed_steps > shrunk + 3)
+    os.kill(lost, signal.SIGCONT)
+    back = shell.status_when(lambda now: now.machines == 4).committed_steps
+    assert digest(job) == digest(start(shell, 1, 4, *arguments))
+    # An even share is 6 or 8. A slot that is computed again counts once.
+    slots = Counter(step for step, _ in set(re.findall(r"rank 1\] computed (\d+) (\d+)", job.out)))
+    assert max(slots[str(step)] for step in range(seen.committed_steps, back + 2)) < 6
+
+
+@slow
 def test_a_machine_that_stays_slow_changes_places_with_a_spare(shell):
     arguments, options = ("map_reduce", "--steps", 60), ["--machine-timeout", 2, "--spares", 1]
     job = start(shell, 3, 1, *arguments, "--slow", 1, options=options, folder="run")

@@ -12,6 +12,7 @@ from samestep.protocol.consensus.replication import LogFollower, LogLeader
 from samestep.protocol.leader import closing
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.cover_review import CoverReview
+from samestep.protocol.leader.pace import Pace
 from samestep.protocol.leader.roll_call import RollCall
 from samestep.protocol.leader.roster import Roster
 from samestep.protocol.leader.running import Running
@@ -104,6 +105,8 @@ JOB_BUGS = {
 
 FOLLOWER_BUGS = {
     "a follower's slots go to nobody": (Running._directive_for, "following=cover.following,", ""),
+    "machines differ on who covers": (Steps._run, "directive.loads", "directive.loads[place:]"),
+    "a resize loses a slot": (Pace.fit_counts, "even_counts(slots,", "even_counts(slots - 1,"),
     "results are kept under another step": (Steps._move_on, "keep(step,", "keep(step - 1,"),
     "a state is taken for another step's": (Supplier.donated, "me.id, step,", "me.id, step - 1,"),
     "a follower comes back unchecked": (Cover.must_check, "step <= self._check_until", "False"),

@@ -61,6 +61,18 @@ def test_no_step_waits_for_a_time_out(fault, seed):
     assert world.run(10, job.ended) and job.referee.ending.code is Exit.FINISHED
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize(("victim", "least", "most"), [("worker", 1.75, 2.1), ("agent", 1.25, 1.7)])
+def test_a_silent_machine_is_covered_sooner_than_one_that_answers(victim, least, most):
+    job = balancing_job(0, slots=128)
+    history, agent, began = job.referee.history, job.agents()[2], job.world.now
+    usual_s = median(b.time - a.time for a, b in pairwise(history.recent_commits))
+    job.world.run(usual_s / 2)
+    (agent if victim == "agent" else agent.local_workers[1]).pause(3 * usual_s)
+    assert job.world.run(20, lambda: history.view.behind)
+    assert least < (job.world.now - began) / usual_s < most
+
+
 def test_a_late_machine_that_had_no_slot_anyway_catches_up():
     job = balancing_job(0, slots=2)
     job.agents()[3].local_workers[0].pause(2)
