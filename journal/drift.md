@@ -44,6 +44,10 @@ a second time.
 | Ask every rank for a digest once a stop is requested | It needs a second kind of vote |
 | Check the state in the step before a stop | Kept. `--until` knows that step ahead. A requested stop waits one more step if the running one is not checked, which happens only with a state of over about 1 MiB |
 
+The first form of that vote stopped any two ranks whose passes had changed different things. But a
+loop that resets what the function has set changes nothing on a rank that had no records. So ranks
+have drifted only if they also differ in how the pass left the layers.
+
 Train and eval mode are still compared after the function has run, since it may call `train()`. So a
 module that one rank leaves in eval mode in the job's very last pass no longer stops a job on several
 machines. On one machine it never did.

@@ -83,13 +83,14 @@ def test_no_checkpoint_of_a_drifted_state_counts(shell, drift, writers):
 
 
 @pytest.mark.slow
-def test_a_step_s_function_may_set_a_layer_to_suit_its_records(shell):
+@pytest.mark.parametrize("loop", ["", "model[0].p = 0.5"])
+def test_a_step_s_function_may_set_a_layer_to_suit_its_records(shell, loop):
     pytest.importorskip("torch")
     before = f"""{DROPOUT}
 def gradient(part):
-    model[0].p = 1 / (2 + int(part.ids[0]))
+    model[0].p = 1 / (2 + int(part.ids[0]) % 3)
     return {{"g": np.ones(2) * len(part.ids)}}
 """
-    write(shell, before=before)
+    write(shell, before=before, loop=loop)  # Some records have left 0.5 there already.
     run(shell, "--machines", 2, "--until", 6, workers=1, code=75)
     assert result(run(shell, "--machines", 2, workers=1)) == 12

@@ -1,5 +1,7 @@
 """Merges the votes on one attempt at a step. Neither their order nor a repeat changes the tally."""
 
+from operator import ne
+
 from msgspec.structs import replace
 
 from samestep.core.entries import MAX_METRICS, LateMetrics, Timing
@@ -50,7 +52,9 @@ class Tally:
     def add_rank(self, findings: Findings, timing: Timing) -> None:
         """Adds what one worker found. Its rank is in `timing`."""
         if findings != self._last_merged:
-            filled = [name for name in ("state", "work", "modes") if getattr(findings, name)]
+            filled = [
+                name for name in ("state", "work", "modes", "layers") if getattr(findings, name)
+            ]
             filled += ["names"] * (findings.names is not None)
             self._merge(findings, dict.fromkeys(filled, timing.slowest_rank))
         self.checked &= bool(findings.state)
@@ -88,9 +92,16 @@ class Tally:
         if key := _differing(ours.modes, theirs.modes):
             raise MustHalt(
                 Exit.NOT_REPRODUCIBLE,
-                f"before step {self.step}: {key} differs {between('modes')}. Change them alike on "
-                "every rank. If only some call eval(), call train() in the same pass of the loop.",
+                f"before step {self.step}: {key} differs {between('modes')}. If only some ranks "
+                "call eval(), call train() in the same pass of the loop.",
             )
+        for who in ours.layers.keys() & theirs.layers.keys():
+            if all(map(ne, ours.layers[who], theirs.layers[who])):
+                raise MustHalt(
+                    Exit.NOT_REPRODUCIBLE,
+                    f"before step {self.step}: what {who} did to the layers or their settings "
+                    f"differs {between('layers')}. Change them alike on every rank.",
+                )
         if None not in (ours.names, theirs.names) and ours.names != theirs.names:
             raise MustHalt(
                 Exit.USAGE,
@@ -105,9 +116,10 @@ class Tally:
             ours.nans or theirs.nans,
             theirs.names if ours.names is None else ours.names,
             ours.work | theirs.work,
-            ours.modes | theirs.modes,
+            ours.modes or theirs.modes,
             tuple(sorted({*ours.unsaved, *theirs.unsaved})[:_MOST_UNSAVED]),
             metrics=largest(ours.metrics, theirs.metrics),
+            layers=theirs.layers | ours.layers,
         )
 
 

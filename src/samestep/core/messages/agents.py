@@ -116,11 +116,14 @@ class Findings(Record, frozen=True):
     # The names that the rank gave to `job.checkpoint`. None if it did not run the loop's pass.
     names: tuple[str, ...] | None = None
     work: dict[str, int] = field(default_factory=dict)  # Digests of the proof's contributions.
-    # The modes and settings of torch's modules. They are compared like `state`, but not recorded.
+    # The modes of torch's modules. They are compared like `state`, but not recorded.
     modes: dict[str, int] = field(default_factory=dict)
     unsaved: tuple[str, ...] = ()  # See `StateCheck`. Here ranks may differ.
     # What the last pass left in `step.metrics`. Ranks may differ in this too.
     metrics: dict[str, float] = field(default_factory=dict)
+    # By the code that last ran, digests of what it did to torch's layers and of how it left them.
+    # Ranks may differ in one of the two, since a body may set a layer to suit its own records.
+    layers: dict[str, tuple[int, int]] = field(default_factory=dict)
 
 
 class Vote(Record, frozen=True, tag=True):

@@ -6,7 +6,8 @@ the loss. A snapshot holds those that have changed since the loop began, as they
 its last pass.
 
 That function may set them to suit its own records, so ranks need not have the same settings. They
-compare only what the loop has set, and the modes that the function has left.
+have drifted only if the loop too has treated them differently, or if that function has left them
+in different modes.
 """
 
 from collections.abc import Iterator
@@ -27,7 +28,7 @@ _FROZEN, _CLASS = "(frozen)", "(class)"
 class Modes:
     def __init__(self, parts: list[Content]) -> None:
         self.changed: Settings = {}
-        self.set_by_loop: dict[str, int] = {}  # A digest of what the last pass did to the layers.
+        self.set_by_loop: dict[str, tuple[int, int]] = {}  # See `Findings.layers`.
         self._roots = [part for part in parts if is_module(part.get())]
         self._first = self._before_pass = self._read()
         self._originals = {name: module for name, module, _ in self._modules()}
@@ -77,10 +78,11 @@ class Modes:
         return {name: xxh3_64_intdigest(bytes(each)) for name, each in modes.items()}
 
     def _note_setting(self, who: str, before: Settings, now: Settings) -> None:
-        if now:
-            done = _changes(before, now, but="training"), [x for x in before if x not in now]
-            what = f"what {who} did to the layers or their settings"
-            self.set_by_loop = {what: xxh3_64_intdigest(ascii(done).encode())}
+        def digest(since: Settings) -> int:
+            changes = _changes(since, now, but="training"), [x for x in since if x not in now]
+            return xxh3_64_intdigest(ascii(changes).encode())
+
+        self.set_by_loop = {who: (digest(before), digest(self._first))} if now else {}
 
     def _read(self) -> Settings:
         found = {}
