@@ -9,6 +9,7 @@ import secrets
 import signal
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -36,6 +37,7 @@ from samestep.transport.memory import Bytes
 
 log = logging.getLogger(__name__)
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_HELPER_THREADS = 8  # The default pool creeps up to 32, a thread now and then.
 
 
 def serve(
@@ -66,6 +68,7 @@ def serve(
 
     async def main() -> Exit:
         loop = asyncio.get_running_loop()
+        loop.set_default_executor(ThreadPoolExecutor(_HELPER_THREADS, "helper"))
         data = ThreadedDataPath(loop, secret, policy.machine_timeout_s)
         agent: Agent = Agent(
             loop,
