@@ -54,8 +54,40 @@ load of about 30 on 32 cores. Times are in ms.
 
 I had expected the existing read-ahead to be enough. But all lanes begin their next blocks in the
 same step, so a worker wants 32 MB at once, with four steps' notice. The two rows for lines are not
-quite alike, since the first also counts the start. That start is still slow: the first 20 steps
-took 8.9 s against 2.5, because the cache is empty and the read-ahead doubles from one step.
+quite alike, since the first also counts the start. That start was slow: the first 20 steps
+took 8.9 s against 2.5.
+
+## The slow start, and ten times the size
+
+I had blamed the start on the read-ahead, which doubles from one step. A trace of one worker showed
+another cause: it asked for a block's pages as their records came up. The test server takes about
+100 ms of its own for any request on a busy machine, whatever the length, so requests are what count.
+
+| One worker's first 24 steps | Requests | Waiting |
+| --- | --- | --- |
+| Only the pages that hold wanted records | 114 | 2.4 s, over four steps |
+| Gaps of up to 2 MiB are bridged (`experiments/bridged_gaps.patch`) | 56 | 1.4 and 2.3 s |
+| The whole of each new block (chosen) | 18 | 1.1 and 1.3 s, all in the first step |
+
+The benchmark's "first 20 steps" begin at the first commit, so they leave out that first wait. They
+fell from 6.7 s to between 2.2 and 2.4 s, where the local disk takes 2.2.
+
+Then I tried ten times the records, and ten times the batch: 4 million and 520 for each worker. The
+store was 26% slower than the disk for lines, and 21% for Parquet. Two limits that suit a core's
+cache still applied to a store: 2,048 records, and one block's rows. They left four steps' notice
+and one. Now only the 16 MiB apply. Each figure below is one run's mean step in ms, with disk and
+store run in turn, at a load of 40 to 60 on 32 cores.
+
+| Corpus | Disk | Store | The store's worst step | Its first 20 steps, s |
+| --- | --- | --- | --- | --- |
+| Lines | 111.4, 111.6, 109.8 | 112.4, 111.8, 110.1 | 241 | 2.2 to 2.4 |
+| Parquet | 112.8, 113.1, 112.9 | 113.3, 112.3, 108.6 | 239 | 2.3 |
+| Lines, ten times | 114.5, 112.8, 113.7 | 116.8, 128.9, 117.4 | 919 | 4.9 to 6.2 |
+| Parquet, ten times | 117.0, 113.1, 112.2 | 134.8, 111.4, 115.6 | 1,226 | 2.4 to 7.4 |
+
+The medians are within 4%, but one run in three at the larger size was 14 or 15% slower. The four workers
+then want 128 MB in one burst, through a relay in Python that shares the busy cores. I did not separate
+the relay's share from ours.
 
 ## Not done
 
