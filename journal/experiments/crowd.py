@@ -22,7 +22,15 @@ from full_link import Namespaces
 from samestep.cli.main import main as samestep
 from samestep.client import NoLeader, Target
 from samestep.core.entries import Machine, Policy
-from samestep.core.messages.agents import Action, Directive, FromLeader, Heartbeat, HeartbeatReply
+from samestep.core.messages.agents import (
+    Action,
+    Activity,
+    Directive,
+    FromLeader,
+    Heartbeat,
+    HeartbeatReply,
+    Process,
+)
 from samestep.protocol.leader import roll_call
 from samestep.transport.tcp import RedialingLink
 
@@ -48,7 +56,8 @@ class Agent:
     def beat(self):
         self.beats += 1
         heard, view = (self.directive.term, self.directive.serial), self.directive.view
-        rest = {"trouble": self.trouble, "unhurried": True, "worker_pids": (1234, 1235)}
+        rest = {"trouble": self.trouble, "activity": Activity(unhurried=True)}
+        rest["process"] = Process(worker_pids=(1234, 1235))
         return Heartbeat(self.me, self.policy, self.beats, heard, view, **rest)
 
     def send(self):

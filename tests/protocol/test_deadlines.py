@@ -1,7 +1,7 @@
 """A long wait for bytes that keep coming is nobody's fault."""
 
 from samestep.core.entries import Machine, Policy
-from samestep.core.messages.agents import Heartbeat
+from samestep.core.messages.agents import Activity, Heartbeat
 from samestep.protocol.leader.deadlines import Deadlines
 
 POLICY = Policy(machines=2, deadline_s=60, machine_timeout_s=10)
@@ -9,7 +9,7 @@ POLICY = Policy(machines=2, deadline_s=60, machine_timeout_s=10)
 
 def review(deadlines, *conditions):
     heartbeats = [
-        Heartbeat(Machine(agent, "", 1, ""), POLICY, 1, (1, 1), 1, **condition)
+        Heartbeat(Machine(agent, "", 1, ""), POLICY, 1, (1, 1), 1, activity=Activity(**condition))
         for agent, condition in enumerate(conditions)
     ]
     missed = deadlines.review(heartbeats, POLICY, everyone=True, cold=False)

@@ -99,7 +99,7 @@ JOB_BUGS = {
         "lasting",
     ),
     "any spare resumes the job": (Roster._asks_for_other_size, "or changed", "or True"),
-    "a swap cuts a pass short": (RollCall._leavers_are_done, "each.passing or", ""),
+    "a swap cuts a pass short": (RollCall._leavers_are_done, "each.activity.passing or", ""),
     "the newest agent's options": (Roster.choose_policy, " if not heartbeat.enlisted", ""),
 }
 

@@ -22,7 +22,7 @@ from samestep.agent.network import TcpNetwork
 from samestep.agent.workers import WorkerProcesses
 from samestep.core.entries import Machine, Policy
 from samestep.core.errors import Exit, without_traceback
-from samestep.core.messages.agents import ExitOrder, Heartbeat
+from samestep.core.messages.agents import ExitOrder, Heartbeat, Process
 from samestep.protocol.member.member import Member
 from samestep.protocol.ports import Value
 from samestep.system.cores import CORES
@@ -158,4 +158,4 @@ class Agent:
 
     def _completed(self, began_at: float, heartbeat: Heartbeat) -> Heartbeat:
         age_s = time.monotonic() - began_at
-        return replace(heartbeat, age_s=age_s, pid=os.getpid(), worker_pids=self.workers.pids)
+        return replace(heartbeat, process=Process(age_s, os.getpid(), self.workers.pids))

@@ -96,12 +96,19 @@ def live(leader: Leader, *, with_workers: bool) -> Status:
         it = heartbeat.machine
         status.agents.append(
             AgentStatus(
-                _hex(id_), heartbeat.pid, it.address, it.home, it.workers, spare=id_ not in placed
+                _hex(id_),
+                heartbeat.process.pid,
+                it.address,
+                it.home,
+                it.workers,
+                spare=id_ not in placed,
             )
         )
     for machine in machines if with_workers else ():
         pids = dict(
-            enumerate(heartbeats[machine.id].worker_pids if machine.id in heartbeats else ())
+            enumerate(
+                heartbeats[machine.id].process.worker_pids if machine.id in heartbeats else ()
+            )
         )
         for local in range(machine.workers):
             rank = len(status.workers)

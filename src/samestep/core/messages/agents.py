@@ -162,6 +162,47 @@ class Saved(Record, frozen=True):
     error: str = ""
 
 
+class Activity(Record, frozen=True):
+    """What a machine's workers are doing, by which the leader tells who holds up a step."""
+
+    busy: tuple[int, ...] = ()  # Ranks that are at work, and not blocked in samestep.
+    starting: bool = False  # Some of those have yet to call `join`.
+    preparing: bool = False  # The ranks that are starting are the first that this agent has had.
+    joining: bool = False  # Its new workers have all called `join`, and wait for the state.
+    passing: bool = False  # A worker is in the loop's pass, or is loading the state.
+    unhurried: bool = False  # Some rank is at work that no deadline applies to.
+    waited_s: float = 0.0  # How long a rank has been blocked, with nothing moving.
+    idle: bool = False  # Every rank is blocked or gone, and nothing moves.
+    stall: Stall | None = None
+
+
+class LoopProgress(Record, frozen=True):
+    """How a machine's workers stand with the program's loop, and with its last pass."""
+
+    cut_short: tuple[int, ...] = ()  # Ranks that were replaced during the loop's pass.
+    rewind: bool = False  # The program failed in that pass, which must therefore run again.
+    looping: bool = False  # A rank that began the loop's last pass has not left the loop.
+    left: bool = False  # A rank has left the loop.
+    all_left_at: int | None = None  # The step at which every rank has left the loop.
+    exited: bool = False  # Every worker has exited 0.
+
+
+class Following(Record, frozen=True):
+    """With `balance`, how a machine fares as a follower."""
+
+    needs_parts: bool = False  # The program fails on a rank with no part, so it cannot follow.
+    followed: bool = False  # It has followed, and has not had a vote committed since.
+    caught_up: bool = False  # It follows, and all its workers wait for the results of its step.
+
+
+class Process(Record, frozen=True):
+    """What only the real agent knows, and not its state machine."""
+
+    age_s: float = 0.0  # How long ago its process began.
+    pid: int = 0
+    worker_pids: tuple[int, ...] = ()
+
+
 class Heartbeat(Record, frozen=True, tag=True):
     """An agent's whole state, as far as the leader needs it."""
 
@@ -176,38 +217,21 @@ class Heartbeat(Record, frozen=True, tag=True):
     trouble: str = ""  # Why this view cannot go on.
     unreachable: tuple[int, ...] = ()
     failure: ExitOrder | None = None  # Why the job cannot go on.
-    busy: tuple[int, ...] = ()  # Ranks that are at work, and not blocked in samestep.
-    starting: bool = False  # Some of those have yet to call `join`.
-    waited_s: float = 0.0  # How long a rank has been blocked, with nothing moving.
-    idle: bool = False  # Every rank is blocked or gone, and nothing moves.
-    stall: Stall | None = None
     vote: Vote | None = None
     saved: Saved | None = None
-    exited: bool = False  # Every worker has exited 0.
     stop: bool = False
-    age_s: float = 0.0  # How long ago its process began.
-    pid: int = 0
-    worker_pids: tuple[int, ...] = ()
-    unhurried: bool = False  # Some rank is at work that no deadline applies to.
     slow_disk: bool = False  # Reading a checkpoint has taken it longer than a deadline.
     job: int = 0  # The id of the job to which the agent's folder belongs, or 0.
     # The agent has seen this job pass a step, so its `policy` is not a request for new options.
     enlisted: bool = False
-    preparing: bool = False  # The ranks that are starting are the first that this agent has had.
     trust: tuple[Trust, ...] = ()  # Of each of its workers.
-    cut_short: tuple[int, ...] = ()  # Ranks that were replaced during the loop's pass.
-    rewind: bool = False  # The program failed in that pass, which must therefore run again.
-    left: bool = False  # A rank has left the loop.
-    all_left_at: int | None = None  # The step at which every rank has left the loop.
-    looping: bool = False  # A rank that began the loop's last pass has not left the loop.
     learned: Learned | None = None
     delays: bytes = b""  # To each place of the view. See `protocol.borders`.
     step: int = 0  # The step that its workers are at. A follower's may be below the directive's.
-    joining: bool = False  # Its new workers have all called `join`, and wait for the state.
-    passing: bool = False  # A worker is in the loop's pass, or is loading the state.
-    needs_parts: bool = False  # The program fails on a rank with no part, so it cannot follow.
-    followed: bool = False  # It has followed, and has not had a vote committed since.
-    caught_up: bool = False  # It follows, and all its workers wait for the results of `step`.
+    activity: Activity = Activity()
+    loop: LoopProgress = LoopProgress()
+    follower: Following = Following()
+    process: Process = Process()
 
 
 class Packed(Record, frozen=True, tag=True):

@@ -47,7 +47,7 @@ class Arrivals:
         # `now` does not count the time for which this process was paused, and the date may jump. So
         # take whichever of the two says that more time has passed.
         since_s = max(self._port.now() - halted_at, self._port.date() - halt.time)
-        return ExitOrder(halt.code, halt.reason) if heartbeat.age_s > since_s else None
+        return ExitOrder(halt.code, halt.reason) if heartbeat.process.age_s > since_s else None
 
 
 def _foreign_folder(heartbeat: Heartbeat, ledger: str) -> ExitOrder:

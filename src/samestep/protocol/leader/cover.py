@@ -38,7 +38,7 @@ class Cover:
     def __init__(self, history: History, roster: Roster) -> None:
         self.following: tuple[int, ...] = ()  # Agents' ids.
         self.keep_from = 0
-        self.needs_parts = False  # See `Heartbeat`.
+        self.needs_parts = False  # See `Following`.
         self.lateness = Lateness(history)
         self._history, self._roster = history, roster
         self._needs_all_at: int | None = None
@@ -62,7 +62,8 @@ class Cover:
                 self.following = ()
                 self.need_all(step)
         if any(
-            x.followed or x.machine.id in view.behind for x in self._heartbeats(self.contributors)
+            x.follower.followed or x.machine.id in view.behind
+            for x in self._heartbeats(self.contributors)
         ):
             self._check_until = step + 1
 
@@ -132,7 +133,7 @@ class Cover:
         """Whether a contributor has a worker that is to prove itself at this step."""
         news = self._news()
         trusts = {trust for each in news for trust in each.trust or [Trust.NO_STATE]}
-        is_ready = Trust.COMPUTE_UNTESTED in trusts or any(each.joining for each in news)
+        is_ready = Trust.COMPUTE_UNTESTED in trusts or any(each.activity.joining for each in news)
         if must := is_ready or (Trust.NO_STATE in trusts and not self.is_on(step)):
             self._check_until, self._unusual_until = step + 1, step
         elif Trust.UPDATE_UNTESTED in trusts:
@@ -145,7 +146,9 @@ class Cover:
 
     def work(self, step: int) -> float:
         """How many usual steps this one may be worth."""
-        short = self.following or any(x.starting for x in self._heartbeats(self._view.machines))
+        short = self.following or any(
+            x.activity.starting for x in self._heartbeats(self._view.machines)
+        )
         return 1 + bool(short) + (step <= self._unusual_until)
 
     def may_lose(self, agents: Collection[int]) -> bool:
@@ -158,7 +161,7 @@ class Cover:
         """Catching up may take long, so it is enough that a late machine has moved on."""
         recent = {each: at for each, at in self._late_at.items() if step <= at + _SOON_STEPS}
         heartbeats = ((self._fresh(each), at) for each, at in recent.items())
-        wrong = any(x and (x.caught_up or x.step > at) for x, at in heartbeats)
+        wrong = any(x and (x.follower.caught_up or x.step > at) for x, at in heartbeats)
         self._late_at = {} if wrong else recent
         self.lateness.step_passed(guessed_wrong=wrong)
 
@@ -180,17 +183,21 @@ class Cover:
     def _is_short(self, heartbeat: Heartbeat) -> bool:
         """Whether its slots would take it longer than they would the other machines."""
         missing = heartbeat.trust.count(Trust.NO_STATE) / heartbeat.machine.workers
-        return heartbeat.joining or missing > 1 / len(self._view.machines)
+        return heartbeat.activity.joining or missing > 1 / len(self._view.machines)
 
     def _caught_up(self, agent: int, step: int) -> bool:
         if (heartbeat := self._fresh(agent)) is None or self._is_short(heartbeat):
             return False
         lag = step - 1 - heartbeat.step
-        return heartbeat.caught_up and (lag <= 1 or lag * self.lateness.usual_s <= _CATCH_UP_S)
+        return heartbeat.follower.caught_up and (
+            lag <= 1 or lag * self.lateness.usual_s <= _CATCH_UP_S
+        )
 
     def _at_work(self, agent: int) -> bool:
         heartbeat = self._fresh(agent)
-        return heartbeat is not None and (heartbeat.passing or heartbeat.unhurried)
+        return heartbeat is not None and (
+            heartbeat.activity.passing or heartbeat.activity.unhurried
+        )
 
     def _fresh(self, agent: int) -> Heartbeat | None:
         heartbeat = self._roster.heartbeats.get(agent)

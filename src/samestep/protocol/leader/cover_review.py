@@ -29,7 +29,9 @@ class CoverReview:
 
     @property
     def all_idle(self) -> bool:
-        return sum(each.idle for each in self._since(self._opened)) == len(self._cover.contributors)
+        return sum(each.activity.idle for each in self._since(self._opened)) == len(
+            self._cover.contributors
+        )
 
     def contributor_late(self) -> EndOfView | None:
         """Once the step is overdue, asks who is waiting, and ends the view to cover the rest."""
@@ -62,7 +64,7 @@ class CoverReview:
 
     @property
     def _left(self) -> bool:
-        return any(each.left for each in self._since(self._opened))
+        return any(each.loop.left for each in self._since(self._opened))
 
     def _since(self, serial: int) -> list[Heartbeat]:
         """The heartbeats that contributors have sent since they heard that directive."""

@@ -40,31 +40,33 @@ class Deadlines:
         member has sent one. `cold` says that no live worker had the state that this view began
         with.
         """
-        waited_s = max((heartbeat.waited_s for heartbeat in heartbeats), default=0.0)
+        waited_s = max((heartbeat.activity.waited_s for heartbeat in heartbeats), default=0.0)
         # Some work has no deadline, such as an evaluation. The time spent waiting for it must not
         # count against the step that follows.
-        if waited_s < self._excused_s or any(heartbeat.unhurried for heartbeat in heartbeats):
+        if waited_s < self._excused_s or any(
+            heartbeat.activity.unhurried for heartbeat in heartbeats
+        ):
             self._excused_s = waited_s
         for heartbeat in heartbeats:
             agent = heartbeat.machine.id
-            blameless_s = self._blameless_s.get(agent, 0.0) if heartbeat.busy else waited_s
+            blameless_s = self._blameless_s.get(agent, 0.0) if heartbeat.activity.busy else waited_s
             self._blameless_s[agent] = min(blameless_s, waited_s)
         deadline_s, counted_s = self._deadline_s(policy), waited_s - self._excused_s
-        busy = [rank for heartbeat in heartbeats for rank in heartbeat.busy]
+        busy = [rank for heartbeat in heartbeats for rank in heartbeat.activity.busy]
         self.waiting_for = (
             f"ranks {spell(busy)}, for {counted_s:.0f} s" if busy and counted_s > 1 else ""
         )
 
         def allowed_s(heartbeat: Heartbeat) -> float:
-            deadlines = _PREPARING_DEADLINES if cold and heartbeat.preparing else 1
-            return deadlines * deadline_s + heartbeat.starting * _STARTING_GRACE_S
+            deadlines = _PREPARING_DEADLINES if cold and heartbeat.activity.preparing else 1
+            return deadlines * deadline_s + heartbeat.activity.starting * _STARTING_GRACE_S
 
         late = {
             rank
             for heartbeat in heartbeats
             if waited_s - max(self._excused_s, self._blameless_s[heartbeat.machine.id])
             > allowed_s(heartbeat)
-            for rank in heartbeat.busy
+            for rank in heartbeat.activity.busy
         }
         if late:
             evict, self._blamed = late & self._blamed, late - self._blamed
@@ -75,7 +77,10 @@ class Deadlines:
         # Every rank waits, so none can be blamed. A failed link would have been reported within one
         # time-out, so this catches any other way of getting stuck.
         patience_s = 2 * policy.machine_timeout_s * 2**self._stalls
-        stuck = all(heartbeat.idle and heartbeat.waited_s > patience_s for heartbeat in heartbeats)
+        stuck = all(
+            heartbeat.activity.idle and heartbeat.activity.waited_s > patience_s
+            for heartbeat in heartbeats
+        )
         if everyone and stuck and counted_s > patience_s:
             self._stalls += 1
             return MissedDeadline(f"nothing moved for {patience_s:g} s")

@@ -36,7 +36,7 @@ class Invitations:
         answers = (heartbeats[agent] for agent in self.open)
         waited_s = self._renewed_at - self._made_at
         return waited_s > _DEADLINES * policy.deadline_s or all(
-            each.joining or each.failure or each.exited for each in answers
+            each.activity.joining or each.failure or each.loop.exited for each in answers
         )
 
     def expire(self, members: Collection[int], policy: Policy, now: float) -> None:

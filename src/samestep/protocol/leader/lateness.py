@@ -61,8 +61,10 @@ class Lateness:
         self, agents: Sequence[int], answers: Sequence[Heartbeat], step: int, overdue_s: float
     ) -> list[int]:
         """Those of the agents that are silent or at work, if at least half wait for them."""
-        ready = [x for x in answers if x.step == step and not (x.busy or x.unhurried)]
-        if 2 * sum(each.waited_s >= self.margin_s / 2 for each in ready) < len(agents):
+        ready = [
+            x for x in answers if x.step == step and not (x.activity.busy or x.activity.unhurried)
+        ]
+        if 2 * sum(each.activity.waited_s >= self.margin_s / 2 for each in ready) < len(agents):
             return []
         has_waited = overdue_s >= self._patience * _COVER_STEPS * self.usual_s
         blameless = {each.machine.id for each in (ready if has_waited else answers)}

@@ -22,11 +22,11 @@ class Monitor:
 
     def hear(self, heartbeat: Heartbeat) -> None:
         """Takes a heartbeat of this view."""
-        if heartbeat.exited and heartbeat.machine.id in self._term.members:
+        if heartbeat.loop.exited and heartbeat.machine.id in self._term.members:
             self._exited.add(heartbeat.machine.id)
         if heartbeat.machine.id in self._term.members or heartbeat.machine in self._view.donors:
             self.fault = self.fault or heartbeat.trouble
-        if heartbeat.rewind and heartbeat.machine.id in self._view.behind:
+        if heartbeat.loop.rewind and heartbeat.machine.id in self._view.behind:
             self.fault = self.fault or "a follower's pass failed, and must run again"
 
     def review(self, opened_serial: int, *, all_voted: bool) -> Checkpoint | Break | None:
@@ -57,7 +57,7 @@ class Monitor:
         everyone = len(heartbeats) == len(writers.machines)
         if everyone and not directive.following and (end := self._loop_end(heartbeats)):
             return end
-        if everyone and all(heartbeat.idle for heartbeat in heartbeats):
+        if everyone and all(heartbeat.activity.idle for heartbeat in heartbeats):
             self._ask_why_idle(heartbeats)
         self._enforce_deadline(heartbeats, everyone=everyone)
         return None
@@ -104,8 +104,8 @@ class Monitor:
         never saw the `break`.
         """
         directive = self._term.directive
-        left = any(heartbeat.left for heartbeat in heartbeats) and not any(
-            heartbeat.looping for heartbeat in heartbeats
+        left = any(heartbeat.loop.left for heartbeat in heartbeats) and not any(
+            heartbeat.loop.looping for heartbeat in heartbeats
         )
         if not left or directive.last:
             return None
@@ -116,7 +116,11 @@ class Monitor:
 
     def _ask_why_idle(self, heartbeats: list[Heartbeat]) -> None:
         directive = self._term.directive
-        stalls = [heartbeat.stall for heartbeat in heartbeats if heartbeat.stall is not None]
+        stalls = [
+            heartbeat.activity.stall
+            for heartbeat in heartbeats
+            if heartbeat.activity.stall is not None
+        ]
         if not directive.inquire:
             self._term.tell_all(replace(directive, inquire=True))
         elif len(stalls) == len(heartbeats):
@@ -129,5 +133,5 @@ class Monitor:
         ):
             self.fault = miss.reason
             for heartbeat in heartbeats:
-                if not set(heartbeat.busy).isdisjoint(miss.evict):
+                if not set(heartbeat.activity.busy).isdisjoint(miss.evict):
                     term.port.send(heartbeat.machine.id, Evict(self._view.number, miss.evict))

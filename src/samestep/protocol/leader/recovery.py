@@ -62,7 +62,7 @@ def reason_to_go_back(
         if policy.recover is Recover.ORIGIN and least_trust(heartbeats) < Trust.TRUSTED:
             return "a worker was lost during the roll call"
         missed_break = view.start == history.broke_at and _must_break_again(history, heartbeats)
-        lost_pass = missed_break or any(heartbeat.rewind for heartbeat in heartbeats)
+        lost_pass = missed_break or any(heartbeat.loop.rewind for heartbeat in heartbeats)
         return "a worker ended during the roll call, and its pass must run again" * lost_pass
     excused = view.unproven and not history.edited
     is_late = view.start > latest_restore(history, policy, heartbeats) and not excused
@@ -75,7 +75,9 @@ def _must_break_again(history: History, heartbeats: Sequence[Heartbeat]) -> bool
     That worker must run the last pass itself, since the code after the loop may depend on it.
     """
     end = history.broke_at
-    return end is not None and not all(heartbeat.all_left_at == end for heartbeat in heartbeats)
+    return end is not None and not all(
+        heartbeat.loop.all_left_at == end for heartbeat in heartbeats
+    )
 
 
 def _begins_again(history: History, policy: Policy) -> bool:
@@ -184,7 +186,9 @@ def _live_state(
     old = {each.id for each in view.machines}
     answers = [heartbeats[each.id] for each in machines if each.id in old]
     intact = tuple(machines) == view.machines and least_trust(answers) is Trust.TRUSTED
-    if any(each.rewind for each in answers) or (policy.recover is Recover.ORIGIN and not intact):
+    if any(each.loop.rewind for each in answers) or (
+        policy.recover is Recover.ORIGIN and not intact
+    ):
         return -1, []
     last = latest_start(history, policy)
     if _must_break_again(history, [heartbeats[each.id] for each in machines]):

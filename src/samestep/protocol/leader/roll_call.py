@@ -43,7 +43,9 @@ class RollCall:
         self._port, self._history, self._roster = term.port, term.history, term.roster
         self._members = members = term.members
         self._unanswered = {agent for agent, each in members.items() if not term.roster.lost(each)}
-        if not cover.needs_parts and any(each.needs_parts for each in term.member_heartbeats):
+        if not cover.needs_parts and any(
+            each.follower.needs_parts for each in term.member_heartbeats
+        ):
             cover.needs_parts = True
             term.port.warn(
                 "the program's body fails on a rank that has no part, so from now on the job waits "
@@ -139,7 +141,7 @@ class RollCall:
     ) -> tuple[Recovery, tuple[int, ...]] | None:
         """A plan to go on from live workers, with the machines that must catch up by following."""
         history, heartbeats, policy = self._history, self._roster.heartbeats, self._roster.policy
-        if not self._cover.is_allowed or any(x.rewind for x in self._term.member_heartbeats):
+        if not self._cover.is_allowed or any(x.loop.rewind for x in self._term.member_heartbeats):
             return None
         heard = [
             each for each in machines if each.id not in self._members or self._answered(each.id)
@@ -180,7 +182,9 @@ class RollCall:
             rank
             for machine, ranks in zip(view.machines, ranks_by_place(view), strict=True)
             if self._answered(machine.id) or self._roster.lost(machine) or machine not in staying
-            for rank in (heartbeats[machine.id].cut_short if self._answered(machine.id) else ranks)
+            for rank in (
+                heartbeats[machine.id].loop.cut_short if self._answered(machine.id) else ranks
+            )
         )
 
     def _settled(self) -> bool:
@@ -202,7 +206,11 @@ class RollCall:
         """Whether the machines that are to leave may do so now. May call the swap off."""
         lateness, heartbeats = self._cover.lateness, self._roster.heartbeats
         answers = [heartbeats[agent] for agent in self._end.leaving if self._answered(agent)]
-        done = [each for each in answers if not (each.passing or each.unhurried or each.left)]
+        done = [
+            each
+            for each in answers
+            if not (each.activity.passing or each.activity.unhurried or each.loop.left)
+        ]
         if len(done) < len(self._end.leaving):
             if self._port.now() - self._began_at <= lateness.usual_s + lateness.margin_s:
                 return False

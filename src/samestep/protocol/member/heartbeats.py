@@ -5,7 +5,14 @@ a steady rate, and also at once when something happens that the leader should ac
 """
 
 from samestep.core.entries import Machine, Policy
-from samestep.core.messages.agents import ExitOrder, Heartbeat, Saved
+from samestep.core.messages.agents import (
+    Activity,
+    ExitOrder,
+    Following,
+    Heartbeat,
+    LoopProgress,
+    Saved,
+)
 from samestep.core.reduce.teams import Learned
 from samestep.protocol import borders
 from samestep.protocol.halt import MustHalt
@@ -94,10 +101,6 @@ class Heartbeats:
         self._number += 1
         context, local_workers = self._context, self._context.local_workers
         workers, attempt, idle = local_workers.all, context.attempt, self._idle()
-        present = local_workers.present
-        waited_s = self._waited_s() if any(worker.blocked for worker in present) else 0.0
-        starting = [worker for worker in workers if worker.start is None]
-        lagging = context.follows and local_workers.have_state
         return Heartbeat(
             context.me,
             self.own_policy,
@@ -110,34 +113,50 @@ class Heartbeats:
             trouble=self.trouble,
             unreachable=tuple(self._unreachable),
             failure=self.failure,
-            busy=tuple(worker.rank for worker in present if worker.busy),
-            starting=bool(starting),
-            waited_s=waited_s,
-            idle=idle,
-            stall=attempt.stall() if attempt and idle and context.directive.inquire else None,
             vote=attempt.vote if attempt and idle else None,
             saved=self._saved,
             learned=self.learned,
             delays=borders.coded(self._port.data.delays(), context.view),
-            exited=bool(workers) and not self.failure and all(each.exited for each in workers),
             stop=self._stop,
-            unhurried=self._catching_up() or any(worker.unhurried for worker in workers),
             slow_disk=self._slow_disk,
             job=self._port.disk.job,
             enlisted=self.enlisted,
-            preparing=bool(starting) and all(worker.first for worker in starting),
             trust=tuple(worker.trust for worker in workers),
-            cut_short=tuple(local_workers.cut_short),
-            rewind=local_workers.rewind,
-            left=any(worker.left for worker in workers),
-            all_left_at=context.step if workers and all(each.left for each in workers) else None,
-            looping=lagging or any(worker.looping for worker in workers),
             step=context.step,
+            activity=self._activity(idle=idle),
+            loop=self._loop_progress(),
+            follower=Following(local_workers.needs_parts, self.followed, context.caught_up),
+        )
+
+    def _activity(self, *, idle: bool) -> Activity:
+        context, local_workers = self._context, self._context.local_workers
+        workers, attempt = local_workers.all, context.attempt
+        present = local_workers.present
+        waited_s = self._waited_s() if any(worker.blocked for worker in present) else 0.0
+        starting = [worker for worker in workers if worker.start is None]
+        return Activity(
+            busy=tuple(worker.rank for worker in present if worker.busy),
+            starting=bool(starting),
+            preparing=bool(starting) and all(worker.first for worker in starting),
             joining=local_workers.joining,
             passing=any(x.busy and (x.in_pass or x.phase is Phase.READY) for x in present),
-            needs_parts=local_workers.needs_parts,
-            followed=self.followed,
-            caught_up=context.caught_up,
+            unhurried=self._catching_up() or any(worker.unhurried for worker in workers),
+            waited_s=waited_s,
+            idle=idle,
+            stall=attempt.stall() if attempt and idle and context.directive.inquire else None,
+        )
+
+    def _loop_progress(self) -> LoopProgress:
+        context, local_workers = self._context, self._context.local_workers
+        workers = local_workers.all
+        lagging = context.follows and local_workers.have_state
+        return LoopProgress(
+            cut_short=tuple(local_workers.cut_short),
+            rewind=local_workers.rewind,
+            looping=lagging or any(worker.looping for worker in workers),
+            left=any(worker.left for worker in workers),
+            all_left_at=context.step if workers and all(each.left for each in workers) else None,
+            exited=bool(workers) and not self.failure and all(each.exited for each in workers),
         )
 
     def _catching_up(self) -> bool:
