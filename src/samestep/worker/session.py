@@ -78,10 +78,8 @@ class Session:
         self._loop_left, self._kept_state = True, snapshot
 
     def pass_ended(self) -> None:
-        """Tells the agent. After a very short step, that waits to go out with the next message."""
         self.queue(Began())
-        if not self._channel.spin_s:
-            self.flush()
+        self.flush()
 
     def step_took(self, seconds: float) -> None:
         """After a very short step, waits by busy polling, since waking up costs a fifth of one."""

@@ -87,7 +87,7 @@ class Joined(Record, frozen=True, tag=True):
 
 
 class Began(Record, frozen=True, tag=True):
-    """The loop's pass has ended. After a very short step, it is sent with the next message."""
+    """The loop's pass has ended."""
 
 
 class Leaving(Record, frozen=True, tag=True):

@@ -197,5 +197,5 @@ def _where(worker: Worker) -> str:
         return "before its first step"
     if not worker.in_pass:
         return f"at step {worker.step}"
-    # After a very short step the end of a pass is told late, unless the worker has last words.
+    # Without last words, it may have ended the pass and died before it could say so.
     return f"{'in the loop at' if worker.last_words else 'after'} step {worker.step - 1}"
