@@ -47,7 +47,8 @@ def test_pieces_get_the_bits_of_the_whole(name, options, dtype):
     assert is_elementwise(optimizer)
     group = Group(optimizer, optimizer.param_groups[0])
     if not group.covers(whole, {}):
-        assert (name, options.get("fused"), dtype.itemsize) == ("SGD", True, 2)
+        old_adagrad = name == "Adagrad" and torch.__version__ < "2.5"  # It gets the plain update.
+        assert old_adagrad or (name, options.get("fused"), dtype.itemsize) == ("SGD", True, 2)
         return
     parts = [part for index in range(5) for _, part in cut_share({0: 3237}, index, 5, 192)]
     copy, state = whole.clone(), optimizer.state.get(whole, {})
