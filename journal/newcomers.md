@@ -52,6 +52,36 @@ deadlines with which to tell an export from a hang.
 what a witness has sent. But at a swap or a resize the witness has not begun, so it hashes slot 0 as it
 goes. With four slots a worker, the newcomer computes five where it computed eight.
 
+**And the donors copy first.** With that proof such a step still took 2.4 to 2.7. The newcomer's request
+reached the donors just after they had begun their bodies, and a worker hears nothing while it
+computes. A machine that the view makes a donor now takes its copy before the body.
+
+## Figures
+
+Single runs on a 32-core AMD EPYC. It was quiet for the last column, but for the two figures with a star.
+
+| Longest gap, in steps | Before | Now |
+| --- | --- | --- |
+| A killed worker of the Llama, with `balance` | 4.1 | 1.6 |
+| The same without | | 3.7 |
+| A swap, with `balance` | 2.6, and 3.9 to 4.6 in earlier runs | 1.5 |
+| The same without, where the slow machine's steps take 1.8 | 4.2 | 1.6* |
+| Growth, with `balance` | 1.6 | 1.3 |
+| The same without | 3.0 | 1.5* |
+
+`experiments/machine_returns.py` runs the GPT on six machines of 8 workers and four cores each, all on
+that one, with one slot a worker. A usual step takes 0.9 s. Both rows are single runs, and the host was
+busier during the first.
+
+| | A machine is killed: its step of return | All steps lost | A worker is killed: the same | All steps lost |
+| --- | --- | --- | --- | --- |
+| Before | 2.9 | 7.0 | 1.9 | 3.4 |
+| Now | 1.5 | 3.1 | 1.4 | 2.3 |
+
+Two thirds of what is still lost is the nine steps of 1.2 in which the machine is away. On four cores
+the ninth slot of a machine costs a fifth of a step, however many machines there are. The proof keeps
+a machine away for a step or two longer, at that price, and saves more than a whole step at its return.
+
 ## What lost
 
 | Option | Outcome |
@@ -65,7 +95,7 @@ goes. With four slots a worker, the newcomer computes five where it computed eig
 ## The floors
 
 - **Four slots on three workers take two rounds.** While a worker of the Llama is away a step cannot
-  be under about 1.75, whatever the protocol does. More slots lower that towards 1.33.
+  be under about 1.6, whatever the protocol does. More slots lower that.
 - **Likewise a machine that follows:** 64 slots on 14 workers are five rounds for four, or 1.25.
 - **Without `balance`** a rank's work cannot move, so its step holds the copy of the state, its own
   slots and a proof. With one slot a worker that is two computes, and one would mean no proof.
@@ -75,5 +105,7 @@ goes. With four slots a worker, the newcomer computes five where it computed eig
 - A new leader's first directive does not say that the job balances. A commit that agents learned of
   from it was not kept for followers, which were then restarted and lost their passes. The model was
   right, so the simulator had passed it. A new test on real processes counted the restarts.
+- We took the slow step of a resize for the proof, and shortened that first. Only a trace showed that the
+  donors were the larger part.
 - The simulator's jobs of one machine seldom lived to see a worker follow alone: not one shared update
   in 400 seeds. A scenario of its own has 293 in 600, and finds four planted bugs within 300 seeds.

@@ -60,6 +60,11 @@ class StateTransfer:
         self._state: Bytes | None = None
         self._digest = 0
         self._asked = False
+        # A request would come when the donor has begun its body, and wait for that to end.
+        needy = view.needy if step == view.start and me in view.donors else ()
+        self._will_be_asked = any(
+            me in suppliers(view, each) for each in needy[: len(view.donors) + 1]
+        )
         self._takers: list[Callable[[Bytes], None]] = []
         self._arriving: Bytes | None = None
         self._pieces: dict[int, int] = {}  # The digest that came with each offset.
@@ -89,7 +94,7 @@ class StateTransfer:
             if not worker.absent or (worker.joining and self._local_workers.admits_absent)
         ]
         if self._state is None:
-            if (newcomers or self._takers) and not self._asked:
+            if (newcomers or self._takers or self._will_be_asked) and not self._asked:
                 self._asked = self._ask(admit)
             return
         self._check(self._digest)
