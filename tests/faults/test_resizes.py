@@ -109,6 +109,22 @@ def test_the_job_goes_on_while_a_machine_that_a_resize_adds_starts(make, balance
     assert job.passed("starting", who=2) == [pid] == job.passed("committed", who=2)[:1]
 
 
+@pytest.mark.parametrize("balance", [None, True])
+@pytest.mark.parametrize("script", ["program.py", "training_program.py"])
+def test_a_machine_that_a_resize_adds_proves_itself_on_one_slot(make, script, balance):
+    style = {"map_reduce": True} if script == "program.py" else {}
+    program = {"slots": 12, "steps": 10**6, "balance": balance} | style
+    job = make(machines=2, workers=1, program=program)
+    job.script = HERE / script
+    job.start().status(lambda status: status.committed_steps > 5)
+    job.resize(3)
+    job.start("agent-2").until(lambda: job.passed("committed", who=2))
+    back = job.status(lambda status: not status.following).committed_steps
+    job.status(lambda status: status.committed_steps > back + 3)
+    assert job.passed("proving") == job.passed("starting", who=2)
+    assert "in doubt" not in job.log()
+
+
 def test_the_example_gives_one_model_at_any_size_and_through_resizes(make, tmp_path):
     corpus, manifest = tmp_path / "corpus", tmp_path / "corpus.json"
     subprocess.run([sys.executable, EXAMPLES / "prepare_corpus.py", corpus], check=True)

@@ -79,7 +79,7 @@ JOB_BUGS = {
         "history.slots",
     ),
     "an unchecked retry": (Attempt._completed, ".checksum != outcome.checksum", " is None"),
-    "a worker of another step is kept": (LocalWorkers.arrange, "and worker.step == step", ""),
+    "a worker of another step is kept": (LocalWorkers.arrange, "backlog) == step", "backlog) >= 0"),
     "a pack's keys stay pending": (Attempt._completed, "difference_update(specs)", "discard(spec)"),
     "machines never compare their packs": (Packs.add, "ring.ahead[:1]", "()"),
     "an idle machine gets no listing": (Packs.add, "ring.idle", "()"),
