@@ -107,5 +107,8 @@ a machine away for a step or two longer, at that price, and saves more than a wh
   right, so the simulator had passed it. A new test on real processes counted the restarts.
 - We took the slow step of a resize for the proof, and shortened that first. Only a trace showed that the
   donors were the larger part.
+- If the others took a `break` while a worker was still behind, they stood idle, and the leader halted a
+  correct job because "the others went on". The simulator found it in one seed of 2,100. Our test on real
+  processes had let that worker go before the leader asked.
 - The simulator's jobs of one machine seldom lived to see a worker follow alone: not one shared update
   in 400 seeds. A scenario of its own has 293 in 600, and finds four planted bugs within 300 seeds.

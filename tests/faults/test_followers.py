@@ -3,6 +3,8 @@
 Every time-out here is far longer than the test, so none of them can be what moves the job on.
 """
 
+import time
+
 import pytest
 
 from samestep.core.entries import Checkpoint, Commit, View
@@ -238,6 +240,7 @@ def test_a_worker_that_follows_alone_does_in_its_passes_what_the_others_did(make
     job = balancing(make, machines=1, program=program)
     trap = kill_and_hold_the_successor(job, 1, "proving")
     goes_on_to(job, 120)
+    time.sleep(2)  # The others are idle for long enough that the leader asks why.
     assert not job.status().named
     trap.release()
     status, model = job.ends(Exit.FINISHED), job.model(2)

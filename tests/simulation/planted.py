@@ -125,7 +125,7 @@ ALONE_BUGS = {
     "a lone follower enters unchecked": (alone._stays, "or not is_compared", ""),
     "a checkpoint passes a lone follower by": (alone._stays, "directive.save or", ""),
     "a lone follower meets the others": (Meetings.arrive, "if worker.alone:", "if False:"),
-    "a named checkpoint passes it by": (Attempt.try_vote, "if is_short and", "if False and"),
+    "a named checkpoint passes it by": (Attempt.try_vote, "if self._is_short and", "if False and"),
 }
 
 

@@ -136,11 +136,10 @@ class Attempt:
         dones = [worker.run.done for worker in workers if worker.run and worker.run.done]
         if not dones or len(dones) < len(workers):
             return
-        is_short = any(worker.owes_passes for worker in self._local_workers.all)
-        if is_short and any(done.findings.names for done in dones):
+        if self._is_short and any(done.findings.names for done in dones):
             return  # A resume from that checkpoint would skip those passes.
         own = Tally(self._tally.view, self.step)
-        own.checked = not is_short
+        own.checked = not self._is_short
         own.machines.add(self.layout.place)
         own.outcomes, own.arrivals = self._outcomes, self.exchange.arrivals
         own.late_metrics = dict(self._local_workers.late_metrics)
@@ -196,9 +195,15 @@ class Attempt:
             tuple((name, tuple(ranks)) for name, ranks in awaited.items()),
             returned=tuple(worker.rank for worker in workers if worker.run and worker.run.done),
             exited=tuple(worker.rank for worker in workers if worker.exited or worker.left),
-            awaiting_state=any(x.run.lingering if x.run else not x.exited for x in workers),
+            awaiting_state=self._is_short
+            or any(x.run.lingering if x.run else not x.exited for x in workers),
             held=held,
         )
+
+    @property
+    def _is_short(self) -> bool:
+        """Whether a worker follows alone, and has yet to end a pass that the others have."""
+        return any(worker.owes_passes for worker in self._local_workers.all)
 
     def _reduced(self, spec: Spec, data: Bytes, checksum: int) -> None:
         if spec.packed:
