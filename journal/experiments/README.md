@@ -19,6 +19,7 @@ An experiment that is not listed runs at the commit that added it.
 | `evaluation_ways.py` | 2231333 |
 | `false_headers.py` | 7d42c5c |
 | `first_workers_load_themselves.patch` | 6eb21e0 |
+| `flat_step.patch` | f9cc2ee |
 | `fold_variants.py` | 94a50ac |
 | `fresh_memory.py` | c241893 |
 | `gpt_tail.py` | 974292c |
