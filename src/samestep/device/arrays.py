@@ -18,7 +18,7 @@ from samestep.device import cuda
 Array = NDArray[Any]
 
 # Copies are made in these types, which keep every bit and which both libraries have.
-_BITS = {1: "uint8", 2: "int16", 4: "int32", 8: "int64", 16: "complex128"}
+_BITS = {1: "uint8", 2: "int16", 4: "int32", 8: "int64"}
 
 
 class _Memory:
@@ -51,6 +51,8 @@ def as_tensor(array: Array) -> Any:
 
 
 def as_bits(array: Array) -> Any:
+    if array.itemsize == 16:  # torch needs these aligned, and a snapshot aligns only to 8 bytes.
+        return as_tensor(array[..., np.newaxis].view(np.int64))
     return as_tensor(array.view(_BITS[array.itemsize]))
 
 

@@ -21,10 +21,11 @@ def scan_all(arrays: Sequence[Array]) -> list[tuple[int, bool]]:
     """For each array, a digest of its elements in C order, and whether one of them is a NaN."""
     alike: defaultdict[tuple[Any, str, int, int], list[tuple[int, Any]]] = defaultdict(list)
     for index, array in enumerate(arrays):
-        flat, length = as_bits(array).reshape(-1), _BATCH_BYTES // array.itemsize
-        for start in range(0, array.size, length):
+        flat = as_bits(array).reshape(-1)
+        length = _BATCH_BYTES // flat.itemsize
+        for start in range(0, len(flat), length):
             piece = flat[start : start + length]
-            kind = piece.device, array.dtype.name, start * array.itemsize, piece.nbytes
+            kind = piece.device, array.dtype.name, start * flat.itemsize, piece.nbytes
             alike[kind].append((index, piece))
     started = []
     for (_, dtype, offset, nbytes), members in alike.items():
