@@ -18,7 +18,7 @@ def snapshot(state):
     return state.snapshot(lambda size: np.empty(size, np.uint8))
 
 
-@pytest.mark.parametrize("dtype", list(safetensors_file.DTYPE_NAMES), ids=str)
+@pytest.mark.parametrize("dtype", [*safetensors_file.DTYPE_NAMES, np.dtype(complex)], ids=str)
 def test_a_device_scans_to_the_hosts_answers(place, monkeypatch, dtype):
     monkeypatch.setattr(scan, "_BATCH_BYTES", 256)
     random = np.random.default_rng(0)
