@@ -90,3 +90,23 @@ def test_a_slow_machine_covers_only_in_proportion_to_its_own_slots():
     machines = [Machine(at, "", 1, "") for at in range(4)]
     table = shared_slots(130, machines, (40, 40, 10, 40), (0,), FEW_HOPS)
     assert [tree.size(spans) for spans in table] == [58, 15, 57]
+
+
+def test_claims_are_whole_shares_only_while_the_slots_times_are_steady():
+    dealer, draw = Dealer(8), random.Random(0)
+
+    def first_claim(spread):
+        for step in range(10):
+            play(dealer, ((0, 64),), [draw.lognormvariate(0, spread) for _ in range(8)], 1e4 * step)
+        dealer.deal(((0, 64),), {}, ())
+        return min(tree.size(dealer.claim(worker, 0)[0]) for worker in range(8))
+
+    assert first_claim(0.01) == 8
+    assert first_claim(0.5) <= 4
+
+
+def test_a_worker_that_turns_slow_with_a_whole_share_in_hand_is_relieved():
+    dealer = Dealer(8)
+    for costs in [1] * 8, [1] * 7 + [4]:
+        took = [play(dealer, ((0, 64),), costs, 1e4 * step)[1] for step in range(10)]
+    assert took[-1] == 9

@@ -2,8 +2,9 @@
 
 Each worker has an equal share, which it works through from the front, so that it can read ahead.
 One that runs out takes from the back of the longest share. Slots go out as whole subtrees of the
-sum, so that a worker can add them up by itself. The subtrees are large at first and shrink to
-single slots, so that all workers end at about the same time. Here a worker is just its local rank.
+sum, so that a worker can add them up by itself. The less slots' times vary, the larger those
+subtrees are at first. They shrink to single slots, so that all workers end at about the same time.
+Here a worker is just its local rank.
 
 If workers outnumber cores, some may sit a step out, so that every round fills the cores. Ten slots
 on eight workers and four cores take the time of twelve, but on five workers they take that of ten.
@@ -17,13 +18,15 @@ from samestep.core.reduce.spec import runs
 from samestep.core.reduce.tree import Span, Spans
 
 _MEMORY = 0.8  # The weight of a worker's past speed, against that of its latest slots.
-_BLOCK = 0.5  # One claim takes at most this part of the slots that the worker can still expect.
+# Of the slots that a worker can still expect, a claim leaves this many deviations, or at most half.
+_DEVIATIONS, _MOST_LEFT = 2, 0.5
 _SLOW = 1.5  # A worker whose slots take this many times the usual may be told to stop early.
 
 
 class Dealer:
     def __init__(self, workers: int) -> None:
         self._costs: dict[int, float] = {}  # How many seconds a slot takes each worker.
+        self._deviation = 1.0  # By what fraction those times have lately been wrong.
         self._shares: list[deque[int]] = [deque() for _ in range(workers)]
         self._open: set[int] = set()  # Workers that will ask again.
         self._resting: set[int] = set()  # Workers that get no slot in this step.
@@ -79,8 +82,10 @@ class Dealer:
         elif not first and self._would_end_last(worker):
             slots = []
         else:
-            slots = self._take_block(worker)
-        last = settle or not slots or not any(map(self._spare, range(len(self._shares))))
+            slots = self._take_block(worker, now)
+        # After several slots it asks again in any case, since only that shows its speed.
+        is_over = len(slots) == 1 and not any(map(self._spare, range(len(self._shares))))
+        last = settle or not slots or is_over
         if last:
             self._open.discard(worker)
         self._latest[worker] = now, len(slots)
@@ -90,7 +95,10 @@ class Dealer:
         since, count = self._latest.get(worker, (now, 0))
         if count:
             cost = max(now - since, 1e-6) / count
-            self._costs[worker] = _MEMORY * self._costs.get(worker, cost) + (1 - _MEMORY) * cost
+            usual = self._costs.get(worker, cost)
+            self._costs[worker] = _MEMORY * usual + (1 - _MEMORY) * cost
+            weight = (1 - _MEMORY) / len(self._shares)
+            self._deviation += weight * (min(abs(cost / usual - 1), 1) - self._deviation)
 
     def _cost(self, worker: int) -> float:
         return self._costs.get(worker) or min(self._costs.values(), default=1.0)
@@ -107,10 +115,19 @@ class Dealer:
         left, usual_s = sum(map(len, self._shares)), len(rates) / sum(rates)
         return self._cost(worker) > max(_SLOW * usual_s, left / sum(rates) + usual_s)
 
-    def _take_block(self, worker: int) -> list[int]:
+    def _most(self, worker: int, now: float) -> int:
+        """How many slots the worker may take at once."""
+        others, left = self._open - {worker}, float(sum(map(len, self._shares)))
+        for other in others & self._latest.keys():
+            since, count = self._latest[other]
+            left += max(count - (now - since) / self._cost(other), 0)
+        expected = left / (1 + sum(self._cost(worker) / self._cost(other) for other in others))
+        doubt = min(_DEVIATIONS * self._deviation, _MOST_LEFT) if others else 0
+        return max(round(expected * (1 - doubt)), 1)
+
+    def _take_block(self, worker: int, now: float) -> list[int]:
         """Takes a subtree from its own share, or else from the share that would take longest."""
-        rate = sum(1 / self._cost(each) for each in self._open | {worker})
-        most = max(int(sum(map(len, self._shares)) / self._cost(worker) / rate * _BLOCK), 1)
+        most = self._most(worker, now)
         if own := self._shares[worker]:
             size = 1
             while 2 * size <= min(most, len(own)) and _is_subtree(
