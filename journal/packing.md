@@ -85,6 +85,9 @@ that the compiler vectorises them.
 | Compressing float32; expanding it | 4.0; 5.5 | 6.8; 8.5 | 11.0; 13.4 |
 | Under autocast | 3.5; 4.2 | 5.5; 6.2 | 6.8; 8.5 |
 
+In a job, expanding reads and writes cold memory. Asking for the next 2 KiB of both ahead of time
+took that from 5.9 to 8.6 GB/s.
+
 It is on if a machine's links carry under 1 GB/s together, and some peer is on another host. Data that
 grows is given up after a few KiB. The next figures are ms for real gradients on 8 namespaces, with
 each build's own switch. They are medians of 15 steps, in turn, at a load of 30 to 50 on 32 cores.

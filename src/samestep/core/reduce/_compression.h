@@ -146,6 +146,8 @@ INLINE void expand_runs(char *out, size_t size, const uint8_t *in, size_t wire_s
     const uint8_t *end = in + wire_size;
     size_t done = 0;
     for (; done + RUN <= size && in <= end; done += RUN) {
+        for (int next = RUN; next < 2 * RUN; next += LINE) /* Neither is likely to be in the cache. */
+            __builtin_prefetch(in + next), __builtin_prefetch(out + done + next, 1);
         for (int i = 0; i < 3; i++) in = take_plane(planes[i], in);
         in = take_exponents(planes[3], in);
         transpose((u32 *)(out + done), (const u32 *)planes, true);
