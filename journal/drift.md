@@ -40,7 +40,7 @@ a second time.
 | --- | --- |
 | Report the file's digest even if the write fails | It misses a hung disk, and every job on one machine |
 | Vote on the settings that the snapshot holds | It stops a correct program whose function sets a layer to suit its records, as in `pool.kernel_size = x.size(2)`. The writers' comparison had that fault on several machines |
-| Vote at every step on what the *loop* did to the layers | Kept. It costs a second walk over the modules, and finds a drift in the step after it |
+| Vote at every step on what the *loop* did to the layers | Kept. It costs a second walk over the modules, 0.01 ms for three layers and 0.5 ms for GPT-2, and finds a drift in the step after it |
 | Ask every rank for a digest once a stop is requested | It needs a second kind of vote |
 | Check the state in the step before a stop | Kept. `--until` knows that step ahead. A requested stop waits one more step if the running one is not checked, which happens only with a state of over about 1 MiB |
 
