@@ -110,5 +110,8 @@ a machine away for a step or two longer, at that price, and saves more than a wh
 - If the others took a `break` while a worker was still behind, they stood idle, and the leader halted a
   correct job because "the others went on". The simulator found it in one seed of 2,100. Our test on real
   processes had let that worker go before the leader asked.
+- At first such a worker waited for a step at which the leader had ordered a comparison. But a full
+  backlog makes it enter at any step, and then nobody compared its state: one seed in 6,000. Now its agent
+  orders the comparison, which is also less code.
 - The simulator's jobs of one machine seldom lived to see a worker follow alone: not one shared update
   in 400 seeds. A scenario of its own has 293 in 600, and finds four planted bugs within 300 seeds.

@@ -122,7 +122,7 @@ FOLLOWER_BUGS = {
 }
 
 ALONE_BUGS = {
-    "a lone follower enters unchecked": (alone._stays, "or not is_compared", ""),
+    "a lone follower enters unchecked": (Assignments.assign, "or enters", ""),
     "a checkpoint passes a lone follower by": (alone._stays, "directive.save or", ""),
     "a lone follower meets the others": (Meetings.arrive, "if worker.alone:", "if False:"),
     "a named checkpoint passes it by": (Attempt.try_vote, "if self._is_short and", "if False and"),

@@ -11,7 +11,7 @@ its loop over the parts, and adds that machine's slots to what it has computed.
 from msgspec.structs import replace
 
 from samestep.core.entries import Start
-from samestep.core.messages.agents import Action, Directive
+from samestep.core.messages.agents import Action, Directive, Trust
 from samestep.core.messages.workers import Assignment, Go, SlotClaim, Slots
 from samestep.core.reduce.tree import Span, Spans, cut, size
 from samestep.protocol.layout import MachineLayout
@@ -65,7 +65,10 @@ class Assignments:
         own_slots = not (claims or hashes) and _has_records(directive, layout, start)
         proof = directive.witness if own_slots or directive.witness is None else 0
         world_size = layout.world_size
-        self._lingers, must_check = directive.lingers, claims and fresh and directive.check
+        # The leader cannot know at which step a worker that has followed alone will enter.
+        enters = any(x.trust is Trust.UPDATE_UNTESTED and not x.absent for x in workers)
+        check = directive.check or enters
+        self._lingers, must_check = directive.lingers, claims and fresh and check
         due: list[tuple[Worker, Assignment]] = []
         kept: list[tuple[Worker, Assignment]] = []
         for worker in workers:
@@ -101,9 +104,9 @@ class Assignments:
         for worker, assignment in due:
             self._runs += 1
             slots = () if claims else layout.slots_by_local_rank[worker.local_rank]
-            worker.set_run(WorkerRun(self._runs, assignment, slots, checks=directive.check))
+            worker.set_run(WorkerRun(self._runs, assignment, slots, checks=check))
             is_new = thorough or not worker.trusted
-            go = Go(self._runs, assignment, directive.check, is_new, save=directive.save)
+            go = Go(self._runs, assignment, check, is_new, save=directive.save)
             if donors and worker is donors[0]:
                 go = replace(go, saves_soon=True)
             if claims:

@@ -2,10 +2,10 @@
 
 It is admitted as soon as it has called `join`, and is absent from the steps that its machine goes
 on with. Their results wait in its backlog. It applies them at its own pace, proves itself on one of
-them, and then enters at a step at which the states are compared.
+them, and then enters. The states are compared at that step.
 """
 
-from samestep.core.messages.agents import Directive, Trust, Vote
+from samestep.core.messages.agents import Directive, Vote
 from samestep.core.messages.workers import Committed
 from samestep.protocol.leader import cover
 from samestep.protocol.member.context import Context
@@ -66,7 +66,4 @@ def _stays(worker: Worker, directive: Directive) -> bool:
         return False
     if size >= cover.KEPT_BYTES and steps >= cover.LEAST_KEPT_STEPS:
         return False
-    if worker.trust is Trust.DOUBTED:
-        return steps > 1  # Its vote is what puts a step on trial.
-    is_compared = directive.witness is not None if worker.untested else directive.check
-    return worker.owes_proof or steps > 1 or not is_compared
+    return steps > 1 or worker.owes_proof or (worker.untested and directive.witness is None)
