@@ -3,7 +3,7 @@
     mkdir /dev/shm/stamps
     STAMPS=/dev/shm/stamps PYTHONPATH=journal/experiments/step_timeline \
         python benchmarks/main_job.py --size 4KiB --steps 1000
-    python journal/experiments/step_timeline/timeline.py /dev/shm/stamps Member._commit
+    python journal/experiments/step_timeline/timeline.py /dev/shm/stamps Steps.commit
 """
 
 import sys
