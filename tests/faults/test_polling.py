@@ -76,6 +76,16 @@ def test_polling_ends_at_once_when_the_machine_gets_crowded(core):
     assert core.awake_s(0.005) <= 2 * TURN_S
 
 
+def test_no_part_of_a_step_is_polled_through_if_threads_queue_in_another(core):
+    awake_s = 0.0
+    for _ in range(20):
+        core.runnable = 2 * ROOM + 1
+        awake_s += steps(core, 0.001, 2)
+        core.runnable = 1
+        awake_s += steps(core, 0.001, 3)
+    assert awake_s < 0.03
+
+
 def test_a_thread_that_only_passes_by_costs_little_polling(core):
     awake_s = 0.0
     for _ in range(10):

@@ -34,12 +34,15 @@ class PollingLimit:
 
     def __init__(self, agent: int = 0) -> None:
         self._cores = len(os.sched_getaffinity(agent))
-        self._looked_at, self._has_room = 0.0, False
+        self._look_at, self._has_room = 0.0, False
 
     def may_poll(self, until: float) -> bool:
         now = time.monotonic()
-        if self._looked_at + _LOOK_S < now < until:
-            self._looked_at, self._has_room = now, 2 * _runnable_threads() <= self._cores
+        if self._look_at < now < until:
+            runnable = _runnable_threads()
+            self._has_room = 2 * runnable <= self._cores
+            # If threads queue for cores at any point of a step, polling at others slows it too.
+            self._look_at = now + (SHORT_STEP_S if runnable > self._cores else _LOOK_S)
         return self._has_room and now < until
 
 
