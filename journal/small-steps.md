@@ -233,3 +233,107 @@ frequent in a job's first few hundred steps, but did not check it.
 Each rank used to time its own checks of the state's layout. With hundreds of ranks nearly every step
 would have waited for one. They now fall on multiples of a power of two, so they coincide. That was
 not measured at such a width.
+
+## Counting runnable threads: 3.3 ms again
+
+All figures are p50 in ms for 8 workers, on quiet virtual machines of 32 cores. Each table is from
+another machine, and their speeds differ by a third, so compare within a table.
+
+### Where the time went
+
+We first switched the rule for polling off and on.
+
+| 4 KiB, three runs each | | | |
+| --- | --- | --- | --- |
+| `6cfad21` | 2.90 | 3.02 | 3.68 |
+| The growing pause, as above | 3.63 | 4.09 | 4.42 |
+| Never poll | 4.30 | 3.85 | 3.96 |
+| Always poll, and yield every 0.1 ms | 3.15 | 3.06 | 2.72 |
+| Always poll | 2.94 | 2.50 | 2.97 |
+
+So the growing pause was as good as no polling. It grew unless 39 in 40 offers of the core went
+untaken. We take it that the threads behind each commit's three syncs took more than that. The checks,
+which we had blamed, were not the loss.
+
+`experiments/step_timeline/` then gave the critical path, in microseconds, from one run each.
+
+| From, to | Never poll | Always poll |
+| --- | --- | --- |
+| The agent commits, and sends 8 `Go`s | 470 | 290 |
+| It reads 8 ends of passes and 8 contributions | 965 | 635 |
+| The sum, and 8 results | 450 | 260 |
+| It reads 8 `Done`s, and votes | 670 | 445 |
+| The leader makes the entry, and a follower's disk thread has it | 645 | 390 |
+| SQLite's transaction and sync | 595 | 555 |
+| The acknowledgement, the leader, and the agent | 485 | 450 |
+| The step | 4,280 | 3,030 |
+
+**The floor.** A lone `fdatasync` of 2 KiB takes 220 to 245 there, and waking another process through
+a pipe under 10. Eight hops and one sync would allow about 0.4 ms. The rest is Python on cold caches:
+the agent runs 46,000 bytecodes in 1,700 calls for a step, and is busy for nearly all of the first four
+rows. It reads 32 messages and writes 24, and no function has a twelfth of its bytecodes. Only an
+agent whose small path is in C would come near the floor, and decisions are kept out of the C.
+
+### The rule
+
+`/proc/loadavg` says how many threads are runnable at this instant. That is the rule that the last
+section asked for, which need not lose turns to find out.
+
+| Rule | 32 cores, 4 KiB | 4 cores, 4 KiB | 4 cores, 2 MiB |
+| --- | --- | --- | --- |
+| `1f57569` | 4.68, 4.84, 4.80 | 4.58, 5.43, 5.07 | 5.99, 5.33, 6.10 |
+| Poll while each runnable thread has a core, and yield | 3.53, 3.39, 4.28 | 4.88, 6.18, 5.68 | 7.78, 6.74, 7.32 |
+| The same, with no yield | 2.96, 3.17, 3.33 | | |
+
+The yield lost in all three pairs, and went. We do not know why it costs so much. On 4 cores we guessed
+that a thread which woke had to wait behind a poller, and so asked for half of the cores to be idle.
+That gave 2.69 on 32 cores against 3.62 for `1f57569`, but did not mend 4 cores:
+
+| On 4 cores | 4 KiB | 2 MiB |
+| --- | --- | --- |
+| `1f57569` | 5.14, 4.03, 4.46 | 5.21, 5.28, 5.36 |
+| Poll while half of the cores are idle | 6.00, 4.87, 5.17 | 6.28, 6.07, 5.57 |
+| Never poll | 5.34, 4.31, 3.63 | 5.80, 5.41, 5.81 |
+| Having found less room than that, rest for 10 ms | 4.79, 4.12, 3.84 | 5.58, 5.79, 5.77 |
+
+So polling through the commit, when the cores really are idle, slows the crowded part of the step that
+follows. Our reading is that the scheduler favours threads that have slept. The rest on 32 cores gave
+3.01, 3.01 and 2.56. To keep a passing burst from costing a large machine, a process now rests only
+if it finds more runnable threads than cores. `earlier-figures.md` has the figures of that final rule.
+
+The count is of the whole machine. In a container with a few cores of a busy host nothing polls, which is
+safe. A quota of CPU time is not seen, and was not by the old rule either.
+
+### Smaller things
+
+- Once rank 0 carried a value of its own, as the benchmark's does, no rank's findings equalled the merged
+  ones, and all 8 were merged in full. They are now compared with the last rank's. Those functions were 8%
+  of the agent's bytecodes. The gain in time is below our noise.
+- A worker was meant to hold back the end of its pass until its next message, but the wait for the next
+  order sent it at once. Those 8 messages arrive while the agent would idle anyway, and holding them
+  back would make a kill in the body look like one in the pass. So the branch went.
+
+## The gap after a kill
+
+A killed worker cost 0.11 s where `1f57569` lost 0.08, and a killed leader 0.03 for 0.02. This is the new
+worker's time for a tiny model with AdamW.
+
+| Part | ms | In `1f57569` |
+| --- | --- | --- |
+| Two forks of the template, until the program begins | 25 to 33 | The same |
+| The program up to `join`, and the restore | 23 to 35 | The same |
+| The first body, with 1,000 page faults, and the proof's | 17 | 13 |
+| Four searches for objects outside the state (CPU time) | 10 | About the same |
+| The look for carried data: the first, which reads the loop's bytecode (CPU time) | 8 | 5 |
+| The same, at each of the next eight steps (CPU time) | 2 each | None |
+
+The election and the new view take under 30 ms even on a crowded machine. The difference is the look for
+carried data, which every worker also makes in the first three steps of any view. It is a check, so it stays.
+The search no longer enters samestep's own globals, and each function is disassembled once. Neither was timed alone.
+
+A fork that waits in reserve would save the first row. We did not build it: it is one more process that a
+fault can strike, for 30 ms an hour.
+
+A wrong guess cost a quarter of an hour. Under our stamps the search took 5 ms and not 2, and looked like the
+whole cause. But the stamping module counted as the program's own code, so the search began at its frame, and
+walked the script's syntax tree.
