@@ -316,15 +316,15 @@ safe. A quota of CPU time is not seen, and was not by the old rule either.
 ## The gap after a kill
 
 A killed worker cost 0.11 s where `1f57569` lost 0.08, and a killed leader 0.03 for 0.02. This is the new
-worker's time for a tiny model with AdamW.
+worker's time for a tiny model with AdamW. The rows of CPU time are from a busy machine, and the rest from a quiet one.
 
 | Part | ms | In `1f57569` |
 | --- | --- | --- |
 | Two forks of the template, until the program begins | 25 to 33 | The same |
 | The program up to `join`, and the restore | 23 to 35 | The same |
 | The first body, with 1,000 page faults, and the proof's | 17 | 13 |
-| Four searches for objects outside the state (CPU time) | 10 | About the same |
-| The look for carried data: the first, which reads the loop's bytecode (CPU time) | 8 | 5 |
+| Four searches for objects outside the state (CPU time) | 10 | About 7 |
+| The look for carried data: the first, which reads the loop's bytecode (CPU time) | 8 | Under 5, for another check |
 | The same, at each of the next eight steps (CPU time) | 2 each | None |
 
 The election and the new view take under 30 ms even on a crowded machine. The difference is the look for
@@ -334,6 +334,6 @@ The search no longer enters samestep's own globals, and each function is disasse
 A fork that waits in reserve would save the first row. We did not build it: it is one more process that a
 fault can strike, for 30 ms an hour.
 
-A wrong guess cost a quarter of an hour. Under our stamps the search took 5 ms and not 2, and looked like the
+We first blamed that search. Under our stamps it took 5 ms and not 2, and looked like the
 whole cause. But the stamping module counted as the program's own code, so the search began at its frame, and
 walked the script's syntax tree.

@@ -45,7 +45,7 @@ An experiment that is not listed runs at the commit that added it.
 | `spinning_and_pinning.patch` | 90993a5 |
 | `standby_interpreters.py` | aac2c54 |
 | `state_costs.py` | 73a8f8d |
-| `step_timeline` | 69a1ea9 |
+| `step_timeline` | 0a36ce0 |
 | `step_variants` | 13e157b |
 | `sum_orders.py` | 94a50ac |
 | `target_on_one_machine.py` | 81c5aac |
