@@ -71,3 +71,14 @@ def test_a_machine_is_compared_with_its_own_team():
         )
     assert balance.shares[1] < 32 < 64 < balance.shares[0]
     assert set(balance.shares[4:]) == {64}
+
+
+def test_an_eighth_at_most_is_spared_for_computing_long_and_only_while_it_does():
+    balance = seated(16)
+    arrivals = {me: {mate: float(mate != me) for mate in range(16)} for me in range(16)}
+    for _ in range(4):
+        balance.learn(arrivals, [0.7, 0.9, 0.8] + [0.4] * 13)
+    assert list(balance.shares) == [64, 4, 4] + [64] * 13
+    for _ in range(4):
+        balance.learn(arrivals, [0.5] + [0.4] * 15)
+    assert balance.shares == b""

@@ -62,7 +62,8 @@ class RoutingChoice:
         """Call only between steps, since all machines must route an attempt's vectors alike."""
         if len(self._machines) <= 2:
             return  # They move the same bytes in any case.
-        self._shares.learn(tally.arrivals)
+        busy = [each_s / (step_s or 1) for _, each_s in sorted(tally.busy_s.items())]
+        self._shares.learn(tally.arrivals, busy)
         # A step that adds up much less than others do would make any trial look good.
         size = sum(spec.result_bytes for spec in tally.outcomes)
         self._heaviest = max(self._heaviest * _FADING, size)
