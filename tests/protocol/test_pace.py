@@ -156,3 +156,17 @@ def test_balance_costs_nothing_where_a_further_vector_takes_as_long_as_a_slot(se
     job = {"workers": 8, "cores": 4, "slots": 256, "noise": 0.09, "vector_s": 0.8, "seed": seed}
     balanced, fixed = (Fleet(32, balance=on, **job).play(slowness) for on in (True, False))
     assert sum(balanced) < 1.01 * sum(fixed)
+
+
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_a_machine_that_seems_slow_with_few_slots_is_tried_with_its_share_before_a_swap(is_slow):
+    """Each step costs a worker three slots' time besides its slots. One machine stalls twice."""
+    pace, swaps = pace_of(view_of(4)), 0
+    for step in range(60):
+        counts = np.array(pace.counts or [4] * 4)
+        busy = (3 + counts) * [1, 1, 1, 2 if step in (5, 6) or is_slow else 1]
+        pace.learn(dict(enumerate(busy)), busy.max(), 0, 10 * step, slots=16, balance=True)
+        if (slow := pace.to_swap(np.inf)) and pace.are_proven_slow(slow):
+            swaps += 1
+    assert bool(swaps) == is_slow
+    assert is_slow or not (pace.slow or pace.counts)

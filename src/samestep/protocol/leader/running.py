@@ -175,7 +175,8 @@ class Running:
         if not slow or self._cover.following:  # A follower may owe passes.
             return None
         leaving = term.roster.replace_slow(slow, self._view.machines)
-        if not (leaving and term.prepare_next_view(resize=False)):
+        is_sure = leaving and term.pace.are_proven_slow(leaving)
+        if not (is_sure and term.prepare_next_view(resize=False)):
             term.roster.keep_slow()
             return None
         term.pace.swapped(leaving)

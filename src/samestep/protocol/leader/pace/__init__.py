@@ -15,6 +15,7 @@ from statistics import median
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from samestep.core.entries import Machine, Pacing, View
 from samestep.core.reduce import tree
@@ -81,6 +82,7 @@ class Pace:
         self._usual: _Usual | None = None
         self._is_fitted = True
         self._worth_swapping: list[Slow] = []
+        self._proven: set[int] = set()  # The slow places that were so with an even share too.
         self._swaps: Counter[int] = Counter()
         self._well: Counter[int] = Counter()  # The steps since each swapped place was last slow.
 
@@ -96,6 +98,7 @@ class Pace:
         self._machines, agents = view.machines, [machine.id for machine in view.machines]
         self._speeds = Speeds(agents, self.known.slowness, self.known.noise)
         self._recent.clear()
+        self._proven.clear()
         self.slow, self._worth_swapping, self._age, self._rest = {}, [], 0, 0
         self._decided_at = -np.inf
 
@@ -151,6 +154,7 @@ class Pace:
         usual_s = float(np.nanmedian([each.round_s for each in steps] / slowness))
         even_rounds = rounds(even, view.machines)
         self._note_slow(slowness, usual_s * even_rounds, step_s, now)
+        self._prove_slow(counts >= even, steps)
         self._worth_swapping = self._choose_swaps(even_rounds, step_s, balance=balance)
         if balance and self._may_change(step_s) and now >= self._decided_at + self._pause_s:
             self._decided_at, self._pause_s = now, min(2 * self._pause_s, _LONGEST_PAUSE_S)
@@ -203,6 +207,18 @@ class Pace:
         """The machines that have been slow ever since the time `since`, the slowest first."""
         return [slow.machine for slow in self._worth_swapping if slow.since <= since]
 
+    def are_proven_slow(self, machines: Sequence[Machine]) -> bool:
+        """If not, the next steps are shared evenly to find out. Call only between steps.
+
+        With few slots, what a worker does once in each step makes every slot seem slow.
+        """
+        if all(self._machines.index(each) in self._proven for each in machines):
+            return True
+        if self.counts:
+            self._take(())
+            self._before, self._rest = None, _TRIAL_STEPS + 1
+        return False
+
     def swapped(self, machines: Sequence[Machine]) -> None:
         places = [place for place, slow in self.slow.items() if slow.machine in machines]
         self._swaps.update(places)
@@ -218,6 +234,17 @@ class Pace:
         self._well = Counter({at: self._well[at] + 1 for at in self._swaps if at not in self.slow})
         for place in [place for place, steps in self._well.items() if steps > _SLOW_STEPS]:
             del self._swaps[place]
+
+    def _prove_slow(self, has_share: NDArray[np.bool_], steps: Sequence[_Step]) -> None:
+        self._proven &= self.slow.keys()
+        if (doubted := self.slow.keys() - self._proven) and len(steps) >= _TRIAL_STEPS:
+            round_s = np.median([each.round_s for each in steps], axis=0)
+            is_slow = round_s > _SLOW * np.nanquantile(round_s, 0.5, method="lower")
+            for place in (each for each in doubted if has_share[each]):
+                if is_slow[place]:
+                    self._proven.add(place)
+                else:
+                    del self.slow[place]
 
     def _choose_swaps(self, even_rounds: Floats, step_s: float, *, balance: bool) -> list[Slow]:
         """The machines that stay slow, unless the steps would end about as late without them."""
