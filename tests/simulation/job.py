@@ -266,9 +266,8 @@ def shrunk(random):
     stack = ExitStack()
     stack.enter_context(small_blocks())
     stack.enter_context(patch.object(slice_shares, "_STEPS", 1))
-    stack.enter_context(
-        patch.multiple(pace, _SKIPPED_STEPS=0, _SAMPLE_S=0, _FIRST_PAUSE_S=0, _SLOW_STEPS=1)
-    )
+    stack.enter_context(patch.multiple(pace, _SKIPPED_STEPS=0, _SAMPLE_S=0, _FIRST_PAUSE_S=0))
+    stack.enter_context(patch.multiple(pace, _SLOW_STEPS=1, _TRIAL_STEPS=1))
     stack.enter_context(patch.object(exchange, "TIMED_BYTES", 256))
     stack.enter_context(patch.multiple(candidates, _LEAST_SAFE_TEAM=2, _SAFE_WIDTH=2))
     stack.enter_context(patch.multiple(search, _LEAST_SAMPLES=1, _MOST_SAMPLES=1, _BOUTS=1))
