@@ -117,6 +117,20 @@ def draw_with_followers(seed, kinds):
     }
 
 
+def draw_alone(seed, kinds):
+    """The same on one machine, where a new worker follows while its neighbours go on."""
+    rng, plan = random.Random(f"{seed} alone"), draw_with_followers(seed, kinds)
+    workers = plan["options"][1] * plan["options"][3]
+    kill = {"point": rng.choice(POINTS[:3]), "step": plan["turn"] - rng.randrange(1, 8)}
+    kill |= {"victim": "worker", "rank": rng.randrange(workers)}
+    return plan | {
+        "strikes": [*plan["strikes"], kill],
+        "options": ["--machines", 1, "--workers", workers, *plan["options"][4:]],
+        "slot seconds": 0.02,
+        "restart seconds": rng.choice([0, 0.1, 0.3]),
+    }
+
+
 class Job:
     def __init__(self, folder, plan, *options):
         self.folder, self.marks, self.output = folder, folder / "marks", ""
@@ -264,8 +278,7 @@ def check_passes(job, twin, plan):
         expect(any(words in job.output for words in warnings), f"it lost {missing} in silence")
 
 
-def attempt(folder, seed, kinds, followers):
-    plan = (draw_with_followers if followers else draw)(seed, kinds)
+def attempt(folder, seed, plan):
     try:
         verdict = f"exit {judge(folder / str(seed), plan)}"
         shutil.rmtree(folder / str(seed))
@@ -286,13 +299,15 @@ def main():
     )
     parser.add_argument("--jobs", type=int, default=2, help="how many run at once")
     parser.add_argument("--followers", action="store_true", help="with a rank that falls behind")
+    parser.add_argument("--alone", action="store_true", help="the same on one machine")
     args = parser.parse_args()
-    kinds = [kind for kind in args.kinds if not (args.followers and kind in HIDDEN + LATENT)]
+    drawn = draw_alone if args.alone else draw_with_followers if args.followers else draw
+    kinds = [kind for kind in args.kinds if drawn is draw or kind not in HIDDEN + LATENT]
     folder = Path(tempfile.mkdtemp(prefix="short-jobs-"))
     print(f"in {folder}", flush=True)
     with ThreadPoolExecutor(args.jobs) as pool:
         seeds = range(args.first, args.first + args.seeds)
-        verdicts = pool.map(lambda seed: attempt(folder, seed, kinds, args.followers), seeds)
+        verdicts = pool.map(lambda seed: attempt(folder, seed, drawn(seed, kinds)), seeds)
         counts = collections.Counter(verdicts)
     for (kind, verdict), count in sorted(counts.items()):
         print(f"{count:4} {kind}: {verdict}")

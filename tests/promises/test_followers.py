@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from .observer import SAMESTEP
-from .short_jobs import CORRECT, STOPPED, draw_with_followers, judge
+from .short_jobs import CORRECT, STOPPED, draw_alone, draw_with_followers, judge
 
 pytestmark = pytest.mark.slow
 
@@ -41,6 +41,11 @@ with samestep.join(data, seed=1, global_batch=8, state=state, **settings) as job
 @pytest.mark.parametrize("seed", [*range(len(KINDS)), 2634720])  # The last drops a dead follower.
 def test_each_ending_while_a_rank_follows(tmp_path, seed):
     judge(tmp_path, draw_with_followers(seed, KINDS))
+
+
+@pytest.mark.parametrize("seed", range(len(KINDS)))
+def test_each_ending_while_a_new_worker_follows_on_one_machine(tmp_path, seed):
+    judge(tmp_path, draw_alone(seed, KINDS))
 
 
 def test_a_late_worker_on_a_machine_without_slots_catches_up(tmp_path):
