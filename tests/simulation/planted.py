@@ -116,12 +116,12 @@ FOLLOWER_BUGS = {
         "False",
     ),
     "a new worker needs no proof": (Assignments.assign, "worker.untested or", ""),
-    "a follower's proof is not compared": (Worker.weigh_proof, "committed):", "{}):"),
-    "a doubted worker's vote counts": (Attempt.try_vote, "is Trust.DOUBTED", "is None"),
     "the loop ends while a machine follows": (Running._needs_all, "step != history.limit and", ""),
 }
 
 ALONE_BUGS = {
+    "a follower's proof is not compared": (Worker.weigh_proof, "committed):", "{}):"),
+    "a doubted worker's vote counts": (Attempt.try_vote, "is Trust.DOUBTED", "is None"),
     "a lone follower enters unchecked": (Assignments.assign, "or enters", ""),
     "a checkpoint passes a lone follower by": (alone._stays, "directive.save or", ""),
     "a lone follower meets the others": (Meetings.arrive, "if worker.alone:", "if False:"),
