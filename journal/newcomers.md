@@ -69,6 +69,9 @@ Single runs on a 32-core AMD EPYC. It was quiet for the last column, but for the
 | Growth, with `balance` | 1.6 | 1.3 |
 | The same without | 3.0 | 1.5* |
 
+On the busy machine, where the first column was taken, the Llama gave 1.8, 2.0 and 2.9. We have no trace
+of the last.
+
 `experiments/machine_returns.py` runs the GPT on six machines of 8 workers and four cores each, all on
 that one, with one slot a worker. A usual step takes 0.9 s. Both rows are single runs, and the host was
 busier during the first.
