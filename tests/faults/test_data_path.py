@@ -436,7 +436,7 @@ def test_bytes_that_no_coder_wrote_are_reported_and_harm_nobody(job, byte, lengt
 
 @pytest.mark.parametrize(
     ("bytes_a_second", "other_host", "compresses"),
-    [(1e6, True, True), (5e8, True, True), (3e9, True, False), (1e6, False, False)],
+    [(5e8, True, True), (3e9, True, False), (1e8, False, True), (5e8, False, False)],
 )
 def test_chunks_are_compressed_only_for_a_wire_that_is_slower_than_the_coder(
     job, monkeypatch, bytes_a_second, other_host, compresses

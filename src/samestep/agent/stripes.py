@@ -30,7 +30,8 @@ THREADS = min(len(CORES), 8)
 _MOST_STRIPES = 8
 _MOST_LINKS = 32  # Peers get several stripes each only if the total stays within this.
 _FAST, _SLOW = 400e6, 200e6  # Bytes a second. Between them, the stripes in use stay as they are.
-_TOO_FAST_TO_COMPRESS = 1e9
+# Chunks are compressed below these rates. Within a host, a low rate is mostly a lack of cores.
+_COMPRESSED_BELOW, _WITHIN_HOST_BELOW = 1e9, 150e6
 _SAMPLE_BYTES, _SAMPLE_S = 4 << 20, 0.02  # The kernel's clock is too coarse to time less.
 _IN_FLIGHT_BYTES = 4 << 20  # For round trips of up to `_NEAR_S`, and in proportion beyond.
 _NEAR_S = 0.002
@@ -120,7 +121,7 @@ class Stripes:
         if size >= _SAMPLE_BYTES or wire_s >= _SAMPLE_S:
             self._fast = size > wire_s * (_SLOW if self._fast else _FAST)
             wired = any(stripe.leaves_host for stripe in self._stripes.values())
-            self.compresses = wired and size < wire_s * _TOO_FAST_TO_COMPRESS
+            self.compresses = size < wire_s * (_COMPRESSED_BELOW if wired else _WITHIN_HOST_BELOW)
 
     def delays(self) -> dict[int, float]:
         """As of the last measurement."""
