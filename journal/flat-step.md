@@ -15,20 +15,26 @@ fifth within a minute. So every comparison below is within one job, whose modes 
 `benchmarks/wire.py` now also sends a step's bytes from all to all, with no sum and no order, and then
 waits for the last machine. We expected that to be the floor. It is well above our own step.
 
-| ms | First cluster | Second cluster |
-| --- | --- | --- |
-| The wire's time | 400 | 402 |
-| A bare step, left to TCP | 2,290 | |
-| A bare step, with our limit on bytes in flight | 868 | 697 |
-| 1f57569 | 655 | |
-| Now, in the next minute or the one before | 520 | 620 |
+| ms | First cluster | Second | Third |
+| --- | --- | --- | --- |
+| The wire's time | 386 | 419 | 454 |
+| A bare step, left to TCP | 2,290 | | |
+| A bare step, with our limit on bytes in flight | 868 | 697 | 1,006 |
+| One key at 1f57569 | 655 | | |
+| **One key now** | 526 | 620 | 630; 643 with nothing forced |
+| 8 buckets at 1f57569; with 400 ms of sleep | | 816; 884 | |
+| **8 buckets now; with 400 ms of sleep** | | 610; 675 | 642; 710 |
 
-A bare step gives every machine an equal slice, and the slowest received 85 and 207 MB/s in the flood.
-With equal slices our own step took 834 ms in place of 620.
+Each column's runs are minutes apart, and all but one were forced into one team. So a step takes 1.36
+to 1.48 times the wire's time with one key and 1.41 to 1.46 with buckets, and **the goal is still missed**. Sleep before the buckets adds 11%,
+where 15% was the goal. The wire's time is for the plain bytes, of which we now send 86%.
+
+A bare step gives every machine an equal slice, and the slowest received 85, 207 and 160 MB/s in the
+flood. With equal slices our own step took 834 ms in place of 620.
 
 ## One step
 
-These are medians over machines and steps on the first cluster, in ms from the last commit.
+These are medians over machines and steps on the first cluster, under Reno, in ms from the last commit.
 
 | What has happened | Median machine | Each step's last machine |
 | --- | --- | --- |
@@ -41,7 +47,9 @@ These are medians over machines and steps on the first cluster, in ms from the l
 | The whole result is there | 451 | 493 |
 | The commit has come | 521 | |
 
-So the local sum is hidden, the two halves of the exchange overlap, and the typical pair of machines is
+On the first two clusters the workers contributed 8 ms later on even steps. We did not find why.
+
+The local sum is hidden, the two halves of the exchange overlap, and the typical pair of machines is
 done before the wire's time. The vote and the commit take about 25 ms, in five hops and a sync. The
 other 125 are spent waiting for whichever machine is slow in this step.
 
@@ -67,16 +75,18 @@ other 125 are spent waiting for whichever machine is slow in this step.
 | `TCP_QUICKACK` after each read | 602, 545; 520, 533 | No |
 | `SO_RCVLOWAT` at the rest of the chunk | 602, 564; with quick acknowledgements 533, 515 | No |
 | Data threads under `SCHED_BATCH`; at nice 10 | 602, 591; 520, 505 | No |
+| Two data threads, not four; one | 630, 660; 630, 612 | No |
 | Retransmission after 50 ms, not 200 | 620, 612 | No |
 | The same, and after 20 ms, with 0.02% of packets dropped | 607, then 648 and 595 | No |
 
 Each figure is the median of 9 to 22 steps, and two such medians of one mode differ by up to 40 ms. The
 602 was a slow draw, which made everything look like a gain at first. Only compression gained twice.
 `SO_RCVLOWAT` saves a quarter of the wake-ups and 8 ms of CPU, but a chunk's bytes would no longer count
-as progress on a slow link. Nice threads would starve beside workers that compute.
+as progress on a slow link. Nice threads would starve beside workers that compute. One thread halves
+the wake-ups too, and the machine's CPU time stays as it was.
 
 **The tails of 200 ms** come in about one step of 25, on one pair of machines. With no loss added,
-every packet that TCP sent twice had arrived the first time too, as the duplicate reports show. The
+nearly every packet that TCP sent twice had arrived the first time too, as the duplicate reports show. The
 tunnels are TCP connections themselves, and we take it that the wait is theirs.
 
 ## Why shares cannot do more

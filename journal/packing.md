@@ -88,7 +88,8 @@ that the compiler vectorises them.
 In a job, expanding reads and writes cold memory. Asking for the next 2 KiB of both ahead of time
 took that from 5.9 to 8.6 GB/s.
 
-It is on if a machine's links carry under 1 GB/s together, and some peer is on another host. Data that
+It is on if a machine's links carry under 1 GB/s together. If all its peers are on its own host, the
+bar is 150 MB/s. We first left it off there, which failed a job on a capped loopback device. Data that
 grows is given up after a few KiB. The next figures are ms for real gradients on 8 namespaces, with
 each build's own switch. They are medians of 15 steps, in turn, at a load of 30 to 50 on 32 cores.
 
