@@ -350,7 +350,17 @@ def run_to_the_end(job, kind):
     world.run(6 * job.policy.machine_timeout_s, job.ended)
     faults.end()
     limit_s = 60 * max(job.start.limit // 10, 1)
-    require(world.run(limit_s, job.ended), f"no end after the faults ended: {job.stuck()}")
+    calm_view = history.view.number if history.view else 0
+
+    def starts_again():
+        """Under `--recover origin`, growing back runs every step again. That is allowed once."""
+        view = history.view
+        is_origin = job.policy.recover is Recover.ORIGIN and view and view.number > calm_view
+        return is_origin and view.start == 0 < history.cursor and view.reason.startswith("resizing")
+
+    in_time = world.run(limit_s, lambda: job.ended() or starts_again())
+    in_time = in_time and (job.ended() or world.run(limit_s, job.ended))
+    require(in_time, f"no end after the faults ended: {job.stuck()}")
     halted = job.referee.ending.agents
     gone = world.run(5, lambda: all(each.machine.id not in halted for each in job.agents()))
     require(gone, "an agent outlived the job")
