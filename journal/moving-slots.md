@@ -1,6 +1,6 @@
 # Moving slots sooner, and with one slot for each worker
 
-This follows `balance.md` and `real-step.md`.
+This follows `balance.md` and `real-step.md`. [last-machine.md](last-machine.md) corrects its reading of the GPT and of the hiccups.
 
 ## The problem
 
