@@ -530,3 +530,64 @@ The whole check on 5b05823 held 14 of its 15 parts. In seed 2634720 of the short
 following machine died, and the job shrank without it because its links were refused. The bits were right.
 But the machine had neither answered the roll call nor yet timed out, so no warning said that its rank's
 passes were lost. A machine that is left out before it has answered now counts with all its ranks.
+
+## The thirteenth round
+
+This round ran beside changes to the protocol, the data path and the state, on each new commit, at load
+averages of 30 to 70 on 32 cores. Its verdicts are model-labelled, and come from the manual alone.
+
+### A lone survivor's drift
+
+Short job 2624299 failed on 3386a56, and again in three tries of three. Rank 1 changes the state by
+itself in the pass in which rank 0's agent is killed, and the job exits 0 with that change. The program
+breaks rule 2, and no second state is left to show it. Only a replay could, and the manual says that a
+lone survivor is kept without one. So the check was wrong to demand the twin's model.
+
+| A new rule | Why not, or why |
+| --- | --- |
+| Accept any model if a drift met a fault | It would pass a job that copied the odd rank over a living one |
+| Draw no such plans | Nothing would test what the survivor's job ends with |
+| Accept one further model, and only if the strikes that fired explain it | Chosen |
+
+That model is the one of a job whose ranks all made the change, with every kept checkpoint. It is accepted
+only if the first fault from the drift on killed all the other ranks, before their states were next due to
+be compared. Under `balance` a rank may lag by any number of steps, so there it is enough that each of the
+others was killed. Under `--recover origin` it is never accepted. The same plan with a third machine, with two
+workers on each, or under `--recover origin` exits 4, and those are tests.
+
+### What the check lacked
+
+| Gap | Now |
+| --- | --- |
+| Machines had unlike sizes, but the reference takes each step's slot count from the record. So a fault that changed the size could not fail | `--same-size`, and the rule `size` |
+| Only coordinators came back with an old disk | So do agents |
+| No device. No evaluation, spare or resize under `train` | `training.py` has them. The twin stays on the host |
+| Large vectors had 16 exponents, which is too kind to a coder of exponents | Stretches of zeros, of bfloat16's values and of any bits |
+| Only whole machines followed | `short_jobs --alone` |
+
+The new choices come from generators of their own, or after the old draws, so a seed keeps its faults.
+
+### Findings
+
+| Finding | How it showed | Now |
+| --- | --- | --- |
+| **Other bits, with exit 0.** After every process was killed, the same commands let a smaller spare take the place of a machine that was one time-out late | The first run of `--same-size`, seed 4 | Fixed in 20296e1, with `test_sizes.py` |
+| **On torch 2.4, `train` crashed for any program with a scheduler**, both examples among them | The first run of the tests on 2.4.0 | Fixed in 7253849 |
+| On torch 2.4, restoring complex128 to a device was a segmentation fault. A snapshot aligns values to 8 bytes, and that version copies them as if to 16 | The same run | Fixed in 85dcb82 |
+| Under `balance`, a healthy machine that had stalled once kept one slot for each worker. The body's fixed cost of about 10 ms then made it look slow for each slot, and after 150 steps it was swapped for a spare | Seed 5768650 of `--followers --calm`: 11 workers for 8 ranks | Fixed. It gets its even share again before a swap |
+| A `prepare=` process that crashed was reported only as a reset connection | A mistake in the check's own program | Fixed in a1895c4 |
+| An agent filled a pool of 32 threads over its first hundred faults. A soak of 100 faults took that for a leak in both of two runs, and one of 300 passed by as little as three threads | Timing the soak | The pool has eight, since daeda7a |
+
+The last may be the slow test that once failed unnamed, but nothing shows that it was. The frozen heap's program,
+which once exited 70 while its source was being changed under it, held in 50 runs of five jobs each, half of them on
+3386a56.
+
+Three tests resume torch runs that releases stored under torch 2.13. On 2.4 they stop, and name the scheduler's
+state. Another version is not promised the same bits, so `make test-old-torch` leaves that file out. `Adagrad`
+gets the plain update there, and its test now allows that below torch 2.5.
+
+Wrong guesses: that the first small test of the spare's size would fail. It passed, because a time-out of 60 s
+made the job wait for a checkpoint's holder, and it took a short one to show the fault. And old agents' disks,
+the device and the rough vectors found nothing.
+
+No test was eased between 1be15ef and 3386a56. Those five commits add tests, seeds and a reset of cached clients.
