@@ -25,6 +25,10 @@ right with no change. Only copies and scans ask where an array lies. The price i
 read is a segmentation fault. So `as_array` always gives something readable, and the tests' stand-in
 for a device reports addresses that cannot be read either, which makes such a slip crash on a CPU.
 
+Copies go through integer views, which keep every bit. Elements of 16 bytes first went as
+`complex128`, but a snapshot aligns them only to 8, and torch 2.4 crashed on that. They go as pairs
+of words.
+
 The digest is the host's own checksum, in int64 kernels, so a state has one digest on both sides and
 a checkpoint from a GPU can be checked without one. Pieces of one size are stacked and scanned
 together, and the device is waited for once for each key of the state.
@@ -51,12 +55,20 @@ Three things in the CPU's path would each have made the host wait for the device
   key is copied synchronously into a pack. On a device a bucket is filled to at least 16 MiB.
 - The check for NaN read each parameter's sum. It now takes all norms in one call.
 
+A trace of the host's calls on the stand-in showed two more. Results were taken only when the body
+waited, which is after the last gradient. If the host is not well ahead of the device, all 9 ms of
+copying up would then follow the backward pass. So each contribution now also takes the results that
+have come. It takes nothing else, since a request for the state must not be served in mid-slot, when
+buffers are changed. And the norm of the gradients started a cast for each of 124 parameters, and was
+waited for before the optimizer began. It is now one number, read afterwards.
+
 ## Determinism
 
 torch's switch also changes kernels on the CPU, which must keep their bits. So it is turned on at
 `join` only if CUDA has started, and otherwise when CUDA starts. That callback runs under torch's
 lock for the start, and `use_deterministic_algorithms` imports the compiler, so the late path uses
-`set_deterministic_debug_mode`. Our first plan was to seed in that callback too. But torch runs a
+`set_deterministic_debug_mode`. torch 2.11's `_lazy_call` takes that lock even when CUDA has started,
+so the early path does not go through it. Our first plan was to seed in that callback too. But torch runs a
 program's own queued `manual_seed` after it, so a new worker would have drawn other numbers.
 
 ## One GPU for each worker
@@ -73,10 +85,28 @@ Everything above `device/cuda.py` has run on the stand-in, where it gives the bi
 path with 1, 2 and 4 workers and through kills. The figures at the top are from a probe of bare
 torch on an H200. This code itself has not run on a GPU, so its speed is not known.
 
-By the stand-in's timeline, the device would stand idle for about 8 ms of each step: the last
-bucket's trip, the commit, the start of the optimizer, the wait in the check for NaN, and 2 ms of
-listing the model before the next forward pass. If that is too much, read the check for NaN one step
-late, and list the model while the step commits.
+It has also run there under the CUDA build of torch 2.11 and Python 3.12, where the template's imports
+open no file and start no thread, on a machine with no driver.
+
+By the stand-in's timeline, the device would stand idle for about 8 ms of each step, so one worker
+would take about 1.3 times the bare step. These are the host's times for the same 124 parameters at a
+width of 64, as medians of 36 steps on a very busy machine:
+
+| While the device has nothing to do | ms |
+| --- | --- |
+| The commit | 4.8 |
+| Setting the gradients | 0.5 |
+| Noting the modules' settings after the pass | 0.8 |
+| Listing the model, and planning its buckets | 1.0 |
+
+To those come the last bucket's trip, and the start of the optimizer. None of these has been tried:
+
+| Idea | What it should gain | Why it waits for a measurement |
+| --- | --- | --- |
+| Larger buckets at first, such as a seventh of the bytes that are left | Half of the host's calls for 31 buckets | The agent begins later, which loses if its sums are the slowest stage |
+| List the parameters after the first forward pass has been started | Up to 0.7 ms | A loss function may change what is trained |
+| Send a bucket's vector without a second copy on the device | 0.25 ms | It needs a way to give a tensor away |
+| Read the check for NaN one step late | About 0.4 ms, since the host's own work covers most of the optimizer's time | A state with NaN could be copied before the job stops |
 
 The CPU's path pays nothing that we could measure. Before and after the change to contributions, in
 three alternating runs of two workers on a busy machine, the median step of 4 KiB took 6.9 to 8.4
