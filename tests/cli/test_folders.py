@@ -39,7 +39,7 @@ def save(folder, shared, job, step, discard=()):
         loop = asyncio.get_running_loop()
         disk, saved = BackgroundDisk(loop, folder, shared), loop.create_future()
         try:
-            disk.claim(job)
+            disk.claim(job, spare=False)
             disk.discard(discard)
             disk.save(step, STATE, lambda *outcome: saved.set_result(outcome))
             assert not (await saved)[1]

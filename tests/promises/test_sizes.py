@@ -20,7 +20,16 @@ with samestep.join(data, seed=1, global_batch=12, steps=20, state=state) as job:
 """
 
 
-def test_a_spare_of_another_size_that_is_back_first_after_a_power_loss_stays_a_spare(shell):
+def test_a_run_that_has_moved_resumes_with_other_workers(shell):
+    (shell.folder / "train.py").write_text(PROGRAM)
+    (shell.folder / "go on").touch()
+    shell.run("run", "--dir", "run", "--workers", 2, "--until", 5, "train.py", code=75)
+    (shell.folder / "run").rename(shell.folder / "moved")
+    assert "slots 3" in shell.run("run", "--dir", "moved", "--workers", 3, "train.py").out
+
+
+@pytest.mark.parametrize("homes", ["a", "ab"])
+def test_a_spare_of_another_size_that_is_back_first_after_a_power_loss_stays_a_spare(shell, homes):
     (shell.folder / "train.py").write_text(PROGRAM)
     (shell.folder / "secret").write_text(shell.secret)
     address = shell.address()
@@ -30,7 +39,7 @@ def test_a_spare_of_another_size_that_is_back_first_after_a_power_loss_stays_a_s
         return shell.start("coordinator", "--listen", address, *job, "--dir", "ledger")
 
     def agent(name, workers):
-        size = "--machines", 2, "--workers", workers, "--machine-timeout", 2
+        size = "--machines", len(homes), "--workers", workers, "--machine-timeout", 2
         return shell.start("agent", *job, "--dir", name, *size, "train.py")
 
     def status_when(condition):
@@ -40,26 +49,27 @@ def test_a_spare_of_another_size_that_is_back_first_after_a_power_loss_stays_a_s
 
         shell.until(met)
 
-    processes = [coordinator(), agent("a", 2), agent("b", 2)]
+    processes = [coordinator(), *(agent(home, 2) for home in homes)]
     status_when(lambda status: status["committed_steps"] == 9)
     processes.append(agent("spare", 1))
-    status_when(lambda status: len(status["agents"]) == 3)
+    status_when(lambda status: len(status["agents"]) == len(homes) + 1)
+    shell.until((shell.folder / "spare/samestep.job").exists)
     for each in processes:
         each.signal(signal.SIGKILL)
     shell.until(lambda: not shell.processes())
     (shell.folder / "go on").touch()
 
-    leader, spare, first = coordinator(), agent("spare", 1), agent("a", 2)
-    status_when(lambda status: len(status["agents"]) == 2 or status["committed_steps"] == 20)
+    processes = [coordinator(), agent("spare", 1), *(agent(home, 2) for home in homes[:-1])]
+    status_when(
+        lambda status: len(status["agents"]) == len(homes) or status["committed_steps"] == 20
+    )
     time.sleep(5)  # Past the time for which any machine is waited for.
-    second = agent("b", 2)
+    processes.append(agent(homes[-1], 2))
     try:
-        slots = {
-            line.split()[-1] for line in first.ends_with(0).out.splitlines() if "slots" in line
-        }
-        assert slots == {"4"}
-        second.ends_with(0)
+        for each in processes[2:]:
+            lines = each.ends_with(0).out.splitlines()
+            assert {int(line.split()[-1]) for line in lines if "slots" in line} == {2 * len(homes)}
     finally:
-        for each in leader, spare, first, second:
+        for each in processes:
             each.signal(signal.SIGKILL)
         shell.until(lambda: not shell.processes())

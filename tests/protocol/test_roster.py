@@ -89,6 +89,7 @@ def test_when_every_member_is_lost_only_a_later_agent_may_resume_at_another_size
         ([("a", 2), ("b", 1)], 7, 2, [2, 1]),
         ([("a", 1), ("spare", 1)], 7, 2, [1, 1]),
         ([("x", 1), ("y", 1)], 0, 2, [1, 1]),
+        ([("moved a", 1), ("moved b", 1)], 7, 2, [1, 1]),
         ([("spare", 1)], 7, 1, [1]),
     ],
 )
@@ -97,7 +98,8 @@ def test_a_resume_keeps_the_size_unless_its_options_differ(halted, agents, job, 
     roster.last_machines = A, B
     for number, (home, workers) in enumerate(agents, 10):
         machine = Machine(number, home, workers, home)
-        roster.hear(Heartbeat(machine, roster.policy, 1, (0, 0), 0, job=job), 20.0)
+        folder = {"job": job, "was_spare": "spare" in home}
+        roster.hear(Heartbeat(machine, roster.policy, 1, (0, 0), 0, **folder), 20.0)
     roster.expire(25.0)
     chosen = roster.choose_machines(() if halted else (A, B), wanted, resize=False)
     if sizes is None:

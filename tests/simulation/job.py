@@ -34,6 +34,7 @@ class Home:
     workers: int
     zone: str = ""
     job: int = 0
+    spare: bool = False
     slowness: float = 1.0
     files: dict = field(default_factory=dict)
     full_until: float = 0.0

@@ -221,9 +221,13 @@ class Disk:
     def job(self):
         return self.home.job
 
-    def claim(self, job):
+    @property
+    def spare(self):
+        return self.home.spare
+
+    def claim(self, job, *, spare):
         require(self.home.job in (0, job), f"{self.home.address} entered another job's view")
-        self.home.job = job
+        self.home.job, self.home.spare = job, spare
 
     def files(self):
         return list(self.home.files)

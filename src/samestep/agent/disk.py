@@ -16,6 +16,7 @@ from samestep.core.errors import DataError
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.claims import FolderClaim
 from samestep.storage.shared_folder import claim_shared
+from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
 from samestep.transport.memory import Bytes, allocate
 
@@ -28,7 +29,8 @@ class BackgroundDisk:
     def __init__(self, loop: AbstractEventLoop, folder: Path, shared: Location | None) -> None:
         self._loop, self._shared, self._claim = loop, shared, FolderClaim(folder)
         self._checkpoints = Checkpoints([shared, folder / FOLDER] if shared else [folder / FOLDER])
-        self.job = self._claim.owner()
+        self.job, self._spare_mark = self._claim.owner(), folder / "samestep.spare"
+        self.spare = self._spare_mark.exists()
         self.admitted = False  # Whether this agent has been told of a view, if only as a spare.
         self._thread = ThreadPoolExecutor(1, "checkpoints")
         self._files = set(self._checkpoints.paths())
@@ -38,13 +40,18 @@ class BackgroundDisk:
         self._queued: list[Bytes] = []
         self._timer = loop.call_later(_LOOK_EVERY_S, self._look)
 
-    def claim(self, job: int) -> None:
+    def claim(self, job: int, *, spare: bool) -> None:
         def work() -> None:
+            with suppress(OSError):
+                if spare:
+                    write_durably(self._spare_mark, b"")
+                else:
+                    self._spare_mark.unlink(missing_ok=True)
             with suppress(DataError):  # The next save tries again, and reports what is wrong.
                 self._make_claims()
 
-        if not self.admitted:
-            self.job, self.admitted = job, True
+        if not self.admitted or spare != self.spare:
+            self.job, self.spare, self.admitted = job, spare, True
             self._do(work, lambda _: None)
 
     def files(self) -> Sequence[tuple[int, int]]:

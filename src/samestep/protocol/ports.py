@@ -111,7 +111,11 @@ class Disk(Protocol):
     def job(self) -> int:
         """The job that this agent's folder belongs to, or 0 if it is free."""
 
-    def claim(self, job: int) -> None:
+    @property
+    def spare(self) -> bool:
+        """Whether this folder had no place in the last view for which it was claimed."""
+
+    def claim(self, job: int, *, spare: bool) -> None:
         """Makes a free folder this job's. It is called on hearing of a view."""
 
     def files(self) -> Sequence[tuple[int, int]]:

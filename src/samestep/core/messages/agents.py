@@ -222,6 +222,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     stop: bool = False
     slow_disk: bool = False  # Reading a checkpoint has taken it longer than a deadline.
     job: int = 0  # The id of the job to which the agent's folder belongs, or 0.
+    was_spare: bool = False  # That folder last served a spare of the job.
     # The agent has seen this job pass a step, so its `policy` is not a request for new options.
     enlisted: bool = False
     trust: tuple[Trust, ...] = ()  # Of each of its workers.

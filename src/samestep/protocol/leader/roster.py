@@ -251,12 +251,12 @@ class Roster:
         """Whether the agents were started otherwise than those of the last view.
 
         Their `--machines` may show that, or the `--workers` of a folder that held ranks. So may
-        folders that are new to the job, if no agent at all has a size that it had.
+        a folder that is new or has moved, if no agent at all has a size that the job had.
         """
         before = {each.home: each.workers for each in self.last_machines}
         now = {each.machine.home: each.machine.workers for each in self.heartbeats.values()}
         changed = any(now.get(home, workers) != workers for home, workers in before.items())
-        is_new = any(not each.job for each in self.heartbeats.values())
+        is_new = any(not each.was_spare for each in self.heartbeats.values())
         moved = is_new and set(now.values()).isdisjoint(before.values())
         return wanted != len(self.last_machines) or changed or moved
 

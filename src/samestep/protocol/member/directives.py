@@ -65,7 +65,7 @@ class Directives:
         # A spare claims its folder too, so that it is known when it comes back. But not during a
         # roll call, whose view may be that of a fork's parent, or of a release without job ids.
         if context.view and (context.place is not None or directive.action is not Action.WAIT):
-            self._port.disk.claim(context.view.job)
+            self._port.disk.claim(context.view.job, spare=context.place is None)
         self._heartbeats.enlisted |= not new_view and directive.step > old.step
         for worker in local_workers.all:
             if worker.rank == directive.restart and worker.step is not None:

@@ -120,6 +120,7 @@ class Heartbeats:
             stop=self._stop,
             slow_disk=self._slow_disk,
             job=self._port.disk.job,
+            was_spare=self._port.disk.spare,
             enlisted=self.enlisted,
             trust=tuple(worker.trust for worker in workers),
             step=context.step,
