@@ -1,7 +1,7 @@
 """A long wait for bytes that keep coming is nobody's fault."""
 
 from samestep.core.entries import Machine, Policy
-from samestep.core.messages.agents import Activity, Heartbeat
+from samestep.core.messages.agents import Activity, Heartbeat, LoopProgress
 from samestep.protocol.leader.deadlines import Deadlines
 
 POLICY = Policy(machines=2, deadline_s=60, machine_timeout_s=10)
@@ -23,6 +23,16 @@ def idle(waited_s):
 def test_a_job_is_stuck_only_if_no_machine_has_received_anything():
     assert not review(Deadlines(), idle(500), idle(19))
     assert review(Deadlines(), idle(500), idle(21)) == "nothing moved for 20 s"
+
+
+def test_a_wait_on_a_machine_whose_workers_have_exited_is_given_up():
+    """That machine reports no failed link, so the state that it owes may never come."""
+    done = Heartbeat(Machine(0, "", 1, ""), POLICY, 1, (1, 1), 1, loop=LoopProgress(exited=True))
+    for waited_s, reason in (19, None), (21, "nothing moved for 20 s"):
+        activity = Activity(joining=True, **idle(waited_s))
+        waiting = Heartbeat(Machine(1, "", 1, ""), POLICY, 1, (1, 1), 1, activity=activity)
+        missed = Deadlines().review([done, waiting], POLICY, everyone=True, cold=False)
+        assert (missed and missed.reason) == reason
 
 
 def test_a_rank_gets_its_whole_deadline_after_a_long_transfer():

@@ -78,7 +78,8 @@ class Deadlines:
         # time-out, so this catches any other way of getting stuck.
         patience_s = 2 * policy.machine_timeout_s * 2**self._stalls
         stuck = all(
-            heartbeat.activity.idle and heartbeat.activity.waited_s > patience_s
+            heartbeat.loop.exited  # It waits for nothing, but may still owe another the state.
+            or (heartbeat.activity.idle and heartbeat.activity.waited_s > patience_s)
             for heartbeat in heartbeats
         )
         if everyone and stuck and counted_s > patience_s:
