@@ -70,3 +70,14 @@ their frames' files and lines. The ledger keeps the whole text, since the log ma
 - `replay` refuses the uncommitted step that keeps crashing. Resuming the job runs it.
 - `fork` and `diff` take a run as an argument, and the other commands as `--dir`.
 - `run` takes a file, with no `-m`.
+
+## Porting from the README and the tutorial alone
+
+Each of these trials gave a model only those two pages, and a DDP script of its own to port. Every port ran at
+the first attempt, and kept its bits through kills and other numbers of workers. The first had nine surprises, the second
+three, and the third, a GRU tagger, two.
+
+| Surprise in the third | Answer |
+| --- | --- |
+| Lines that were logged under `not step.replayed` came twice after a resume, in passes that had evaluated | The tutorial had called it a plain guard, and now gives the exception. `step.replayed` could turn true once `evaluate` has returned. But a flag that changes within a pass is a worse surprise, and a released program may decide its best loss under that guard |
+| An epoch's timer made a resume replay from step 0, even of the finished job | That is the rule for data outside `state`, which does not judge what the data is for. The tutorial now says so, and how to mark a timer |
