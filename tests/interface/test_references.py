@@ -94,3 +94,16 @@ def gradient(part):
     write(shell, before=before, loop=loop)  # Some records have left 0.5 there already.
     run(shell, "--machines", 2, "--until", 6, workers=1, code=75)
     assert result(run(shell, "--machines", 2, workers=1)) == 12
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("machines", [1, 2])
+@pytest.mark.parametrize("ranks", ["[0]", "[0, 1]"])
+def test_no_fork_takes_the_mode_in_which_one_rank_ended(shell, ranks, machines):
+    pytest.importorskip("torch")
+    write(shell, before=DROPOUT, loop=f"if n == 11 and job.rank in {ranks}: model.eval()")
+    assert result(run(shell, "--machines", machines, workers=2 // machines)) == 12
+    if ranks == "[0]":
+        refusal = shell.run("fork", "run", "--at", 12, "--dir", "new", code=2).err
+        assert "different train or eval modes" in refusal
+    shell.run("fork", "run", "--at", 11 if ranks == "[0]" else 12, "--dir", "new")

@@ -165,6 +165,7 @@ class StateCheck(Record, frozen=True):
     nans: tuple[str, ...]  # The state's keys that hold a NaN.
     unsaved: tuple[str, ...] = ()  # Data that the program carries from pass to pass, outside it.
     tidy: bool = False  # Whether look-ups in an optimizer's state are left out. 1f57569 kept them.
+    mixed_modes: bool = False  # The ranks' train or eval modes differed, and no body followed.
 
 
 class Pacing(Record, frozen=True):

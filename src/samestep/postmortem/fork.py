@@ -66,6 +66,11 @@ def _copy_checkpoint(
     named, store = history.checkpoints.get(step), source.checkpoints()
     if named is None or store.sound_copy(step, named.digest) is None:
         return None
+    if named.state and named.state.mixed_modes:
+        raise UsageError(
+            f"the job stopped before step {step} with its ranks in different train or eval modes, "
+            f"so a fork would not know which to train in. Fork it --at {step - 1}"
+        )
     state = store.load(step, named.digest, lambda size: np.empty(size, np.uint8))
     Checkpoints([folder]).save(step, state, job=job)
     return replace(named, time=time.time())

@@ -120,6 +120,7 @@ class Tally:
             tuple(sorted({*ours.unsaved, *theirs.unsaved})[:_MOST_UNSAVED]),
             metrics=largest(ours.metrics, theirs.metrics),
             layers=theirs.layers | ours.layers,
+            saved_modes=tuple(sorted({*ours.saved_modes, *theirs.saved_modes})[:2]),
         )
 
 

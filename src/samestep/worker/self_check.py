@@ -115,6 +115,7 @@ class SelfCheck:
                 )
         modes = self._state.modes.digests() if layers and computed() else {}
         unsaved = self._carried.names if self._carried else ()
+        saved = (self._state.modes.saved_digest(),) if layers else ()
         return Findings(
-            now.digests, now.nans, names, work or {}, modes, unsaved, self._metrics, layers
+            now.digests, now.nans, names, work or {}, modes, unsaved, self._metrics, layers, saved
         )

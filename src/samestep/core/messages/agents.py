@@ -124,6 +124,7 @@ class Findings(Record, frozen=True):
     # By the code that last ran, digests of what it did to torch's layers and of how it left them.
     # Ranks may differ in one of the two, since a body may set a layer to suit its own records.
     layers: dict[str, tuple[int, int]] = field(default_factory=dict)
+    saved_modes: tuple[int, ...] = ()  # Digests of the modes that snapshots hold, two at most.
 
 
 class Vote(Record, frozen=True, tag=True):

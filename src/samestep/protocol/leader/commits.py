@@ -57,7 +57,8 @@ def state_check(tally: Tally, history: History) -> StateCheck | None:
     digests = sorted(tally.findings.state.items())
     parts = _short_digests([digest for _, digest in digests])
     found, tidy = tally.findings, tally.step >= history.checks.tidy_from
-    return StateCheck(digest_of(digests), parts, found.nans, found.unsaved, tidy)
+    mixed = len(found.saved_modes) > 1 and not found.modes
+    return StateCheck(digest_of(digests), parts, found.nans, found.unsaved, tidy, mixed)
 
 
 def differing_keys(

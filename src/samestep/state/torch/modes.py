@@ -77,6 +77,11 @@ class Modes:
             modes.setdefault(f"{root.name} (train or eval mode)", []).append(bool(module.training))
         return {name: xxh3_64_intdigest(bytes(each)) for name, each in modes.items()}
 
+    def saved_digest(self) -> int:
+        """Of the train or eval modes that a snapshot would hold."""
+        modes = [(name, own["training"]) for name, own in self.changed.items() if "training" in own]
+        return xxh3_64_intdigest(ascii(sorted(modes)).encode())
+
     def _note_setting(self, who: str, before: Settings, now: Settings) -> None:
         def digest(since: Settings) -> int:
             changes = _changes(since, now, but="training"), [x for x in since if x not in now]
