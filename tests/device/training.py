@@ -1,6 +1,6 @@
 """training.py DEVICE LOOP [FAULT...]: trains an awkward model, and prints a digest of the outcome.
 
-A fault, such as `kill:3` or `error:5`, strikes one worker once at that step.
+A fault, such as `kill:3` or `error:5`, strikes once, in that step's last slot.
 """
 
 import numpy as np
@@ -45,10 +45,10 @@ class Model(nn.Module):
         return nn.functional.cross_entropy(self.head(x + self.mlp(x)), ids % 2304)
 
 
-def strike(step):
+def strike(step, slot):
     for fault in FAULTS:
         kind, number = fault.split(":")
-        if int(number) == step and not os.path.exists(fault) and job.rank == job.world_size - 1:
+        if int(number) == step and not os.path.exists(fault) and slot == 3:
             open(fault, "w").close()
             if kind == "kill":
                 os.kill(os.getpid(), signal.SIGKILL)
@@ -56,7 +56,7 @@ def strike(step):
 
 
 def loss(part):
-    strike(state["step"])
+    strike(state["step"], part.slot)
     with torch.autocast("cuda", torch.bfloat16, enabled=DEVICE == "cuda"):
         return model((part.prepared if LOOP == "backward" else prepare(part)).to(PLACE))
 

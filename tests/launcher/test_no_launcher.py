@@ -8,6 +8,8 @@ import sys
 import pytest
 
 pytestmark = pytest.mark.slow
+# A shell starts a background command with SIGINT ignored, and the tests may be one.
+HEED_SIGINT = "signal.signal(signal.SIGINT, signal.default_int_handler)"
 PYTHON = {"program": [sys.executable]}
 LOOP = """
 import sys, samestep
@@ -81,7 +83,7 @@ def test_a_breakpoint_works_in_the_body_and_in_the_loop(shell):
     [
         ("1 / 0", 1),
         ("sys.exit(3)", 3),
-        ("import signal; signal.raise_signal(signal.SIGINT)", -signal.SIGINT),
+        (f"import signal; {HEED_SIGINT}; signal.raise_signal(signal.SIGINT)", -signal.SIGINT),
         ("import signal; signal.raise_signal(signal.SIGKILL)", -signal.SIGKILL),
     ],
 )
