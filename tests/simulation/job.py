@@ -359,8 +359,11 @@ def run_to_the_end(job, kind):
         is_origin = job.policy.recover is Recover.ORIGIN and view and view.number > calm_view
         return is_origin and view.start == 0 < history.cursor and view.reason.startswith("resizing")
 
+    due = world.now + limit_s
     in_time = world.run(limit_s, lambda: job.ended() or starts_again())
-    in_time = in_time and (job.ended() or world.run(limit_s, job.ended))
+    if in_time and not job.ended():  # Only the steps that are repeated get more time.
+        owed_s = limit_s * history.cursor / job.start.limit
+        in_time = world.run(due + owed_s - world.now, job.ended)
     require(in_time, f"no end after the faults ended: {job.stuck()}")
     halted = job.referee.ending.agents
     gone = world.run(5, lambda: all(each.machine.id not in halted for each in job.agents()))
