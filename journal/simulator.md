@@ -69,6 +69,15 @@ With all nine fixed, 100,000 seeds of the job passed in 8 minutes on 12 cores: 7
 481,000 views, 414,000 agent crashes, 213,000 partitions, 58,000 rolled-back disks and 77,000 changes of
 world size. Another 20,000 passed with the sharper flaky worker. 100,000 seeds of the ledger alone passed.
 
+## What fresh seeds found before 0.3.0
+
+The tests' own seeds all passed, and these needed thousands of new ones.
+
+| Fault | Mend |
+| --- | --- |
+| After the last step, a restarted machine asked a donor for the state, and the piece was lost. The donor's workers had finished, so it reported no failed link. Nor did it count as stuck, since none of its workers waited. The job hung (`followers` 29525320, and four seeds of `job`) | A machine whose workers have exited counts as stuck, so the rule for "nothing moved" ends the view |
+| A view began just where a replay ended, with followers that owed passes. That marked the step as not checked by all, and so skipped its comparison with the ledger. A program with hidden state went on with a wrong one (`followers` 17523600) | One flag had meant two things. Recording a state still needs every rank, but comparing one needs only some |
+
 ## Not simulated
 
 The worker library, sockets, SQLite and the mark's file are models here, and have tests on real

@@ -52,8 +52,11 @@ def make_commit(
 
 
 def state_check(tally: Tally, history: History) -> StateCheck | None:
-    if not tally.checked:
-        return None
+    """What may be recorded of the state, which takes every rank's digests."""
+    return _found_state(tally, history) if tally.checked else None
+
+
+def _found_state(tally: Tally, history: History) -> StateCheck:
     digests = sorted(tally.findings.state.items())
     parts = _short_digests([digest for _, digest in digests])
     found, tidy = tally.findings, tally.step >= history.checks.tidy_from
@@ -74,9 +77,13 @@ def differing_keys(
 
 
 def state_mismatch(history: History, recorded: StateCheck | None, tally: Tally) -> str:
-    """How the ranks' state differs from the recorded one, or an empty string."""
-    found = recorded and state_check(tally, history)
-    if recorded is None or found is None or found.digest == recorded.digest:
+    """How the ranks' state differs from the recorded one, or an empty string.
+
+    The digests of some ranks are enough, since others may follow.
+    """
+    if recorded is None or not tally.findings.state:
+        return ""
+    if (found := _found_state(tally, history)).digest == recorded.digest:
         return ""
     old, new = recorded.part_digests, found.part_digests
     names = _differing_names(sorted(tally.findings.state), old, new) if len(old) == len(new) else []
