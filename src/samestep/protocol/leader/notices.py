@@ -44,7 +44,10 @@ def _about_entry(history: History, entry: Entry) -> Iterator[str]:
         )
     match entry:
         case Start() if found := changes(history):
-            yield f"this is not the program that last ran this job: {'; '.join(found)}"
+            yield (
+                f"this is not the program that last ran this job: {'; '.join(found)}. The job goes "
+                "on if its last steps come out the same"
+            )
         case View() if entry.unproven:
             yield (
                 f"no checkpoint before that of step {entry.start} is left, so the restored "
