@@ -20,6 +20,14 @@ By then the code after the loop may have changed the state, say by loading the b
 worker digests the state when the generator closes, and one worker on each machine keeps a copy for
 the checkpoint. All of them keeping one would double a machine's memory just as the job ends.
 
+So an agent must ask another worker if the one that it asked leaves the loop without a copy. It kept
+one flag for "was asked", and the simulator found the hang that this allows (`followers`, seed
+17522034). A paused worker was asked for the states of steps 14 and 15. Its answer to the first cleared
+the flag, it then took the `break`, and nobody was asked again, so the job waited for its last
+checkpoint for ever. The flag is now the step that the worker owes, and only that step's state clears
+it. The abort when a donor exits read the same flag. We first suspected a save that was reported under
+an older view, but no save had begun.
+
 `bar = tqdm(loop)` holds the generator, so it never closed. The loop is now an object whose
 `__iter__` makes a second generator, which only the `for` holds. That also exposed
 `for epoch in range(3): for step in loop`, which trained one epoch in silence. A wrapper of a

@@ -4,6 +4,8 @@ import pytest
 
 from samestep.core.entries import Policy, StateSource
 from samestep.core.errors import Exit
+from samestep.core.messages.following import Fetch
+from samestep.protocol import layout
 
 from .job import Job
 from .world import World
@@ -145,3 +147,20 @@ def test_a_disputed_steps_results_do_not_prove_the_next_worker_that_forgets():
     agent.local_workers[0].crash()
     assert world.run(20, job.ended)
     assert (job.referee.ending.code, history.cursor) == (Exit.NOT_REPRODUCIBLE, step)
+
+
+def test_a_late_copy_of_an_older_state_does_not_answer_the_request_for_the_last(monkeypatch):
+    monkeypatch.setattr(layout, "CHECKPOINT_COPIES", 1)
+    policy = Policy(2, self_test=False)
+    job = Job(World(0), coordinators=1, workers=[2, 2], policy=policy, steps=5, slots=None)
+    job.habits.breaks_at, world = 5, job.world
+    assert world.run(10, lambda: job.referee.history.cursor == 4)
+    agents = {agent.machine: agent for agent in job.agents()}
+    writer, other = (agents[machine] for machine in job.referee.history.view.machines)
+    donor = writer.member.context.local_workers.all[1]  # It keeps no state after the `break`.
+    assert world.run(1, lambda: donor.step == 4 and donor.run and donor.run.done)
+    writer.local_workers[1].pause(0.5)
+    writer.member.from_peer(Fetch(other.machine, None))
+    assert world.run(20, job.ended)
+    assert job.referee.ending.code is Exit.FINISHED and 5 in job.referee.history.checkpoints
+    assert job.referee.history.view.number == 1

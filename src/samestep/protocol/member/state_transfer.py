@@ -189,7 +189,7 @@ class StateTransfer:
         if holders:
             holders = [worker for worker in holders if worker.trusted] or holders
             donor = next((worker for worker in holders[::-1] if worker.blocked), holders[-1])
-            donor.set_donating(True)
+            donor.begin_donation(self._step)
             self._port.workers.send(donor.local_rank, Donate(self._step))
         elif at_start and self._me.id in view.needy:
             machines = suppliers(view, self._me.id)

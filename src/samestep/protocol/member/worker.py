@@ -99,12 +99,12 @@ class Worker:
         self.alone = False  # Whether its last pass was for such a step.
         self.meeting: Meet | None = None  # Set while it waits for the machine's other workers.
         self.writing = False  # Whether it is writing to the memory that those workers share.
-        self.donating = False  # Whether it has been asked for its state and has yet to send it.
         self.ask: Ask | None = None  # Set while it takes part in an evaluation.
         self.last_words: Crashing | None = None
         self.trust = Trust.NO_STATE
         self._needs_witness = False  # It cannot finish a proof while it follows.
         self._keeps_state = True
+        self._owed_state: int | None = None  # The latest step whose state it has yet to send.
         self._unhurried = False
 
     # The life cycle.
@@ -145,7 +145,8 @@ class Worker:
         """`keeps_state` means that it has kept a copy of the state, which it can still donate."""
         self._move(Event.LOOP_BROKEN)
         self._keeps_state = keeps_state
-        self.donating &= keeps_state
+        if not keeps_state:
+            self._owed_state = None
 
     def leave_loop(self) -> None:
         self._move(Event.LOOP_LEFT)
@@ -191,8 +192,13 @@ class Worker:
     def set_late_run(self, run: WorkerRun) -> None:
         self.late_run = run
 
-    def set_donating(self, donating: bool) -> None:
-        self.donating = donating
+    def begin_donation(self, step: int) -> None:
+        self._owed_state = step
+
+    def end_donation(self, step: int) -> None:
+        """A slow worker may answer an older request after it has been asked for a later state."""
+        if step == self._owed_state:
+            self._owed_state = None
 
     def set_unhurried(self, unhurried: bool) -> None:
         self._unhurried = unhurried
@@ -242,6 +248,10 @@ class Worker:
     @property
     def can_donate(self) -> bool:
         return self.step is not None and self._keeps_state and not self.finished and not self.exited
+
+    @property
+    def donating(self) -> bool:
+        return self._owed_state is not None
 
     @property
     def trusted(self) -> bool:

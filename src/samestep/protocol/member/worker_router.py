@@ -68,7 +68,7 @@ class WorkerRouter:
             case Joined():
                 self._joined(worker, message)
             case Donation():
-                worker.set_donating(False)
+                worker.end_donation(message.step)
                 self._steps.supplier.donated(message.step, data)
                 if context.transfer is not None and message.step == context.step:
                     context.transfer.obtained(data)

@@ -72,7 +72,7 @@ class Supplier:
         holders = [each for each in self._context.local_workers.all if each.can_donate]
         trusted = [worker for worker in holders if worker.trusted]
         if trusted and not any(worker.donating for worker in trusted):
-            trusted[-1].set_donating(True)
+            trusted[-1].begin_donation(self._context.step)
             self._port.workers.send(trusted[-1].local_rank, Donate(self._context.step))
 
     def _send_results(self, step: int, machine: Machine) -> None:
