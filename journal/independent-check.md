@@ -591,3 +591,29 @@ made the job wait for a checkpoint's holder, and it took a short one to show the
 the device and the rough vectors found nothing.
 
 No test was eased between 1be15ef and 3386a56. Those five commits add tests, seeds and a reset of cached clients.
+
+### The runs
+
+Each had fresh seeds, and none was run again for a better verdict.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| 0c809e9 to 9d67d52 | 48 runs of `tests.promises` and its parts | 47 held. The other is the healthy machine's swap |
+| 3934338 | All 17 parts, with the upgrade from 1f57569 | All held, in 997 s at three at once |
+| 3934338 | The tests of `make test-old-torch` | 895 passed, and 45 were skipped |
+| 3934338, 92cc544 | `tests.soak --faults 1000`, seeds 29524000 and 17521000 | Both held, in 285 and 260 s |
+| 3934338 | The simulator from 29524000: 10,000 of `followers`, 5,000 of `alone`, and about 17,000 of `job` | **Five hung.** `job` was ended once that was mended |
+| 92cc544 | The simulator from 17521000: 100,000 of `job`, in 779 s on 14 cores | **Three failed** |
+| 92cc544 | 10,000 of `followers`, 5,000 of `alone` and 20,000 of `ledger` | **Five of `followers` failed** |
+
+| Seeds | What the simulator found | As of 4b03820 |
+| --- | --- | --- |
+| `followers` 29525320. `job` 29536989, 29538820, 29540897, 29541223 | A hang. A machine that needed the state after the last step lost a piece of it, and nobody timed it out | Fixed in ced10ee |
+| `followers` 17523600, `job` 17554183 | A view that began just where a replay ended skipped the comparison with the ledger's state, so a program with hidden state was not stopped | Fixed in 6de93ef |
+| `followers` 17522034 | A hang at the last step's checkpoint, after a replay of that step | Open |
+| `followers` 17522159, 17526196, 17527671 | A checkpoint counted while a follower still owed an earlier pass, which a resume from it would skip | Open |
+| `job` 17599912 | A stop in mid-replay saved a checkpoint at a step whose state the ledger does not hold. A program with hidden state made it wrong | Open |
+| `job` 17571359 | A spare that a new leader first heard as the job ended was taken for a resume | By its trace, [a stated limit](../docs/failures.md#limits) that the referee does not allow for |
+
+None gave a correct program other bits. The real processes met none of these in about three hours of faults,
+and 400 seeds of each scenario had passed just before. The commonest needed about 4,000 seeds.
