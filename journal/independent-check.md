@@ -615,5 +615,5 @@ Each had fresh seeds, and none was run again for a better verdict.
 | `job` 17599912 | A stop in mid-replay saved a checkpoint at a step whose state the ledger does not hold. A program with hidden state made it wrong | Open |
 | `job` 17571359 | A spare that a new leader first heard as the job ended was taken for a resume | By its trace, [a stated limit](../docs/failures.md#limits) that the referee does not allow for |
 
-None gave a correct program other bits. The real processes met none of these in about three hours of faults,
+None gave a correct program other bits. The real processes met none of these in under three hours of runs,
 and 400 seeds of each scenario had passed just before. The commonest needed about 4,000 seeds.
