@@ -75,12 +75,14 @@ their frames' files and lines. The ledger keeps the whole text, since the log ma
 
 Each of these trials gave a model only those two pages, and a DDP script of its own to port. Every port ran at
 the first attempt, and kept its bits through kills and other numbers of workers. The first had nine surprises, the second
-three, the third, a GRU tagger, two, the fourth, an image classifier, one, and the fifth, a recommender, two.
+three, the third, a GRU tagger, two, the fourth, an image classifier, one, the fifth, a recommender, two, and the sixth, a diffusion model, two.
 
-| Surprise in the last three | Answer |
+| Surprise in the last four | Answer |
 | --- | --- |
 | Lines that were logged under `not step.replayed` came twice after a resume, in passes that had evaluated | The tutorial had called it a plain guard, and now gives the exception. `step.replayed` could turn true once `evaluate` has returned. But a flag that changes within a pass is a worse surprise, and a released program may decide its best loss under that guard |
 | An epoch's timer made a resume replay from step 0, even of the finished job | That is the rule for data outside `state`, which does not judge what the data is for. The tutorial now says so, and how to mark a timer |
 | The tutorial did not say where the gradient's norm can be read in the loop | It does now |
 | A finished job trained on when `epochs` was raised, after a notice that read like a refusal | The tutorial says so, and the notice ends by saying that the job goes on |
-| A job that had ended by `break` logged three epochs again | The same exception as the first. Three of the five trials met it, so a guard that also serves passes which evaluate is worth building |
+| A job that had ended by `break` logged three epochs again | The same exception as the first. Three of these trials met it, so a guard that also serves passes which evaluate is worth building |
+| A finished job that was run again made no pass, so a variable of the body was missing after the loop | Only the page on determinism had said so. The tutorial does now |
+| The tutorial seemed to say that a kill prints nothing | Reworded |
