@@ -51,6 +51,7 @@ class Cover:
         self._view, step = view, view.start
         self._unusual_until = step
         self._known_from: dict[int, tuple[int, int]] = {}  # See `proved`.
+        self._voted: set[int] = set()  # The followers that have contributed in this view.
         stay = [each.id for each in view.machines if each.id in self.following]
         self.following = ()
         self.keep_from = min(self.keep_from, step - 1) if view.behind else step - 1
@@ -108,6 +109,7 @@ class Cover:
         if set(before) - set(self.following):
             self._check_until = step + 1
         if before != self.following:
+            self._voted |= set(self.following) - set(before)
             self._unusual_until = step
 
     @property
@@ -116,9 +118,14 @@ class Cover:
 
     @property
     def owes_passes(self) -> bool:
-        """Whether a follower has a state, and so has yet to run passes that others have run."""
-        heartbeats = map(self._roster.heartbeats.get, self.following)
-        return any(each is None or any(each.trust) for each in heartbeats)
+        """Whether a follower may have a state, and so have yet to run passes that others have run.
+
+        A heartbeat that shows none proves nothing if it is old, or a vote may have come after it.
+        """
+        return not self._voted.isdisjoint(self.following) or any(
+            each is None or any(each.trust) or each.activity.joining
+            for each in map(self._fresh, self.following)
+        )
 
     def has_held_up_checkpoint(self, date: float, *, due: bool) -> bool:
         """Whether one has waited for a deadline, since a resume from it would skip owed passes."""
