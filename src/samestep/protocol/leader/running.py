@@ -3,8 +3,10 @@
 from msgspec.structs import replace
 
 from samestep.core.entries import Entry, StateSource, Timing, View
+from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action, Directive, Heartbeat, KnownWork, Trust, Vote
 from samestep.protocol.agreement import Agreement
+from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import among_contributors, vote_heads
 from samestep.protocol.leader import proofs
 from samestep.protocol.leader.closing import REPLAYED, close_step
@@ -68,6 +70,8 @@ class Running:
     def decide(self, *, review: bool) -> Entry | EndOfView | None:
         """With `review`, it also looks for faults. Raises `MustHalt`."""
         term, monitor = self._term, self._monitor
+        if self._stops_unrecorded:
+            raise MustHalt(Exit.STOPPED, f"stopped at step {term.history.cursor}, during a replay")
         if self._may_admit and not monitor.fault:
             return self._admit()
         if review:
@@ -137,6 +141,13 @@ class Running:
     @property
     def _all_voted(self) -> bool:
         return len(self._tally.machines) == len(self._view.machines) - len(self._cover.following)
+
+    @property
+    def _stops_unrecorded(self) -> bool:
+        """Whether a stop would save a replay's state, with nothing in the ledger to check it by."""
+        term, directive = self._term, self._term.directive
+        stops = self._stopping and term.stop_requested and directive.replayed
+        return stops and directive.step > 0 and term.recorded_state(directive.step) is None
 
     @property
     def _may_admit(self) -> bool:
