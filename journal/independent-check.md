@@ -611,7 +611,7 @@ Each had fresh seeds, and none was run again for a better verdict.
 | `followers` 29525320. `job` 29536989, 29538820, 29540897, 29541223 | A hang. A machine that needed the state after the last step lost a piece of it, and nobody timed it out | Fixed in ced10ee |
 | `followers` 17523600, `job` 17554183 | A view that began just where a replay ended skipped the comparison with the ledger's state, so a program with hidden state was not stopped | Fixed in 6de93ef |
 | `followers` 17522034 | A hang at the last step's checkpoint, after a replay of that step | Fixed in 4b03820 |
-| `followers` 17522159, 17526196, 17527671 | A checkpoint counted while a follower still owed an earlier pass, which a resume from it would skip | Open |
+| `followers` 17522159, 17526196, 17527671 | A checkpoint counted while a follower still owed an earlier pass, which a resume from it would skip | Fixed in b98d1f7 |
 | `job` 17599912 | A stop in mid-replay saved a checkpoint at a step whose state the ledger does not hold. A program with hidden state made it wrong | Fixed. Such a stop now halts at once, and saves nothing. Replaying on to a recorded state would take up to 64 steps of a scheduler's grace period |
 | `job` 17571359 | A spare that a new leader first heard as the job ended was taken for a resume | By its trace, [a stated limit](../docs/failures.md#limits) that the referee does not allow for |
 

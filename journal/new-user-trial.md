@@ -76,8 +76,9 @@ their frames' files and lines. The ledger keeps the whole text, since the log ma
 Each of these trials gave a model only those two pages, and a DDP script of its own to port. Every port ran at
 the first attempt, and kept its bits through kills and other numbers of workers. The first had nine surprises, the second
 three, the third, a GRU tagger, two, the fourth, an image classifier, one, the fifth, a recommender, two, and the sixth, a diffusion model, two.
+The seventh, a forecaster, had none. The pages were mended after each trial, so that is one clean trial and no rate.
 
-| Surprise in the last four | Answer |
+| Surprise in the third to the sixth | Answer |
 | --- | --- |
 | Lines that were logged under `not step.replayed` came twice after a resume, in passes that had evaluated | The tutorial had called it a plain guard, and now gives the exception. `step.replayed` could turn true once `evaluate` has returned. But a flag that changes within a pass is a worse surprise, and a released program may decide its best loss under that guard |
 | An epoch's timer made a resume replay from step 0, even of the finished job | That is the rule for data outside `state`, which does not judge what the data is for. The tutorial now says so, and how to mark a timer |
