@@ -611,3 +611,78 @@ a quiet 32-core machine. The first run of 1f57569 was disturbed by the host.
 So one machine gained nothing, and some rows lost. The 4 KiB step is slower here, over 500 steps, although
 runs of 1,500 steps had it faster (3.69 against 4.40, in [small-steps.md](small-steps.md)). The two do not
 agree, and the cause is not known. The gaps grew by 10 to 30 ms, and 4 agents by 7%. Neither was profiled.
+
+## 0.3.0 beside 1f57569, on one machine
+
+Each figure is the median of three runs, with their range, on virtual machines of 32 AMD EPYC cores that ran nothing
+else. The first table, the next paragraph and the rows of 4 KiB on 32 cores are from 3934338, on a machine whose host was
+busy: one round of the three took half as long again at 4 KiB, for every system. The rest are from aa5cbc4. Each version ran
+its own `main_job.py` and `recovery.py`.
+
+| Summing, ms a step | `part.buffer` | 1f57569 | `map_reduce` | Gloo | Open MPI | Intel MPI |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 workers, 64 MiB, 32 steps | 16.6 (15.2 to 16.9) | 12.9 (12.2 to 15.5) | 28.1 (27.5 to 30.5) | 115 (109 to 127) | 60.6 (54.4 to 64.2) | 58.0 (52.9 to 63.1) |
+| 32 workers, 64 MiB, 8 steps | 40.8 (39.8 to 45.9) | 37.0 (35.8 to 37.2) | 77.6 (76.3 to 77.9) | 324 (318 to 342) | 188 (176 to 189) | 229 (209 to 256) |
+| 8 workers, 4 KiB, 500 steps | 2.55 (2.43 to 3.89) | 4.57 (4.24 to 6.22) | 2.20 (2.18 to 2.75) | 5.43 (5.25 to 7.08) | 0.048 (0.048 to 0.057) | 0.019 (0.018 to 0.023) |
+| 4 agents over loopback, 64 MiB | 38.2 (37.5 to 48.0) | 49.5 (36.8 to 51.8) | | 95.7 (89.1 to 101) | | |
+| 8 agents over loopback, 64 MiB | 95.0 (82.9 to 103) | 91.6 (81.5 to 102) | | 144 (135 to 154) | | |
+
+The GPT's step took 398 ms (390 to 425), and DDP's 509 (485 to 526). Over nine kills each, a killed worker cost 0.15 s
+(0.12 to 0.19), against 0.13 (0.08 to 0.18) for 1f57569 and 4.4 (3.0 to 5.3) for torchrun. A killed leader cost 0.04 s
+(0.01 to 0.05), against 0.02 (0.00 to 0.06).
+
+The jobs of `gaps.py` and `stragglers.py` mostly sleep, so up to ten ran side by side, each on cores of its own. Those at 135
+million parameters ran three at a time. The gaps of torchft, and of 1f57569 but for that row, are from other machines of the same kind.
+
+| Longest gap under `balance`, steps | samestep | 1f57569 | torchft 0.2.0, time-outs of 10 s | Of 1 s |
+| --- | --- | --- | --- | --- |
+| A worker is killed | 1.3 (1.3 to 1.3) | 13.5 (13.4 to 13.5) | 32.5 (32.4 to 32.8) | 5.1 (5.0 to 5.1) |
+| A worker hangs for 6 s | 2.3 (2.2 to 3.2) | 18.3 (18.3 to 18.9) | 19.4 (19.1 to 19.4) | 5.1 (5.1 to 5.1) |
+| A machine is killed | 1.3 (1.3 to 1.7) | 16.4 (16.3 to 16.4) | 32.4 (32.1 to 32.6) | 5.0 (5.0 to 5.1) |
+| A machine is paused for 15 s | 1.9 (1.8 to 1.9) | 44.0 (43.7 to 44.4) | 32.4 (32.3 to 33.0) | 5.1 (5.1 to 5.3) |
+| A machine is cut off for 15 s | 1.8 (1.8 to 1.8) | 42.7 (42.3 to 44.6) | Not measured | Not measured |
+| A spare takes a slow machine's place | 1.9 (1.3 to 3.2) | 14.8 (14.8 to 14.9) | | |
+| The job grows by a machine | 1.3 (1.3 to 1.3) | 13.7 (13.7 to 13.8) | | |
+| A worker is killed, at 135 million parameters | 1.5 (1.5 to 1.6) | 3.8 (3.6 to 4.0) | | |
+| The same, without `balance` | 3.9 (3.9 to 4.1) | | | |
+
+| No fault, but slots are 0.25 s late: the rate, of the usual one | samestep | 1f57569 |
+| --- | --- | --- |
+| One slot in 100 | 73.3% (72.5 to 74.9) | 79.1% (79.0 to 79.4) |
+| One slot in 1,000 | 96.3% (94.7 to 98.3) | 97.2% (97.0 to 98.1) |
+
+| One rank of 8 is four times as slow: times evenly shared work | samestep | 1f57569 |
+| --- | --- | --- |
+| 32 slots, on 1, 2 and 8 machines | 1.32, 1.35, 1.38 (1.31 to 1.39) | 1.32, 1.33, 1.35 (1.32 to 1.35) |
+| 64 slots | 1.15, 1.18, 1.17 (1.14 to 1.19) | 1.16, 1.16, 1.16 (1.16 to 1.17) |
+
+| Longer runs of `main_job.py`, ms a step | samestep | 1f57569 |
+| --- | --- | --- |
+| 8 workers, 64 MiB, 300 steps | 15.3 (15.2 to 15.5) | 15.3 (15.0 to 15.5) |
+| 32 workers, 64 MiB, 150 steps | 43.9 (42.4 to 44.1) | 44.6 (42.8 to 46.2) |
+| 8 workers, 4 KiB, 1,500 steps | 2.50 (2.48 to 4.75) | 4.26 (3.56 to 6.67) |
+| The same, with `map_reduce` | 2.07 (2.03 to 3.57) | 2.75 (2.39 to 5.07) |
+| 8 workers on 4 cores, 4 KiB, 500 steps | 4.53 (4.31 to 4.59) | 4.37 (4.26 to 4.43) |
+| Its p99 | 12.1 (11.9 to 12.8) | 8.4 (8.4 to 8.7) |
+| 8 workers on 4 cores, 2 MiB, 500 steps | 5.40 (5.23 to 6.09) | 5.30 (5.05 to 6.03) |
+| Its p99 | 13.1 (13.0 to 14.8) | 9.2 (9.1 to 10.6) |
+
+| Loading with 4 processes, ms a step | `prepare=` | `DataLoader` |
+| --- | --- | --- |
+| Batches of 39 MB | 29.4 (21.3 to 30.2) | 27.2 (24.6 to 28.7) |
+| Batches of 3 MB (`--side 64 --model-ms 2 --steps 300`) | 12.6 (11.3 to 13.5) | 12.3 (11.4 to 13.3) |
+
+### What is worse than 1f57569
+
+- **A job's first steps.** The short runs at 64 MiB are 4 ms a step slower, while the long ones are level. The look for
+  carried data runs in 16 of the first 32 steps and takes about that long, so we take it for the cause. We did not switch it off
+  to see. It would also explain the p99 on 4 cores, since it runs in about 30 of the first 500 steps.
+- **Late slots.** With one in 100 late, covering loses 6 points of rate against plain waiting. The goal was under 1%. With one in
+  1,000 the ranges overlap.
+- **A killed worker or leader, with a tiny model,** by about 20 ms. `small-steps.md` has the cause.
+
+### Goals
+
+The 4 KiB step is under 3.3 ms in two rounds of three, and in all six runs of the last two rules for polling on calmer hosts.
+The gap after a fault is within 3 steps, but for one hung worker of three. A swap, growth and the killed worker at 135 million
+parameters were to take one step, and take 1.3 to 1.9. The slow rank misses 1.25 with 32 slots, and meets it with 64.
