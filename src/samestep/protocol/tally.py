@@ -1,12 +1,12 @@
 """Merges the votes on one attempt at a step. Neither their order nor a repeat changes the tally."""
 
-from operator import ne
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from samestep.core.entries import MAX_METRICS, LateMetrics, Timing
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import Findings, ResultDigest, Vote
+from samestep.core.messages.agents import Findings, Layers, LayerSettings, ResultDigest, Vote
 from samestep.core.reduce.spec import Spec, label
 from samestep.protocol.halt import MustHalt
 
@@ -95,13 +95,7 @@ class Tally:
                 f"before step {self.step}: {key} differs {between('modes')}. If only some ranks "
                 "call eval(), call train() in the same pass of the loop.",
             )
-        for who in ours.layers.keys() & theirs.layers.keys():
-            if all(map(ne, ours.layers[who], theirs.layers[who])):
-                raise MustHalt(
-                    Exit.NOT_REPRODUCIBLE,
-                    f"before step {self.step}: what {who} did to the layers or their settings "
-                    f"differs {between('layers')}. Change them alike on every rank.",
-                )
+        layers = merge_layers(ours.layers, theirs.layers, self.step, lambda: between("layers"))
         if None not in (ours.names, theirs.names) and ours.names != theirs.names:
             raise MustHalt(
                 Exit.USAGE,
@@ -119,9 +113,25 @@ class Tally:
             ours.modes or theirs.modes,
             tuple(sorted({*ours.unsaved, *theirs.unsaved})[:_MOST_UNSAVED]),
             metrics=largest(ours.metrics, theirs.metrics),
-            layers=theirs.layers | ours.layers,
+            layers=layers,
             saved_modes=tuple(sorted({*ours.saved_modes, *theirs.saved_modes})[:2]),
         )
+
+
+def merge_layers(ours: Layers, theirs: Layers, step: int, between: Callable[[], str]) -> Layers:
+    """Raises `MustHalt` if ranks differ in a setting that one of them has just changed."""
+    both = ours | theirs
+    for who in ours.keys() & theirs.keys():
+        a, b = ours[who].values, theirs[who].values
+        values = {key: value if a.get(key) == b.get(key) else 0 for key, value in (a | b).items()}
+        both[who] = LayerSettings(ours[who].touched | theirs[who].touched, values)
+        if any(values.get(key) == 0 for key in both[who].touched):
+            raise MustHalt(
+                Exit.NOT_REPRODUCIBLE,
+                f"before step {step}: what {who} did to the layers or their settings "
+                f"differs {between()}. Change them alike on every rank.",
+            )
+    return both
 
 
 def _differing(ours: dict[str, int], theirs: dict[str, int]) -> str | None:

@@ -108,6 +108,19 @@ class ResultDigest(Record, frozen=True):
     scalar: int | float | None
 
 
+class LayerSettings(Record, frozen=True):
+    """What some code did to torch's layers. The names and values of settings are digests.
+
+    Ranks may differ in those that it left alone, since a body may set a layer to suit its records.
+    """
+
+    touched: frozenset[int]  # The settings that this code changed.
+    values: dict[int, int]  # All that it left unlike those at `join`. 0 means that ranks differ.
+
+
+Layers = dict[str, LayerSettings]  # By the code that last ran.
+
+
 class Findings(Record, frozen=True):
     """What a rank knows at the end of a step, besides the results. Ranks must not differ in it."""
 
@@ -121,9 +134,7 @@ class Findings(Record, frozen=True):
     unsaved: tuple[str, ...] = ()  # See `StateCheck`. Here ranks may differ.
     # What the last pass left in `step.metrics`. Ranks may differ in this too.
     metrics: dict[str, float] = field(default_factory=dict)
-    # By the code that last ran, digests of what it did to torch's layers and of how it left them.
-    # Ranks may differ in one of the two, since a body may set a layer to suit its own records.
-    layers: dict[str, tuple[int, int]] = field(default_factory=dict)
+    layers: Layers = field(default_factory=dict)
     saved_modes: tuple[int, ...] = ()  # Digests of the modes that snapshots hold, two at most.
 
 

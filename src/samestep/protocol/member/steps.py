@@ -6,7 +6,7 @@ follows, a `Follower` takes the attempt's place.
 """
 
 from samestep.core.entries import StateSource, View
-from samestep.core.messages.agents import Action, ResultDigest
+from samestep.core.messages.agents import Action, Layers, ResultDigest
 from samestep.core.messages.workers import Committed
 from samestep.core.reduce.spec import Name
 from samestep.protocol.halt import MustHalt
@@ -57,7 +57,7 @@ class Steps:
             attempt.deliver(worker)
         assert attempt.vote is not None
         alone.keep(self._context, attempt.for_followers, attempt.vote)
-        self._move_on(done, attempt.for_followers, voted=True)
+        self._move_on(done, attempt.for_followers, attempt.vote.findings.layers, voted=True)
         if not replayed:
             local_workers.progressed(attempt.vote)
         self._heartbeats.followed = False
@@ -97,12 +97,12 @@ class Steps:
         self._heartbeats.followed = True
         if context.local_workers.have_state:
             self._transfer(view).advance(admit=context.directive.admit)
-            if (results := follower.run()) is None:
+            if (parcel := follower.run()) is None:
                 return
             workers = context.local_workers.present
             dones = [worker.run.done for worker in workers if worker.run and worker.run.done]
             context.local_workers.keep_metrics(context.step - 1, dones)
-            self._move_on(workers, results, voted=False)
+            self._move_on(workers, parcel.items, parcel.layers, voted=False)
         else:
             if not follower.fetcher.asked_for_state:
                 self._begin_step(context.directive.step)
@@ -112,11 +112,13 @@ class Steps:
         context.following_at = self._port.now()
         self.advance()
 
-    def _move_on(self, workers: list[Worker], results: list[Item], *, voted: bool) -> None:
+    def _move_on(
+        self, workers: list[Worker], results: list[Item], layers: Layers, *, voted: bool
+    ) -> None:
         context, step = self._context, self._context.step
         start = context.local_workers.start  # A new leader's first directive has no `counts`.
         if start and start.balance and context.view and context.view.machines[1:]:
-            self.supplier.keep(step, results)
+            self.supplier.keep(step, results, layers)
         for worker in workers:
             worker.commit(step, voted=voted)
         # Ending the attempt first frees the workers' buffers, which the next message gives back.

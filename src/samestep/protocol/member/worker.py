@@ -14,13 +14,14 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from samestep.core.entries import Start
-from samestep.core.messages.agents import Action, Trust
+from samestep.core.messages.agents import Action, Layers, Trust
 from samestep.core.messages.evaluation import Ask
 from samestep.core.messages.meeting import Meet
 from samestep.core.messages.workers import Crashing
 from samestep.protocol.leader.proofs import TRUST, Evidence, evidence_of
 from samestep.protocol.member.following.parcels import Item
 from samestep.protocol.member.worker_run import WorkerRun
+from samestep.protocol.tally import merge_layers
 
 
 class Phase(Enum):
@@ -80,6 +81,7 @@ class Owed(NamedTuple):
 
     results: list[Item]
     known: Mapping[str, int]  # The digests of its slot 0, if they were taken.
+    layers: Layers  # From its vote.
 
 
 class Worker:
@@ -159,6 +161,12 @@ class Worker:
     def weigh(self, evidence: Evidence) -> None:
         if not self.exited:
             self.trust = TRUST[self.trust].get(evidence, self.trust)
+
+    def compare_layers(self, run: WorkerRun | None, voted: Layers) -> None:
+        """Call when it has ended a run as a follower, which has no vote. Raises `MustHalt`."""
+        assert run is not None and run.done is not None
+        own, step = run.done.findings.layers, run.assignment.step
+        merge_layers(own, voted, step, lambda: f"between rank {self.rank} and other ranks")
 
     def weigh_proof(self, committed: Mapping[str, int]) -> None:
         """Call when it has ended a run as a follower, with slot 0's committed digests."""

@@ -6,8 +6,8 @@ the loss. A snapshot holds those that have changed since the loop began, as they
 its last pass.
 
 That function may set them to suit its own records, so ranks need not have the same settings. They
-have drifted only if the loop too has treated them differently, or if that function has left them
-in different modes.
+have drifted only if they differ in one that the loop has just changed, or if that function has left
+them in different modes.
 """
 
 from collections.abc import Iterator
@@ -15,6 +15,7 @@ from typing import Any
 
 from xxhash import xxh3_64_intdigest
 
+from samestep.core.messages.agents import Layers, LayerSettings
 from samestep.state.contents import Content
 from samestep.state.tensors import is_module
 from samestep.state.tree import child_name
@@ -28,7 +29,7 @@ _FROZEN, _CLASS = "(frozen)", "(class)"
 class Modes:
     def __init__(self, parts: list[Content]) -> None:
         self.changed: Settings = {}
-        self.set_by_loop: dict[str, tuple[int, int]] = {}  # See `Findings.layers`.
+        self.set_by_loop: Layers = {}
         self._roots = [part for part in parts if is_module(part.get())]
         self._first = self._before_pass = self._read()
         self._originals = {name: module for name, module, _ in self._modules()}
@@ -80,14 +81,19 @@ class Modes:
     def saved_digest(self) -> int:
         """Of the train or eval modes that a snapshot would hold."""
         modes = [(name, own["training"]) for name, own in self.changed.items() if "training" in own]
-        return xxh3_64_intdigest(ascii(sorted(modes)).encode())
+        return _digest(sorted(modes))
 
     def _note_setting(self, who: str, before: Settings, now: Settings) -> None:
-        def digest(since: Settings) -> int:
-            changes = _changes(since, now, but="training"), [x for x in since if x not in now]
-            return xxh3_64_intdigest(ascii(changes).encode())
+        def digests(since: Settings) -> dict[int, int]:
+            gone: Settings = {name: {_CLASS: None} for name in since if name not in now}
+            return {
+                _digest((name, key)): _digest(value)
+                for name, own in (_changes(since, now, but="training") | gone).items()
+                for key, value in own.items()
+            }
 
-        self.set_by_loop = {who: (digest(before), digest(self._first))} if now else {}
+        done = LayerSettings(frozenset(digests(before)), digests(self._first))
+        self.set_by_loop = {who: done} if now else {}
 
     def _read(self) -> Settings:
         found = {}
@@ -110,6 +116,10 @@ class Modes:
             if is_module(root.get()):
                 for label, module in root.get().named_modules(seen):
                     yield child_name(root.name, label) if label else root.name, module, root
+
+
+def _digest(value: object) -> int:
+    return xxh3_64_intdigest(ascii(value).encode())
 
 
 def _changes(before: Settings, now: Settings, *, but: str) -> Settings:

@@ -16,7 +16,7 @@ from samestep.protocol.halt import MustHalt
 from samestep.protocol.leader.proofs import Evidence
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.following.fetcher import Fetcher
-from samestep.protocol.member.following.parcels import Item
+from samestep.protocol.member.following.parcels import Item, Parcel
 from samestep.protocol.member.following.supplier import names_in
 from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.worker import Worker
@@ -74,7 +74,7 @@ class Follower:
             self._port.workers.send(worker.local_rank, order, state.items[0].data)
         return state.step
 
-    def run(self) -> list[Item] | None:
+    def run(self) -> Parcel | None:
         """Returns the current step's results once the workers may apply them."""
         context, directive = self._context, self._context.directive
         assert context.view is not None
@@ -100,8 +100,9 @@ class Follower:
             self._report_if_caught_up()
         elif committed and all(worker.run and worker.run.done for worker in workers):
             for worker in workers:
+                worker.compare_layers(worker.run, parcel.layers)
                 worker.weigh_proof(known or {})
-            return parcel.items
+            return parcel
         return None
 
     def tick(self) -> None:

@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from samestep.core.entries import Machine
+from samestep.core.messages.agents import Layers
 from samestep.core.messages.following import Label, Piece
 from samestep.core.reduce.arithmetic import checksum
 from samestep.core.reduce.combine import Bytes
@@ -25,10 +26,11 @@ class Parcel(NamedTuple):
     sender: int
     step: int
     items: list[Item]
+    layers: Layers  # With results, what machines that voted on the step had done to the layers.
 
 
 def send(port: MemberPort, parcel: Parcel, machine: Machine) -> None:
-    sender, step, items = parcel
+    sender, step, items, layers = parcel
 
     def describe() -> list[Label]:
         return [
@@ -38,7 +40,8 @@ def send(port: MemberPort, parcel: Parcel, machine: Machine) -> None:
     def described(labels: list[Label]) -> None:
         for index, (item, label) in enumerate(zip(items, labels, strict=True)):
             for offset in _offsets(label):
-                piece = Piece(sender, step, index, len(items), label, offset)
+                once = {} if index or offset else layers
+                piece = Piece(sender, step, index, len(items), label, offset, once)
                 port.network.to_peer(machine, piece, item.data[offset : offset + PIECE_BYTES])
 
     _work(port, sum(len(each.data) for each in items), describe, described)
@@ -63,7 +66,7 @@ class Inbox:
         def unpacked(items: list[Item] | None) -> None:
             self.unpacking -= 1
             if items is not None:
-                self._arrived(Parcel(piece.sender, piece.step, items))
+                self._arrived(Parcel(piece.sender, piece.step, items, parcel.layers))
 
         self.unpacking += 1
         size = sum(label.size for label in parcel.labels.values())
@@ -76,10 +79,12 @@ class Inbox:
 class _Unfinished:
     def __init__(self) -> None:
         self.labels: dict[int, Label] = {}
+        self.layers: Layers = {}
         self.missing: set[tuple[int, int]] = set()
         self._payloads: dict[tuple[int, int], Bytes] = {}
 
     def add(self, piece: Piece, payload: Bytes) -> None:
+        self.layers |= piece.layers
         if piece.index not in self.labels:
             self.labels[piece.index] = piece.label
             self.missing.update((piece.index, offset) for offset in _offsets(piece.label))

@@ -10,6 +10,7 @@ from collections.abc import Collection
 import numpy as np
 
 from samestep.core.entries import Machine
+from samestep.core.messages.agents import Layers
 from samestep.core.messages.following import Fetch, Gone
 from samestep.core.messages.workers import Donate
 from samestep.core.reduce import packing
@@ -23,7 +24,7 @@ from samestep.protocol.member.following.parcels import Item, Parcel
 class Supplier:
     def __init__(self, context: Context) -> None:
         self._context, self._port = context, context.port
-        self._kept: dict[int, list[Item]] = {}  # By rising step.
+        self._kept: dict[int, Parcel] = {}  # By rising step.
         # Who waits for each step's commit. Those that wait for the state are listed under None.
         self._askers: defaultdict[int | None, set[Machine]] = defaultdict(set)
         self.expected: set[int] = set()  # The agents that are going to ask for the state.
@@ -40,9 +41,9 @@ class Supplier:
         step = self._context.step if self._context.place is not None else 0
         self._kept = {at: results for at, results in self._kept.items() if at < step}
 
-    def keep(self, step: int, results: list[Item]) -> None:
+    def keep(self, step: int, results: list[Item], layers: Layers) -> None:
         """Call when this machine applies a committed step."""
-        self._kept[step] = results
+        self._kept[step] = Parcel(self._context.me.id, step, results, layers)
         for machine in self._askers.pop(step, ()):
             self._send_results(step, machine)
         while self._kept and (oldest := next(iter(self._kept))) < self._context.directive.keep_from:
@@ -64,7 +65,7 @@ class Supplier:
         for machine in self._askers.pop(None, ()):
             self.expected.discard(machine.id)
             parcels.send(
-                self._port, Parcel(self._context.me.id, step, [Item(None, state)]), machine
+                self._port, Parcel(self._context.me.id, step, [Item(None, state)], {}), machine
             )
 
     def _ask_for_state(self) -> None:
@@ -76,8 +77,8 @@ class Supplier:
             self._port.workers.send(trusted[-1].local_rank, Donate(self._context.step))
 
     def _send_results(self, step: int, machine: Machine) -> None:
-        results = with_key_list(self._kept[step])
-        parcels.send(self._port, Parcel(self._context.me.id, step, results), machine)
+        kept = self._kept[step]
+        parcels.send(self._port, kept._replace(items=with_key_list(kept.items)), machine)
 
 
 def names_in(result: Item) -> Collection[Name]:
