@@ -52,6 +52,36 @@ Train and eval mode are still compared after the function has run, since it may 
 module that one rank leaves in eval mode in the job's very last pass no longer stops a job on several
 machines. On one machine it never did.
 
+## A follower's passes
+
+A review found a silent wrong result. A follower has no vote, and its first vote afterwards tells only
+of its last pass. So a dropout's `p` that it alone changed in an earlier pass went unseen, and the job
+exited 0 with another digest.
+
+| Option, weighed on programs and not built unless kept | Outcome |
+| --- | --- |
+| Compare all settings when the follower enters | It stops a function that sets a layer to suit its records |
+| A running hash of the passes' changes | Ranks that are right may change different things, and a new worker lacks the hash's start |
+| Remember which settings its passes changed, and compare those when it enters | The others' function may have set them since. It also misses a change that the follower alone left out |
+| Send the voters' findings with each step's results | Kept. It needs no new message, and a backlog on one machine holds them too |
+
+That compares many more passes of ranks with no records, so we looked at the rule again, and it was
+wrong. If the function sets two layers and the loop resets one, such a rank differs both in what its
+pass changed and in how it left the layers. A test of that program exited 4 when the follower entered.
+Ranks now report each setting apart, and have drifted only if they differ in one that some rank's pass
+has just changed. Unlike the old rule, that does not depend on the order of the votes. It costs two
+integers in a vote for each setting that is no longer as it was at `join`, so most jobs send none.
+
+One pass can still go unchecked: the supplier's findings say nothing of it if all that machine's
+workers were restored at that very step.
+
+## An extended job whose last pass called `eval()`
+
+A program that calls `eval()` because a pass is its last leaves that mode in the final checkpoint. The
+extended program does not call it there, so it is another program at that step. The extension ends in
+the digest of an unbroken run, but `replay` from the old final checkpoint exits 4. 1f57569 gives the
+same digests and the same exit, so we left it.
+
 ## NaN
 
 The same survey looks for NaNs, by array. Arrays that had one from the start are meant to. `max`
