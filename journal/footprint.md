@@ -29,3 +29,9 @@ did not measure larger jobs.
 
 Over some thousands of steps, a coordinator's folder grew by 119 bytes a step with 2 keys, by 1,155
 with 101, and by 1,160 with 1,001.
+
+## Checked again for 0.3.0
+
+`experiments/footprint.py` repeats four of the rows, with programs of its own. It gave 219, 282, 843 and 1,852 MiB,
+where the formulas give 210, 276, 906 and 1,718, so they hold within a tenth. With samestep imported before NumPy,
+8 workers took 380 MiB for 282, since the template then leaves NumPy to each worker.
