@@ -26,6 +26,7 @@ from samestep.transport.tcp import RedialingLink
 T = TypeVar("T")
 TIMEOUT_S = 10.0
 _REPEAT_S = 0.2
+_CROWDS_REPEATS = 100  # In a second, from all who wait for an answer at once.
 
 
 class NoLeader(Unavailable):
@@ -36,9 +37,13 @@ class NoLeader(Unavailable):
 
 
 class Client:
-    """Connections to every coordinator, on the running event loop. Ask one question at a time."""
+    """Connections to every coordinator, on the running event loop. Ask one question at a time.
 
-    def __init__(self, addresses: list[str], secret: bytes) -> None:
+    `crowd` is how many clients may ask together. Their repeats must not swamp the coordinators.
+    """
+
+    def __init__(self, addresses: list[str], secret: bytes, crowd: int = 1) -> None:
+        self.repeat_s = max(_REPEAT_S, crowd / _CROWDS_REPEATS)
         loop, answers = asyncio.get_running_loop(), Presence | Report | Accepted
         self._peers = [
             RedialingLink(loop, address, secret, answers, self._receive) for address in addresses
@@ -80,13 +85,13 @@ class Client:
             peer.close()
 
     async def _ask(self, request: object, answered: Callable[[], object], timeout_s: float) -> None:
-        give_up, pause_s = time.monotonic() + timeout_s, _REPEAT_S / 4
+        give_up, pause_s = time.monotonic() + timeout_s, self.repeat_s / 4
         while not answered():
             if time.monotonic() >= give_up:
                 raise NoLeader(self._coordinators())
             self.send(request)
             await self._until(answered, pause_s)
-            pause_s = min(pause_s * 1.5, _REPEAT_S)
+            pause_s = min(pause_s * 1.5, self.repeat_s)
 
     async def _until(self, done: Callable[[], object], timeout_s: float) -> None:
         with suppress(TimeoutError):

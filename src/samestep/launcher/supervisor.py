@@ -154,7 +154,8 @@ class Supervisor(ABC):
         ):
             for service in self._coordinators:
                 self._start(service)
-            with closing(Client(self.commands.addresses, self._secret)) as self.client:
+            crowd = 1 if self._coordinators else self.commands.machines
+            with closing(Client(self.commands.addresses, self._secret, crowd)) as self.client:
                 follower = asyncio.create_task(self._follow())
                 self._end.add_done_callback(lambda _: follower.cancel())
                 await asyncio.wait([follower])
@@ -189,9 +190,10 @@ class Supervisor(ABC):
             await self.pause()
 
     async def _status(self) -> Status:
+        patience_s = max(_PATIENCE_S, 3 * self.client.repeat_s)  # A later answer is dropped.
         while True:
             try:
-                return await self.client.status(_PATIENCE_S, full=False)
+                return await self.client.status(patience_s, full=False)
             except NoLeader as error:
                 self._progress.wait(str(error))
                 self.leaderless()
