@@ -617,3 +617,7 @@ Each had fresh seeds, and none was run again for a better verdict.
 
 None gave a correct program other bits. The real processes met none of these in under three hours of runs,
 and 400 seeds of each scenario had passed just before. The commonest needed about 4,000 seeds.
+
+One run of seed 5 with `--mix brief` broke the rule "slices": after a resize, four new workers were called as rank 0
+with slot 0 alone, where that rank has two. That is the short proof of [newcomers.md](newcomers.md), which the rule did not know.
+It now accepts that one share, and only from a worker that also began the step under another rank.

@@ -67,21 +67,26 @@ def check_complete(history, finished):
 
 
 def check_against_reference(history, steps, spec):
+    own_calls = {(who, x.step, x.world_size) for who, x in history.of(Began) if x.rank}
     for who, event in history.of(Began, Read, Sent, Got, Yielded, records.Evaluated, Ended):
         number = event.steps - 1 if isinstance(event, Ended) else event.step
         if number >= len(steps):
             continue  # Never committed, which check_complete judges.
-        for rule, what, actual, expected in comparisons(event, steps[number], spec):
+        proves = isinstance(event, Began) and (who, number, event.world_size) in own_calls
+        for rule, what, actual, expected in comparisons(event, steps[number], spec, proves):
             if actual != expected:
                 yield rule, f"step {number}, {who}: {what} is {actual}, not {expected}"
 
 
-def comparisons(event, step, spec):
+def comparisons(event, step, spec, proves):
+    """`proves` says that the worker also began this step under a rank other than 0."""
     match event:
         case Began():
             share = reference.cut(range(event.slots), event.world_size)[event.rank]
             if spec.balance:  # Any slots will do, each once.
                 share = [slot for slot in dict.fromkeys(event.held) if 0 <= slot < event.slots]
+            elif proves and (event.rank, event.held) == (0, [0]):  # A proof of slot 0 alone.
+                share = [0]
             yield "slices", f"rank {event.rank} of {event.world_size}'s share", event.held, share
             yield "slices", "the epoch", event.epoch, step.epoch
             yield "model", "the state on entry", event.state, step.state_before
