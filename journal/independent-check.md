@@ -620,4 +620,9 @@ and 400 seeds of each scenario had passed just before. The commonest needed abou
 
 One run of seed 5 with `--mix brief` broke the rule "slices": after a resize, four new workers were called as rank 0
 with slot 0 alone, where that rank has two. That is the short proof of [newcomers.md](newcomers.md), which the rule did not know.
-It now accepts that one share, and only from a worker that also began the step under another rank.
+It now accepts that one share, and only from a new worker that also began the step under another rank.
+
+A review found that the mend of `job` 17599912 leaves one way open. `--until` with a step that the job has passed still
+saves the replayed state, which only the results may have checked. With a program that had been changed to drift, that
+checkpoint was wrong and counted. Refusing would take a documented use from correct programs, and checking it means replaying on
+to the next recorded state before the checkpoint counts, which is not built.

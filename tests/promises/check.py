@@ -67,7 +67,14 @@ def check_complete(history, finished):
 
 
 def check_against_reference(history, steps, spec):
-    own_calls = {(who, x.step, x.world_size) for who, x in history.of(Began) if x.rank}
+    first_yields = {}
+    for who, event in history.of(Yielded):
+        first_yields[who] = min(event.step, first_yields.get(who, math.inf))
+    own_calls = {
+        (who, event.step, event.world_size)
+        for who, event in history.of(Began)
+        if event.rank and event.step <= first_yields.get(who, math.inf)
+    }
     for who, event in history.of(Began, Read, Sent, Got, Yielded, records.Evaluated, Ended):
         number = event.steps - 1 if isinstance(event, Ended) else event.step
         if number >= len(steps):
@@ -79,7 +86,7 @@ def check_against_reference(history, steps, spec):
 
 
 def comparisons(event, step, spec, proves):
-    """`proves` says that the worker also began this step under a rank other than 0."""
+    """`proves` says that the worker is new, and also began this step under a rank other than 0."""
     match event:
         case Began():
             share = reference.cut(range(event.slots), event.world_size)[event.rank]
