@@ -1,6 +1,6 @@
 # The last runs on real machines before 0.3.0
 
-All are at c981217, under `samestep launch` with default options, on AMD EPYC virtual machines whose network is
+All but the last are at c981217, under `samestep launch` with default options, on AMD EPYC virtual machines whose network is
 tunnelled through their own cores. Every run that we made is here. 1f57569 ran today's benchmarks, whose data
 compresses no better than gradients.
 
@@ -47,7 +47,7 @@ each of their nine ledgers. It was given no checkpoint files.
 After the power loss the first replayed step came in 60 s, and 15 replays and the killed worker took the rest. A first
 start took 33 s in zones, against 17 flat. The state's copies do not know zones, which is the likely cause.
 
-## 500 one-core machines: the job did not start
+## 500 one-core machines: at first the job did not start
 
 We launched 492 machines of 2 workers and 8 spares, with 20 clients that polled `status`, and 10 more that waited to strike.
 In 135 s no view was made, so no fault was struck and no answer was checked. The three coordinators' hosts were at 100% of
@@ -56,4 +56,37 @@ their core and the median machine at 5%. A leader was elected, answered for a fe
 The cause is not established. From the code: `launch` starts no agent until it has had a status, and `Client._ask` repeats
 its request to every coordinator five times a second until then. That is 2,600 requests a second for each, and each gets
 a reply and asks for a confirmation of the lead. [sound-leader.md](sound-leader.md) bounded the cost of making a status, but
-not of these repeats. A pause that goes on growing, to seconds, is the first thing to try.
+not of these repeats. A pause that goes on growing, to seconds, was the first thing to try.
+
+## The same 500, with rarer repeats: the job ran
+
+At 845606b a launcher with no coordinator repeats its request less often the more machines there are, here every 5 s at
+the longest, and waits 15 s for an answer. We launched the same numbers on fresh machines, once: `benchmarks/worker.py
+--size 4KiB` on 984 workers, with 8 spares, 20 clients that paused 0.25 s between requests for `status`, and 10 that waited to strike.
+
+The leader was elected 7 s after the launch, and the first view came at 13 s. Ten faults followed in 75 s.
+
+| Fault | How many | Seconds until the next view, to within one |
+| --- | --- | --- |
+| A worker killed | 4 | 0 to 1 |
+| An agent killed with its workers, and restarted by its launcher | 3 | 1 |
+| A machine's launcher killed too, for good | 1 | 9 |
+| A machine paused for 15 s | 2 | 9 |
+
+- **No leader was deposed.** The first one led for all 170 s. There were 11 views: the first, and one for each fault.
+- **The answers were right.** The workers checked the stamps of each step's sum, and the whole sum of step 0. We stopped
+  the job at step 797, and the 499 launchers that were left exited with 75. `samestep verify` passed on all three
+  coordinators' folders, checkpoints included, with one digest, ea10c06c36281231. No run without faults was made to compare it with.
+- After the faults a step took about 135 ms. No client went unanswered, but answers took up to 3 s or so during faults, and 7 s at the start.
+- **The leader's host has no time to spare.** It was at 97 to 99% of its core in the job's first 25 s, which is what we have
+  readings for. The coordinator took 22% and the tunnel 16%. The followers' hosts were at 32 to 55% once steps ran.
+- A machine that stays dead costs a time-out, as a paused one does, though its peers see its connections close at once.
+  The roll call waits for each member until it is silent for that long.
+- We failed to keep the coordinators' folders, and rank 0's times of steps with them.
+
+The harness adds little to the coordinators' hosts. The 20 clients and the 10 that strike run elsewhere. One more client
+runs on the second host and pauses 2 s between requests, as in the first run, and this time each host's CPU was read every 5 s.
+Each also runs an agent and two workers, as `launch` has it. The script's fault for a leader would poll from those hosts, and was not used.
+
+The first run's command was not kept, so its size of vector and its faults may have differed. It reached neither. One run each way,
+on different machines, supports the cause given above but does not prove it. No coordinator was killed at this size.
