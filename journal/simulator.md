@@ -84,3 +84,13 @@ The worker library, sockets, SQLite and the mark's file are models here, and hav
 processes. The model program uses sums only, with one group and at most one pack of keys. Forks,
 `until`, evaluation and agents' petitions to followers are not driven, though the challenge that a
 petition ends in is.
+
+## Still open
+
+The last long run, on 47e37ad from seed 32013000, passed 10,000 seeds of `followers`, 5,000 of `alone` and 20,000 of `ledger`.
+Of 100,000 of `job`, one failed.
+
+| Seed of `job` | What happens |
+| --- | --- |
+| 32107625 | Under `balance`, the leader changes in a replay, and one machine misses that a replayed step has passed. It follows through that step, and a follower's pass never counts as replayed, while the other ranks' did. A program that calls `job.checkpoint` under `not step.replayed` is then stopped with exit 2, though it kept the rules. The follower needs that step's `pass_done`, which no directive carries any more |
+| 17571359, of an earlier run | A spare that a new leader first hears as the job ends is taken for a resume. The manual states that limit, and the referee does not allow for it |
