@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack, suppress
+from importlib.util import find_spec
 from pathlib import Path
 
 import pytest
@@ -17,6 +18,8 @@ from samestep.core.errors import SamestepError
 from samestep.launcher.local import reserve_port
 
 PATIENCE_S = 120  # Only a hang takes this long.
+
+collect_ignore = [] if find_spec("torch") else ["device"]  # Its fixtures import torch.
 
 
 class Command:
