@@ -267,3 +267,28 @@ def test_a_packed_corpus_is_not_a_webdataset(put, indexed):
         indexed()
     put({"a.tar": tar("0.mp4", "0.captions.jsonl")})
     assert indexed().records == 1
+
+
+def test_patterns_are_matched_within_each_named_folder(put, corpus, indexed):
+    put(own_names(["web/a.txt", "web/old/b.txt", "books/c.txt", "books/old/d.txt"]))
+    both = corpus / "web", corpus / "books"
+    assert paths(indexed(*both, exclude=["old/*"])) == ["books/c.txt", "web/a.txt"]
+    assert paths(indexed(*both, include=["old/*"])) == ["books/old/d.txt", "web/old/b.txt"]
+    assert paths(indexed(*both, include=["web/old/*"])) == ["web/old/b.txt"]
+    assert paths(indexed(both[0], both[1] / "c.txt", exclude=["old/*"]))[1:] == ["web/a.txt"]
+
+
+@pytest.mark.parametrize("glob", ["old", "old/", "old/*", "{corpus}/web/old/*"])
+def test_a_pattern_that_just_misses_its_files_is_refused(put, corpus, indexed, glob):
+    put(own_names(["web/a.txt", "web/old/b.txt"]))
+    with pytest.raises(UsageError, match=r"matches no file.*web/old/b\.txt"):
+        indexed(exclude=[glob.format(corpus=corpus)])
+    assert indexed(exclude=["*.tmp", "new/*"]).records == 2
+
+
+@pytest.mark.parametrize("names", ["data/questions data/answers", "train_sft train_prefs"])
+def test_the_hubs_shards_mark_splits_of_any_name(put, corpus, indexed, names):
+    put(own_names(f"{name}-00000-of-00001.jsonl" for name in names.split()))
+    for folder in {corpus, (corpus / names.split()[0]).parent}:
+        with pytest.raises(UsageError, match="several splits"):
+            indexed(folder)

@@ -246,3 +246,60 @@ def test_damaged_metadata_gives_a_message_and_never_a_crash(corpus, indexed, nam
         except DataError:
             refused += 1
     assert refused
+
+
+@pytest.mark.parametrize("linked", ["partition", "files"])
+def test_a_delta_partition_behind_links_is_as_the_log_says(
+    corpus, delta, numbers, tmp_path, linked
+):
+    (subset := tmp_path / "subset").mkdir()
+    partition = corpus / "kind=a%20b"
+    for path in [partition] if linked == "partition" else partition.iterdir():
+        (subset / path.name).symlink_to(path)
+    assert numbers(subset) == [0, 1, 2, 4, 5]
+
+
+def test_a_link_keeps_a_partitions_type_and_a_tables_refusal(put, corpus, indexed, everything):
+    partitioned_table(corpus, "string", "07")
+    (subset := corpus / "subset").mkdir()
+    (subset / "key=7").symlink_to("../t/key=7")
+    assert everything(indexed(subset)) == [{"key": "07", "n": 1}]
+    write_rows(corpus, {"ice/data/key=8/a.parquet": [2]})
+    put({"ice/metadata/v2.metadata.json": "{}"})
+    (subset / "key=8").symlink_to("../ice/data/key=8")
+    with pytest.raises(DataError, match="Iceberg"):
+        indexed(subset)
+
+
+@pytest.mark.parametrize(
+    "card",
+    [
+        "dataset_info:\n  splits:\n  - name: few\n  - name: many\n",
+        "dataset_info:\n- config_name: a\n  splits:\n  - name: few\n  - name: many\n",
+        "configs:\n- data_files: {few: rows/few*, many: rows/many/*}\n",
+    ],
+)
+@pytest.mark.parametrize("start", [".", "rows"])
+def test_a_cards_splits_are_kept_apart_in_any_folder_below_it(put, corpus, numbers, card, start):
+    write_rows(corpus, {"rows/few.parquet": [1], "rows/many/0.parquet": [2]})
+    put({"README.md": f"---\n{card}---\n"})
+    with pytest.raises(UsageError, match=r"several .*splits"):
+        numbers(corpus / start)
+    assert numbers(corpus / start, include=["few*"]) == [1]
+    assert numbers(corpus / "rows/many") == [2]
+
+
+def test_a_named_result_of_map_is_not_part_of_its_split(put, corpus, indexed, numbers):
+    info = {"splits": {"train": {"shard_lengths": [2, 2]}}}
+    shards = {
+        f"my_set-train-0000{n}-of-00002.arrow": f"data-0000{n}-of-00002.arrow" for n in (0, 1)
+    }
+    put({name: SHARD.with_name(saved).read_bytes() for name, saved in shards.items()})
+    put({"dataset_info.json": json.dumps(info), "cleaned-train.arrow": SHARD.read_bytes()})
+    with pytest.raises(UsageError, match="several splits"):  # Nothing says which is the original.
+        indexed()
+    put({"dataset_info.json": json.dumps(info | {"dataset_name": "MySet", "builder_name": "csv"})})
+    assert numbers() == numbers(include=["*train*.arrow"]) == [0, 1, 2, 3]
+    (corpus / min(shards)).unlink()
+    with pytest.raises(DataError, match="which is missing"):
+        indexed()

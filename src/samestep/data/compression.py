@@ -1,35 +1,44 @@
-"""Compressed files cannot be read at random, so indexing makes a plain copy of each."""
+"""Compressed files cannot be read at random, so indexing makes a plain copy of each.
+
+A file is one or more streams, and every byte must belong to one. The standard library's file
+readers do not check that: they take a later stream that they cannot begin for junk at the end.
+"""
 
 import bz2
-import gzip
+import io
 import lzma
 import os
 import shutil
 import zlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from functools import lru_cache
-from typing import Any, BinaryIO
+from functools import lru_cache, partial
+from typing import Any, BinaryIO, NamedTuple
 
 from samestep.data.formats.base import Unsound
 from samestep.system.zstd import zstd
 
-SAMPLE_BYTES = 2 << 20
+SAMPLE_BYTES, READ_BYTES = 2 << 20, 1 << 16
 
 
-def _open_zstd(stream: BinaryIO) -> Any:
-    # Big corpora are packed with --long=31, which the default limit on the window refuses.
-    return zstd.open(stream, options={zstd.DecompressionParameter.window_log_max: 31})
+class _Codec(NamedTuple):
+    decoder: Callable[[], Any]
+    padding: int
+    """The most zeros after a stream. A longer run may be a whole stream that was lost."""
 
 
-OPENERS: dict[str, Callable[[BinaryIO], Any]] = {
-    ".gz": gzip.open,
-    ".gzip": gzip.open,
-    ".tgz": gzip.open,
-    ".zst": _open_zstd,
-    ".zstd": _open_zstd,
-    ".bz2": bz2.open,
-    ".xz": lzma.open,
+_GZIP = _Codec(partial(zlib.decompressobj, 16 + zlib.MAX_WBITS), 20)
+# Big corpora are packed with --long=31, which the default limit on the window refuses.
+_LONG = {int(zstd.DecompressionParameter.window_log_max): 31}
+_ZSTD = _Codec(partial(zstd.ZstdDecompressor, options=_LONG), 0)
+CODECS = {
+    ".gz": _GZIP,
+    ".gzip": _GZIP,
+    ".tgz": _GZIP,
+    ".zst": _ZSTD,
+    ".zstd": _ZSTD,
+    ".bz2": _Codec(bz2.BZ2Decompressor, 0),
+    ".xz": _Codec(lzma.LZMADecompressor, 32),
 }
 UNREAD = (".zip", ".7z", ".lz4", ".lzo", ".br", ".brotli", ".snappy", ".deflate")
 """Ways to compress a file that are known by name, but that the user has to undo."""
@@ -38,7 +47,7 @@ UNREAD = (".zip", ".7z", ".lz4", ".lzo", ".br", ".brotli", ".snappy", ".deflate"
 def suffix(path: str) -> str:
     """The ending that marks the file as compressed, or an empty string."""
     ending = path[path.rfind(".") :].lower()
-    return ending if ending in OPENERS or ending in UNREAD else ""
+    return ending if ending in CODECS or ending in UNREAD else ""
 
 
 def without_suffix(path: str) -> str:
@@ -87,12 +96,52 @@ def _unpacking(path: str) -> Iterator[tuple[BinaryIO, BinaryIO]]:
     if suffix(path) in UNREAD:
         raise Unsound(f"samestep does not read {suffix(path)} files. Decompress it first")
     try:
-        with open(path, "rb") as packed, OPENERS[suffix(path)](packed) as plain:
+        with open(path, "rb") as packed:
             if not os.path.getsize(path):
                 raise EOFError("it has no bytes at all")
-            yield packed, plain
+            yield packed, io.BufferedReader(_Unpacked(path, packed))
     except (EOFError, OSError, zlib.error, lzma.LZMAError, zstd.ZstdError) as error:
         # An error with an errno comes from the system, not the decoder.
         if getattr(error, "errno", None):
             raise
         raise Unsound(f"it is truncated, damaged or not {suffix(path)} data ({error})") from None
+
+
+class _Unpacked(io.RawIOBase):
+    """The content of all of a file's streams."""
+
+    def __init__(self, path: str, packed: BinaryIO) -> None:
+        self._packed, self._codec = packed, CODECS[suffix(path)]
+        self._is_tar = inner_ending(path) == ".tar"
+        self._decoder, self._input = self._codec.decoder(), b""
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        while self._decoder and (not self._decoder.eof or self._next_stream()):
+            plain = self._decoder.decompress(self._input, len(buffer))
+            self._input = getattr(self._decoder, "unconsumed_tail", b"")  # Only zlib gives it back.
+            if plain:
+                buffer[: len(plain)] = plain
+                return len(plain)
+            if not self._decoder.eof and not self._input:
+                self._input = self._packed.read(READ_BYTES)
+                if not self._input:
+                    raise EOFError("it ends in the middle of a stream")
+        return 0
+
+    def _next_stream(self) -> bool:
+        rest = self._decoder.unused_data.lstrip(b"\0")
+        end = self._packed.tell() - len(self._decoder.unused_data)
+        while not rest and (more := self._packed.read(READ_BYTES)):
+            rest = more.lstrip(b"\0")
+        zeros = self._packed.tell() - len(rest) - end
+        # tar fills its output up to whole records even if it is packed, and marks its own end.
+        if zeros > self._codec.padding and (rest or not self._is_tar):
+            raise EOFError(
+                f"{zeros:,} zeros at byte {end:,} may stand for lost data. If they are only "
+                "padding, decompress the file first"
+            )
+        self._decoder, self._input = self._codec.decoder() if rest else None, rest
+        return bool(rest)

@@ -1,7 +1,8 @@
 """What a reader of a folder's metadata returns, and what such readers share."""
 
 import json
-from dataclasses import dataclass, field
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -29,6 +30,20 @@ class Description:
     @cached_property
     def files(self) -> set[str]:
         return set[str]().union(*self.parts.values())
+
+    def renamed(self, names: Mapping[str, Sequence[str]]) -> "Description":
+        """The same for the files in `names`, under the paths by which each of them was reached."""
+        return replace(
+            self,
+            parts={
+                name: {path for own in part for path in names.get(own, ())}
+                for name, part in self.parts.items()
+            },
+            partitions={
+                p: each for own, each in self.partitions.items() for p in names.get(own, ())
+            },
+            options={p: each for own, each in self.options.items() for p in names.get(own, ())},
+        )
 
 
 def read_json(path: Path) -> dict[str, Any]:

@@ -15,6 +15,9 @@ import msgspec
 from samestep.data.discovery.description import Description, damaged, read_json, unsupported
 
 FRONT_MATTER = re.compile(rb"(?:\xef\xbb\xbf)?\s*---\r?\n(.*?)\n---", re.DOTALL)
+CARDS = ".huggingface.yaml", "README.md"
+PREPARED = re.compile(r"(.*?)-([^-]+)(?:-\d+-of-(\d+))?\.arrow")
+"""A file in the cache: the dataset's name, the split, and the number of the split's shards."""
 
 
 class _DataFile(msgspec.Struct):
@@ -38,6 +41,7 @@ _FOLLOWED = {*_Config.__struct_fields__, "default", "description", "version"}
 
 class _Card(msgspec.Struct):
     configs: list[dict[str, Any] | str] = []  # Old cards list only names.
+    dataset_info: Any = None
 
 
 def saved_dataset(source: Path) -> Description | None:
@@ -67,14 +71,28 @@ def saved_splits(source: Path) -> Description | None:
 def prepared_dataset(source: Path) -> Description | None:
     """`load_dataset` keeps all splits in one folder, along with the results of each `map`."""
     folder = source.parent
-    if not isinstance(splits := read_json(source).get("splits"), dict):
+    if not isinstance(splits := (info := read_json(source)).get("splits"), dict):
         return None
-    parts: dict[str, set[str]] = {}
-    for path in _arrow_files(folder):
-        name = re.search(r"-([^-]+)(?:-\d+-of-\d+)?\.arrow$", path)
-        if name and name[1] in splits:
-            parts.setdefault(name[1], set()).add(str(folder / path))
-    return Description(source, parts) if parts else None
+    dataset = _letters(info.get("dataset_name") or info.get("builder_name"))
+    own: dict[str, set[str]] = {}
+    alike: dict[str, set[str]] = {}
+    for name in filter(None, map(PREPARED.fullmatch, _arrow_files(folder))):
+        prefix, split, shards = name[1], name[2], int(name[3] or 0)
+        if split not in splits:
+            continue
+        alike.setdefault(f"{prefix}-{split}", set()).add(str(folder / name[0]))
+        lengths = splits[split].get("shard_lengths") if isinstance(splits[split], dict) else None
+        expected = len(lengths) if isinstance(lengths, list) else 1
+        if _letters(prefix) == dataset and max(shards, 1) == expected:
+            ends = [f"-{number:05}-of-{name[3]}" for number in range(shards)] or [""]
+            own[split] = {str(folder / f"{prefix}-{split}{end}.arrow") for end in ends}
+    # If no file has the dataset's name, the user must say which series of files is the original.
+    return Description(source, own or alike) if alike else None
+
+
+def _letters(name: object) -> str:
+    """The library turns a dataset's name into snake case for its files."""
+    return str(name).replace("_", "").lower()
 
 
 def snapshots(source: Path) -> Description | None:
@@ -87,20 +105,19 @@ def snapshots(source: Path) -> Description | None:
 
 def card(source: Path) -> Description | None:
     """The files of each configuration and split, from a YAML file or the start of a README."""
-    text = source.read_bytes() if source.is_file() else b""
-    if source.suffix == ".md":
-        text = front[1] if (front := FRONT_MATTER.match(text)) else b""
-    if not re.search(rb"^[\"']?configs\b", text, re.MULTILINE):
+    if not (text := _card_text(source)):
         return None
     try:
-        configs = msgspec.yaml.decode(text, type=_Card).configs
+        read = msgspec.yaml.decode(text, type=_Card)
     except msgspec.ValidationError:
         return None
     except msgspec.DecodeError as error:
         raise damaged(source, error) from None
+    if not (configs := [each for each in read.configs if isinstance(each, dict)]):
+        return _splits_by_name(source, read.dataset_info)
     parts: dict[str, set[str]] = {}
     options: dict[str, str] = {}
-    for given in (each for each in configs if isinstance(each, dict)):
+    for given in configs:
         try:
             config = msgspec.convert(given, _Config)
         except msgspec.ValidationError as error:
@@ -111,6 +128,33 @@ def card(source: Path) -> Description | None:
             if option := min(given.keys() - _FOLLOWED, default=None):
                 options |= dict.fromkeys(files, option)
     return Description(source, parts, "configurations or splits", binding=False, options=options)
+
+
+def has_card(folder: Path) -> bool:
+    return any(_card_text(folder / name) for name in CARDS)
+
+
+def _card_text(source: Path) -> bytes:
+    """The YAML of a card that may say something of the files. It is empty for any other file."""
+    text = source.read_bytes() if os.path.isfile(source) and os.access(source, os.R_OK) else b""
+    if source.suffix == ".md":
+        text = front[1] if (front := FRONT_MATTER.match(text)) else b""
+    return text if re.search(rb"^[\"']?(configs|dataset_info)\b", text, re.MULTILINE) else b""
+
+
+def _splits_by_name(source: Path, info: Any) -> Description | None:
+    """An older card only names its splits. A split's files, or their folder, have its name."""
+    names = set[str]()
+    for each in info if isinstance(info, list) else [info]:
+        match each:
+            case {"splits": list(splits)}:
+                names |= {str(split.get("name")) for split in splits if isinstance(split, dict)}
+    parts: dict[str, set[str]] = {}
+    for path in _matching(source.parent, "**"):
+        starts = (re.split("[-.]", name)[0] for name in Path(path).relative_to(source.parent).parts)
+        if split := next((start for start in starts if start in names), None):
+            parts.setdefault(split, set()).add(path)
+    return Description(source, parts, binding=False) if len(parts) > 1 else None
 
 
 def _patterns(config: _Config) -> list[tuple[str, str]]:

@@ -28,6 +28,8 @@ _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
 class _Shape(msgspec.Struct, array_like=True):
     fields: set[str]
+    nested: set[str]
+    """The fields that hold an array or an object."""
     main_field: str | None
     """The field that takes the most bytes, apart from `id`. None if the lines are not objects."""
     has_more_lines: bool
@@ -55,9 +57,14 @@ def check(selection: Selection, jobs: int) -> None:
     paths = in_order(selection.files)
     shapes = dict(zip(paths, pool.for_files(_shape, paths, _Shape, jobs), strict=True))
     # A shard may hold a single record. Then other shards show what a record looks like.
-    of_records = {shape.main_field for shape in shapes.values() if shape.has_more_lines}
+    of_records = {
+        (shape.main_field, shape.main_field in shape.nested)
+        for shape in shapes.values()
+        if shape.has_more_lines
+    }
     for path, shape in shapes.items():
-        if shape.collection and shape.main_field not in of_records:
+        own = {(field, field in shape.nested) for field in (*shape.fields, shape.main_field)}
+        if shape.collection and own.isdisjoint(of_records):
             raise DataError(
                 f"cannot index {path}: it is {shape.collection}, not JSON Lines, and would be one "
                 "record. Write a record on each line, as `jq -c '.[]'` does for an array, or pass "
@@ -89,17 +96,16 @@ def _shape(path: str) -> _Shape:
     for line in lines:
         for field, value in _fields(line).items():
             sizes[field] += 0 if field == "id" else len(value)
-            if len(lines) == 1 and memoryview(value)[0] in b"[{":
+            if memoryview(value)[0] in b"[{":
                 nested.add(field)
     main = max(sizes, key=sizes.__getitem__, default=None)
     collection = None
     if len(lines) == 1:
-        is_document = compression.inner_ending(path) == ".json"
-        if ARRAY_OF_OBJECTS.match(lines[0]) or (is_document and lines[0].startswith(b"[")):
+        if ARRAY_OF_OBJECTS.match(lines[0]) or lines[0][:1] + lines[0][-1:] == b"[]":
             collection = "one JSON array"
-        elif is_document and main in nested:
+        elif main in nested:
             collection = f"one JSON document, with most of its content in {main!r}"
-    return _Shape(set(sizes), main, len(lines) > 1, collection)
+    return _Shape(set(sizes), nested, main, len(lines) > 1, collection)
 
 
 def _fields(line: bytes) -> dict[str, msgspec.Raw]:

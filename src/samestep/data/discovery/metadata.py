@@ -2,11 +2,13 @@
 
 Libraries leave old versions, caches and other splits beside the data. Where a folder has such a
 library's metadata, only the files that it lists are data. A layout that samestep knows but cannot
-follow is refused by name.
+follow is refused by name. Metadata applies to a file wherever a link shows that file.
 """
 
 import os
 from collections import defaultdict
+from collections.abc import Iterator
+from functools import cache
 from pathlib import Path
 
 from samestep.core.errors import DataError
@@ -20,8 +22,7 @@ READERS = {
     "state.json": huggingface.saved_dataset,
     "dataset_info.json": huggingface.prepared_dataset,
     "snapshots": huggingface.snapshots,
-    ".huggingface.yaml": huggingface.card,
-    "README.md": huggingface.card,
+    **dict.fromkeys(huggingface.CARDS, huggingface.card),
 }
 """The reader of each name of metadata. The first reader that recognises a folder decides."""
 ICEBERG = "metadata/*.metadata.json*"
@@ -42,12 +43,13 @@ Described = list[tuple[Description, set[str]]]
 def follow(selection: Selection) -> Described:
     """Leave out what a library does not count among its files. Outer folders are asked first."""
     described = []
-    for folder, files in sorted(_files_by_folder(selection).items()):
-        if files.isdisjoint(selection.listed) or not (description := _describe(Path(folder))):
+    for folder, names in sorted(_files_by_folder(selection).items()):
+        files = {path for paths in names.values() for path in paths}
+        if files.isdisjoint(selection.listed) or not (own := _describe(Path(folder))):
             continue
-        described.append((description, files))
+        described.append((description := own.renamed(names), files))
         if description.binding:
-            for path in sorted(description.files - selection.listed):
+            for path in sorted(own.files - selection.listed):
                 if not os.path.lexists(path):
                     raise DataError(f"{description.source} lists {path}, which is missing")
             _leave_out_unlisted(description, files, selection)
@@ -96,25 +98,37 @@ def _describe(folder: Path) -> Description | None:
     return next(filter(None, descriptions), None)
 
 
-def _files_by_folder(selection: Selection) -> dict[str, set[str]]:
-    """Each folder whose metadata may apply, with all the files below it."""
-    tops = {_table_root(folder) for folder in selection.folders}
-    direct, below = defaultdict(set), defaultdict[str, set[str]](set)
+def _files_by_folder(selection: Selection) -> dict[str, dict[str, list[str]]]:
+    """Each folder whose metadata may apply, with all the files below it.
+
+    Each file is given by its path in that folder, and then by the paths that it was found under.
+    """
+    top_of, is_link, real = cache(_top), cache(os.path.islink), cache(os.path.realpath)
+    named, below = set(selection.folders), defaultdict[str, dict[str, list[str]]](dict)
     for path in selection.listed:
-        direct[os.path.dirname(path)].add(path)
-    for folder, files in direct.items():
-        below[folder] |= files
-        while folder not in tops:
-            folder = os.path.dirname(folder)
-            below[folder] |= files
+        start = min(named.intersection(_upwards(path, "/")), key=len)
+        views = {path: top_of(start)}
+        for link in filter(is_link, _upwards(path, start)):
+            if os.path.exists(target := real(link)):
+                folder = os.path.dirname(target) if link == path else target
+                views[target + path.removeprefix(link)] = top_of(folder)
+        for own, top in views.items():
+            for folder in _upwards(os.path.dirname(own), top):
+                below[folder].setdefault(own, []).append(path)
     return below
 
 
-def _table_root(folder: str) -> str:
-    """The root of the table that this folder is a partition of, or else the folder itself."""
+def _upwards(path: str, top: str) -> Iterator[str]:
+    yield path
+    while path != top:
+        yield (path := os.path.dirname(path))
+
+
+def _top(folder: str) -> str:
+    """The root of the table or the hub download that this folder is in, or else the folder."""
     root = Path(folder)
     while "=" in root.name:
         root = root.parent
     if root.name == "data" and any(root.parent.glob(ICEBERG)):
         root = root.parent  # Iceberg keeps its files one level down.
-    return str(root)
+    return str(next(filter(huggingface.has_card, (root, *root.parents)), root))

@@ -39,6 +39,8 @@ class Selection:
         self.leave_out(self.listed.difference(*self.choices), "by --include")
         for glob in exclude:
             self.leave_out(self._matching(self.listed, glob), "by --exclude")
+        for glob in (*include, *exclude):
+            self._refuse_near_miss(glob)
 
     @property
     def files(self) -> set[str]:
@@ -110,9 +112,29 @@ class Selection:
         everything = self.listed | set(self.left_out)
         return next((glob for glob in globs if self._matching(everything, glob) == wanted), None)
 
-    def _matching(self, paths: Iterable[str], glob: str) -> set[str]:
-        part = self.relative if "/" in glob else os.path.basename
-        return {path for path in paths if fnmatchcase(part(path), glob.removeprefix("./"))}
+    def _matching(self, paths: Collection[str], glob: str) -> set[str]:
+        """A path is matched within each named folder, and within the one that they all share."""
+        if "/" not in glob:
+            return {path for path in paths if fnmatchcase(os.path.basename(path), glob)}
+        return {
+            path
+            for top in {os.path.join(folder, "") for folder in (self.root, *self.folders)}
+            for path in paths
+            if path.startswith(top) and fnmatchcase(path[len(top) :], glob.removeprefix("./"))
+        }
+
+    def _refuse_near_miss(self, glob: str) -> None:
+        """A pattern may match nothing, unless it names a folder or starts from another place."""
+        if self._matching(everything := self.listed | set(self.left_out), glob):
+            return
+        tail = glob.removeprefix("./").rstrip("/")
+        places = [f"{self.root}*/{tail}", *([os.path.abspath(tail)] if "/" in glob else [])]
+        readings = [place + below for place in places for below in ("", "/*")]
+        if meant := [path for path in everything if any(fnmatchcase(path, r) for r in readings)]:
+            raise UsageError(
+                f"the pattern {shlex.quote(glob)} matches no file in {self.root}. For files such "
+                f"as {self.relative(min(meant))}, give a pattern for that whole path"
+            )
 
 
 def in_order(paths: Iterable[str]) -> list[str]:

@@ -18,6 +18,7 @@ WORDS = {
 ANY_WORD = re.compile("|".join(WORDS), re.IGNORECASE)
 WORD_BREAK = re.compile(r"[\W_]+|(?<=[a-z])(?=[A-Z])")
 SHARD = re.compile(r"(.*?)[-_.]?\d+[-_]of[-_](\d+)")
+HUB_SHARD = re.compile(r"/data/\w+(\.\w+)*-\d{5}-of-\d{5}[^/]*$")
 
 
 def check(selection: Selection) -> None:
@@ -68,7 +69,8 @@ def _parse(name: str) -> tuple[frozenset[str], tuple[str, ...]]:
 def _check_series(selection: Selection, files: set[str]) -> None:
     """Refuses shards such as `NAME-00000-of-00002` that come from several splits or versions.
 
-    Hugging Face's hub names the shards of each split in this way.
+    Hugging Face's hub names the shards of each split in this way. In a folder `data`, its library
+    takes any such name for a split's.
     """
     by_name = defaultdict[str, dict[str, set[str]]](dict)
     by_count = defaultdict[tuple[str, str], dict[str, set[str]]](dict)
@@ -78,7 +80,9 @@ def _check_series(selection: Selection, files: set[str]) -> None:
             by_name[folder].setdefault(shard[1], set()).add(path)
             by_count[folder, shard[1]].setdefault(f"of {int(shard[2])}", set()).add(path)
     for _, parts in sorted(by_name.items()):
-        if len(parts) > 1 and "train" in parts:
+        on_the_hub = all(HUB_SHARD.search(min(part)) for part in parts.values())
+        named = any(name.partition("_")[0] in WORDS for name in parts)  # As `train_sft` is.
+        if len(parts) > 1 and (on_the_hub or named):
             selection.ask_to_choose("several splits", parts)
     for _, parts in sorted(by_count.items()):
         if len(parts) > 1:

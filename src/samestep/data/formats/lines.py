@@ -7,6 +7,7 @@ returns before it and a byte order mark at the start are not part of the record.
 import codecs
 import json
 import os
+import re
 from collections.abc import Iterator
 from typing import BinaryIO
 
@@ -19,6 +20,10 @@ from samestep.data.formats.base import Format, Scan, Survey, Unsound
 from samestep.data.table import ENTRY, MAX_RECORD_BYTES
 
 CHUNK_BYTES = 256 << 10  # A chunk this small is still in the CPU's cache when it is scanned.
+LONE_CR = re.compile(rb"\r[^\r\n]")
+MOST_STRAY_CRS = 15
+"""A line with more carriage returns inside it is taken for many lines that end in them."""
+CR_LINES = "it has lines that end in a carriage return alone. Save it with LF or CRLF"
 
 
 class Text(Format):
@@ -29,11 +34,12 @@ class Text(Format):
         return Survey(layout=self.layout, pieces=size // base.PIECE_BYTES + 1)
 
     def scan(self, path: str, piece: int, pieces: int) -> Scan:
-        found, entries = bytearray(), np.empty(4096, ENTRY)
+        found, entries, strays = bytearray(), np.empty(4096, ENTRY), 0
         with open(path, "rb") as stream:
             if piece == 0:
                 self._check_start(stream.readline(CHUNK_BYTES), stream.read(1))
             for offset, text in _chunks(stream, cut(stream.seek(0, os.SEEK_END), pieces, piece)):
+                strays += _stray_returns(text)
                 while text:
                     count, used, sound = scan_lines(text, entries, self.is_json)
                     if not sound:
@@ -43,14 +49,14 @@ class Text(Format):
                     entries["offset"][:count] += offset
                     found += entries[:count].data
                     offset, text = offset + used, text[used:]
+        if strays and strays >= len(found) // ENTRY.itemsize:
+            raise Unsound(CR_LINES)
         return Scan(entries=bytes(found))
 
     def _check_start(self, head: bytes, after: bytes) -> None:
         base.refuse_other_types(head)
         if head.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE, codecs.BOM_UTF32_BE)):
             raise Unsound("it is UTF-16 or UTF-32. Save it as UTF-8")
-        if not (after and head.endswith(b"\n")) and b"\r" in head.strip():
-            raise Unsound("its lines end in a carriage return alone. Save it with LF or CRLF")
 
     def _fault(self, line: bytes) -> str | None:
         if b"\0" in line:
@@ -90,6 +96,16 @@ class JsonLines(Text):
         except RecursionError:
             return "nests too deeply for Python's json module"
         return None
+
+
+def _stray_returns(text: memoryview) -> int:
+    """Counts the carriage returns inside these lines, and refuses those that seem to end lines."""
+    if not (np.frombuffer(text, np.uint8) == ord("\r")).any() or not LONE_CR.search(text):
+        return 0
+    counts = [len(LONE_CR.findall(line.strip())) for line in bytes(text).split(b"\n")]
+    if counts[-1] or max(counts) > MOST_STRAY_CRS:  # The last of them has no LF.
+        raise Unsound(CR_LINES)
+    return sum(counts)
 
 
 def _chunks(stream: BinaryIO, span: range) -> Iterator[tuple[int, memoryview]]:

@@ -19,6 +19,8 @@ from samestep.data.formats.base import Format, Scan, Unsound
 NAME = re.compile(r"((?:.*/)?[^./]+)\.([^/]*)", re.DOTALL)
 METADATA = re.compile(r"__[^/]*__($|/)")
 SHARD_EXTENSION = re.compile(r"(^|\.)(jsonl|ndjson|parquet|arrow|csv|tsv|tar)(\.\w+)?$")
+RECORD_SIZES = (tarfile.RECORDSIZE, 126 * tarfile.BLOCKSIZE, *(1 << n for n in range(14, 23)))
+"""Writers end an archive with two blocks of zeros, and fill it up to a multiple of such a size."""
 
 
 class _Sample(Struct):
@@ -70,12 +72,22 @@ def _samples(path: str) -> list[_Sample]:
                 raise Unsound(f"its sample {key} has two .{extension} members")
             samples[-1].sizes[extension] = member.size
             samples[-1].stop = archive.offset
-        # tarfile takes a cut between members, or a damaged header, for the archive's end.
-        archive.fileobj.seek(archive.offset)
-        rest = archive.fileobj.read(1 << 20)
-        if len(rest) < tarfile.BLOCKSIZE or rest.strip(b"\0"):
-            raise Unsound(f"it is truncated or damaged at byte {archive.offset:,}")
+    _check_end(path, archive.offset)
     return samples
+
+
+def _check_end(path: str, end: int) -> None:
+    """tarfile takes a cut between members, a damaged header or a hole for the archive's end.
+
+    So only zeros may follow, and no more of them than a writer adds.
+    """
+    size = os.path.getsize(path)
+    record = max((each for each in RECORD_SIZES if size % each == 0), default=0)
+    most = 2 * tarfile.BLOCKSIZE + max(record, tarfile.RECORDSIZE)
+    with open(path, "rb") as stream:
+        stream.seek(end)
+        if not tarfile.BLOCKSIZE <= size - end <= most or stream.read().strip(b"\0"):
+            raise Unsound(f"it is truncated or damaged at byte {end:,}")
 
 
 def _refuse_halves(samples: list[_Sample]) -> None:

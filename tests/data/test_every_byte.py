@@ -1,0 +1,101 @@
+"""Each byte of a file is in a record, or is framing, or stops the index by name."""
+
+import bz2
+import gzip
+import io
+import json
+import lzma
+import random
+import struct
+import tarfile
+
+import pytest
+
+from samestep.core.errors import DataError
+from samestep.system.zstd import zstd
+
+PACKERS = {".gz": gzip.compress, ".zst": zstd.compress, ".bz2": bz2.compress, ".xz": lzma.compress}
+PARTS = [b"".join(b"line %d\n" % n for n in range(at, at + 50)) for at in (0, 50, 100)]
+LINES = b"".join(PARTS).splitlines()
+
+
+@pytest.mark.parametrize("ending", PACKERS)
+@pytest.mark.parametrize("which", [1, 2])
+def test_a_later_stream_is_read_or_refused(put, indexed, everything, ending, which):
+    streams = [PACKERS[ending](part) for part in PARTS]
+    sound = streams[which]
+    flips = [sound[:at] + bytes([sound[at] ^ 16]) + sound[at + 1 :] for at in range(6)]
+    for damaged in [bytes(len(sound)), bytes(8) + sound[8:], b"junk", sound[:1], *flips]:
+        streams[which] = damaged
+        put({f"a.txt{ending}": b"".join(streams)})
+        try:
+            assert everything(indexed()) == LINES  # A time stamp in a header may change freely.
+        except DataError as error:
+            assert f"a.txt{ending}: it is truncated, damaged" in str(error)
+
+
+@pytest.mark.parametrize(
+    ("ending", "framing"),
+    [(".xz", bytes(4)), (".gz", bytes(3)), (".zst", struct.pack("<II", 0x184D2A50, 3) + b"abc")]
+    + [(ending, pack(b"")) for ending, pack in PACKERS.items()],
+    ids=lambda value: value if isinstance(value, str) else len(value),
+)
+def test_framing_between_streams_is_skipped(put, indexed, everything, ending, framing):
+    put({f"a.txt{ending}": b"".join(PACKERS[ending](part) + framing for part in PARTS)})
+    assert everything(indexed()) == LINES
+
+
+def tar(samples, size):
+    rng = random.Random(0)
+    with tarfile.open(fileobj=(out := io.BytesIO()), mode="w") as archive:
+        for number in range(samples):
+            member = tarfile.TarInfo(f"{number}.bin")
+            member.size = size
+            archive.addfile(member, io.BytesIO(rng.randbytes(size)))
+    return out.getvalue()
+
+
+@pytest.mark.parametrize("hole", [slice(50_000, 1_500_000), slice(50_000, None), slice(None)])
+def test_a_hole_in_a_tar_is_not_its_end(put, indexed, hole):
+    data = bytearray(tar(100, 20_000))
+    data[hole] = bytes(len(data[hole]))
+    put({"a.tar": bytes(data), "b.tar": tar(1, 1)})
+    with pytest.raises(DataError, match=r"a\.tar: it is truncated or damaged at byte"):
+        indexed()
+
+
+@pytest.mark.parametrize("record", [512, 10240, 126 * 512, 1 << 20])
+@pytest.mark.parametrize("name", ["a.tar", "a.tgz"])
+def test_a_tar_may_be_filled_up_to_whole_records(put, indexed, name, record):
+    data = tar(3, 512)[: 4 * 1024] if name == "a.tar" else gzip.compress(tar(3, 512))
+    put({name: data + bytes(-len(data) % record)})
+    assert indexed().records == 3
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "title\none\rtwo\r",
+        "one\rtwo\r\n\n",
+        "a line\n" * 500 + "old\r" * 100 + "a line\n" * 500,
+        "a line\n" * 500 + "one\rtwo\r",
+    ],
+    ids=["titled", "blank last line", "in the middle", "at the end"],
+)
+def test_lines_that_end_in_a_carriage_return_are_refused_anywhere(put, indexed, text):
+    put({"a.txt": text})
+    with pytest.raises(DataError, match=r"a\.txt: .*carriage return"):
+        indexed()
+
+
+def test_a_stray_carriage_return_stays_in_its_line(put, indexed, everything):
+    put({"a.txt": "one\ntw\ro\nthree\n"})
+    assert everything(indexed()) == [b"one", b"tw\ro", b"three"]
+
+
+@pytest.mark.parametrize("name", ["a.jsonl", "a.ndjson"])
+@pytest.mark.parametrize("document", [{"text": {"0": "one", "1": "two"}}, ["one", "two"]])
+def test_a_json_document_is_refused_under_any_ending(put, indexed, name, document):
+    put({name: json.dumps(document)})
+    with pytest.raises(DataError, match=f"{name}: it is one JSON"):
+        indexed()
