@@ -57,6 +57,7 @@ class Referee:
         self._voters = {}  # Likewise their workers, and whether each has digested its state.
         self._followed, self._last_votes = set(), {}
         self._applied = {}
+        self._began = {}  # The last step whose body each worker has begun.
         self._finishers = set()
         self._finished_at = None  # A paused worker may hear of it while the others replay.
 
@@ -89,6 +90,7 @@ class Referee:
                 if entry.unproven:
                     self._world.events["unproven view"] += 1
                     self.excused.update([_OTHER_BITS] * bool(self._job.habits.forgets))
+                require("exactly once" not in entry.reason, entry.reason)
                 last = history.view.number if history.view else 0
                 require(entry.number == last + 1, f"view {entry.number} follows view {last}")
                 require(entry.start <= history.cursor, "a view starts past the cursor")
@@ -161,6 +163,10 @@ class Referee:
         sure = self._job.habits.forgets != "update" or task.action is Action.FINISH
         if self._sound and sure and step:  # A fresh initial state is on trial until step 0 passes.
             require(_same(worker.state, self._states[step]), f"wrong state at step {step}")
+        if task.action is Action.RUN and self._job.policy.recover is Recover.ORIGIN:
+            again = self._began.get(worker) == step
+            require(not again, f"{worker.address} ran step {step} twice under --recover origin")
+            self._began[worker] = step
         if step and task.action is Action.RUN:
             require(task.slots == self._commits[step - 1].next_slots, f"step {step} changed slots")
 

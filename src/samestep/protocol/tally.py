@@ -8,6 +8,7 @@ from samestep.core.entries import MAX_METRICS, LateMetrics, Timing
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Findings, Layers, LayerSettings, ResultDigest, Vote
 from samestep.core.reduce.spec import Spec, label
+from samestep.core.reduce.tree import Spans
 from samestep.protocol.halt import MustHalt
 
 _MOST_UNSAVED = 16  # Names, so that a commit stays small.
@@ -25,6 +26,7 @@ class Tally:
         self.arrivals: dict[int, dict[int, float]] = {}
         self.busy_s: dict[int, float] = {}
         self.late_metrics: LateMetrics = {}
+        self.held: dict[int, Spans] = {}
         self._ranks: dict[str, int] = {}
 
     def add(self, vote: Vote) -> None:
@@ -43,6 +45,7 @@ class Tally:
         self.machines.update(vote.machines)
         self.arrivals.update(vote.arrivals)
         self.busy_s.update(vote.busy_s)
+        self.held.update(vote.held)
         for step, metrics in vote.late_metrics.items():
             self.late_metrics[step] = largest(self.late_metrics.get(step, {}), metrics)
         self.checked &= vote.checked
@@ -74,7 +77,13 @@ class Tally:
             self.arrivals,
             self.busy_s,
             self.late_metrics,
+            self.held,
         )
+
+    def holds_each_once(self, slots: int) -> bool:
+        """Whether each of the step's slots went to exactly one of the workers that voted."""
+        spans = sorted(span for held in self.held.values() for span in held)
+        return [0, *(stop for _, stop in spans)] == [*(start for start, _ in spans), slots]
 
     def _merge(self, theirs: Findings, ranks: dict[str, int]) -> None:
         def between(field: str) -> str:

@@ -154,6 +154,7 @@ class Vote(Record, frozen=True, tag=True):
     arrivals: dict[int, dict[int, float]] = field(default_factory=dict)
     busy_s: dict[int, float] = field(default_factory=dict)  # By place, its slowest worker's time.
     late_metrics: LateMetrics = field(default_factory=dict)
+    held: dict[int, Spans] = field(default_factory=dict)  # By place, its workers' slots, unmerged.
 
 
 class Stall(Record, frozen=True):

@@ -178,10 +178,8 @@ def _live_state(
 ) -> tuple[int, list[Machine]]:
     """The latest step whose state may be copied from live workers, or -1, and who has it."""
     view, trial = history.view, history.trial
-    # Workers may build different initial states, and none of them is the job's until the ledger has
-    # one.
     restarts_all = trial and trial.restart is not Restart.LAST_RANK and not history.trial_begun
-    if view is None or not history.begun or restarts_all:
+    if view is None or restarts_all:
         return -1, []
     old = {each.id for each in view.machines}
     answers = [heartbeats[each.id] for each in machines if each.id in old]

@@ -83,6 +83,9 @@ class Running:
             if entry := monitor.review(self._opened_serial, all_voted=self._all_voted):
                 return entry
         if self._all_voted and self._agreement.has_heard(self._cover.contributors):
+            slots = term.directive.slots
+            if term.directive.action is Action.RUN and not self._tally.holds_each_once(slots):
+                return EndOfView(f"a slot of step {self._tally.step} was not computed exactly once")
             self._tally.checked &= not self._cover.owes_passes
             testing = term.directive.step == self._self_test_step
             closed = close_step(

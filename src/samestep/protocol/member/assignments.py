@@ -21,6 +21,13 @@ from samestep.protocol.member.worker_run import WorkerRun
 from samestep.protocol.ports import MemberPort
 
 
+class WouldRepeat(Exception):
+    """These workers would have to run the body a second time for one step, and may not."""
+
+    def __init__(self, workers: list[Worker]) -> None:
+        self.workers = workers
+
+
 class Assignments:
     def __init__(self, port: MemberPort, local_workers: LocalWorkers) -> None:
         self._port, self._local_workers = port, local_workers
@@ -48,11 +55,13 @@ class Assignments:
         saves_soon: bool,
         witness: bool,
         fresh: bool,
+        once: bool,
     ) -> list[Worker]:
         """Starts the body on each worker at this step that needs a new run, and returns those.
 
         With `witness`, one trusted worker of this machine takes part in the directive's proof.
-        `fresh` means that the attempt is only now beginning.
+        `fresh` means that the attempt is only now beginning. With `once`, it raises `WouldRepeat`
+        and starts nothing if a worker has run this step's body before.
         """
         workers, dealer, now = self._local_workers.all, self._local_workers.dealer, self._port.now()
         trusted = [worker for worker in workers if worker.trusted]
@@ -101,6 +110,9 @@ class Assignments:
                 worker.set_run(None)
             due += kept
             self._deal(layout)
+        again = [worker for worker, _ in due if worker.ran == step]
+        if once and again and directive.action is Action.RUN:
+            raise WouldRepeat(again)
         for worker, assignment in due:
             self._runs += 1
             slots = () if claims else layout.slots_by_local_rank[worker.local_rank]

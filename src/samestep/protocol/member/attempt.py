@@ -142,6 +142,11 @@ class Attempt:
         own.checked = not self._is_short
         own.machines.add(self.layout.place)
         own.outcomes, own.arrivals = self._outcomes, self.exchange.arrivals
+        runs = [worker.run for worker in workers if worker.run]
+        held = [span for run in runs for span in run.slots]
+        if any(run.claiming for run in runs):  # Its body did not want the parts that were left.
+            held += self._local_workers.dealer.unclaimed
+        own.held[self.layout.place] = tuple(held)
         own.late_metrics = dict(self._local_workers.late_metrics)
         own.busy_s[self.layout.place] = max(each.read_us + each.compute_us for each in dones) / 1e6
         reduce_us = max(0, round((self._completed_at - self._contributed_at) * 1e6))

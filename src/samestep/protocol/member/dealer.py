@@ -59,6 +59,10 @@ class Dealer:
         """The slots that are left of the worker's share."""
         return runs(self._shares[worker])
 
+    @property
+    def unclaimed(self) -> Spans:
+        return runs(slot for share in self._shares for slot in share)
+
     def likely(self, worker: int) -> Span:
         """The slots that are most worth reading ahead: the longest stretch of its share."""
         return max(self.share(worker), key=lambda span: span[1] - span[0], default=(0, 0))

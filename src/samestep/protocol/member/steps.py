@@ -5,12 +5,13 @@ attempt. When the step is committed it lets the workers go on to their update. W
 follows, a `Follower` takes the attempt's place.
 """
 
-from samestep.core.entries import StateSource, View
+from samestep.core.entries import Recover, StateSource, View
 from samestep.core.messages.agents import Action, Layers, ResultDigest
 from samestep.core.messages.workers import Committed
 from samestep.core.reduce.spec import Name
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import MachineLayout, among_contributors
+from samestep.protocol.member.assignments import WouldRepeat
 from samestep.protocol.member.attempt import Attempt
 from samestep.protocol.member.checkpoints import CheckpointWriter
 from samestep.protocol.member.context import Context
@@ -87,7 +88,10 @@ class Steps:
         except MustHalt as halt:
             heartbeats.fail(halt)
             return
-        if context.place is not None and directive.slots:
+        # A view that restores its workers may record another program, whose limit or `balance`
+        # changes the directive. No attempt is made until that is settled.
+        is_settled = directive.admit or view.source is StateSource.LIVE
+        if context.place is not None and directive.slots and is_settled:
             self._run(view, context.place)
         self.peers.retry_early()
 
@@ -186,15 +190,25 @@ class Steps:
             attempt = Attempt(
                 self._port, context.local_workers, plans, step, self._earlier, self._heartbeats.fail
             )
-        for worker in context.assignments.assign(
-            step,
-            directive,
-            plans.layout,
-            thorough=step - view.start < FULLY_CHECKED_STEPS and not directive.covers,
-            saves_soon=self._checkpoints.saves_soon(plans.layout.view) or self.supplier.gives_soon,
-            witness=witness,
-            fresh=context.attempt is None,
-        ):
+        saves_soon = self._checkpoints.saves_soon(plans.layout.view) or self.supplier.gives_soon
+        try:
+            started = context.assignments.assign(
+                step,
+                directive,
+                plans.layout,
+                thorough=step - view.start < FULLY_CHECKED_STEPS and not directive.covers,
+                saves_soon=saves_soon,
+                witness=witness,
+                fresh=context.attempt is None,
+                # What the first run has changed outside `state` would stay for the second.
+                once=context.policy.recover is Recover.ORIGIN,
+            )
+        except WouldRepeat as repeat:
+            for worker in repeat.workers:
+                context.local_workers.replace(worker)
+            self._heartbeats.abort(f"--recover origin lets no worker compute step {step} twice")
+            return
+        for worker in started:
             attempt.began(worker)
         if context.attempt is None:
             context.attempt = attempt

@@ -96,6 +96,7 @@ class Worker:
         self.step: int | None = None  # The step whose state it has, once it is admitted.
         self.absent = False  # It is new, and the current step does not wait for it.
         self.run: WorkerRun | None = None
+        self.ran: int | None = None  # The last step whose body it has begun.
         self.backlog: deque[Owed] = deque()  # The steps by which it is behind its own machine,
         self.late_run: WorkerRun | None = None  # and its run of the first of them.
         self.alone = False  # Whether its last pass was for such a step.
@@ -107,7 +108,7 @@ class Worker:
         self._needs_witness = False  # It cannot finish a proof while it follows.
         self._keeps_state = True
         self._owed_state: int | None = None  # The latest step whose state it has yet to send.
-        self._unhurried = False
+        self._unhurried = 0  # How many blocks of `job.unhurried()` it is in, on all its threads.
 
     # The life cycle.
 
@@ -196,6 +197,8 @@ class Worker:
 
     def set_run(self, run: WorkerRun | None) -> None:
         self.run = run
+        if run is not None and run.assignment.action is Action.RUN:
+            self.ran = run.assignment.step
 
     def set_late_run(self, run: WorkerRun) -> None:
         self.late_run = run
@@ -209,7 +212,7 @@ class Worker:
             self._owed_state = None
 
     def set_unhurried(self, unhurried: bool) -> None:
-        self._unhurried = unhurried
+        self._unhurried += 1 if unhurried else -1
 
     def set_ask(self, ask: Ask | None) -> None:
         self.ask = ask
@@ -279,7 +282,7 @@ class Worker:
     @property
     def unhurried(self) -> bool:
         """Whether it is at work that no deadline applies to, such as the code after a `break`."""
-        exempt = self._unhurried or self.ask is not None or self.phase is Phase.LEAVING
+        exempt = self._unhurried > 0 or self.ask is not None or self.phase is Phase.LEAVING
         return exempt and not self.exited
 
     @property
