@@ -2,6 +2,7 @@
 
 import select
 import socket
+import threading
 import time
 from collections import deque
 from typing import Any
@@ -26,19 +27,22 @@ class Channel:
         self._parser = Parser(message_type)
         self._inbox: deque[tuple[Any, Any]] = deque()
         self._outbox: list[bytes] = []
+        self._sending = threading.RLock()  # Any of the program's threads may send.
 
     def queue(self, message: object, file: File | None = None) -> None:
         """Holds a message until the next `flush` or `receive`."""
-        self._outbox.append(encode(message))
-        if file is not None:
-            data = b"".join(self._outbox)
-            self._outbox = [data[socket.send_fds(self._socket, [data], [file.fileno()]) :]]
-            self.flush()
+        with self._sending:
+            self._outbox.append(encode(message))
+            if file is not None:
+                data = b"".join(self._outbox)
+                self._outbox = [data[socket.send_fds(self._socket, [data], [file.fileno()]) :]]
+                self.flush()
 
     def flush(self) -> None:
-        if self._outbox:
-            self._socket.sendall(b"".join(self._outbox))
-            self._outbox.clear()
+        with self._sending:
+            if self._outbox:
+                self._socket.sendall(b"".join(self._outbox))
+                self._outbox.clear()
 
     def receive(self) -> Any:
         self.flush()
