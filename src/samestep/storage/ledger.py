@@ -1,7 +1,8 @@
 """A coordinator's ledger on disk: one SQLite database, in a folder that it holds locked.
 
-`write` returns only after a full sync. Every row has a checksum, and a database that fails any
-check is kept aside and treated as empty, which the consensus rules survive.
+`write` returns only after a full sync. Every row has a checksum. A database whose bytes can be read
+and fail a check is kept aside and treated as empty, which the consensus rules survive. One that
+cannot be read is left as it is.
 """
 
 import logging
@@ -10,7 +11,7 @@ import shutil
 import sqlite3
 import tempfile
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
@@ -19,12 +20,14 @@ from typing import cast
 import msgspec
 from xxhash import xxh3_64_intdigest
 
-from samestep.core.errors import DataError, UsageError
+from samestep.core.errors import DataError, UsageError, trying_to
 from samestep.protocol.consensus import Block, Outline, Position, Write
 from samestep.system.lock import lock_folder
 
 logger = logging.getLogger(__name__)
 
+# No checksum covers this number. So each format's has an odd count of one bits, and a flipped bit
+# never turns one into another.
 FORMAT_VERSION = 1
 DATABASE = "ledger.sqlite"
 _VALUES_PER_INSERT = 4 * 128  # SQLite before 3.32 allows 999.
@@ -41,11 +44,12 @@ _SCHEMA = f"""
     INSERT INTO openings VALUES (x'90');
     PRAGMA user_version = {FORMAT_VERSION};
 """
+_DAMAGE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR
 _OPENINGS = msgspec.msgpack.Decoder(tuple[tuple[int, int], ...])
 
 
 class CorruptLedger(DataError):
-    """A ledger fails its checks."""
+    """A ledger seems to fail its checks. Only `_verdict` can tell that it really does."""
 
 
 class _Head(msgspec.Struct, array_like=True):
@@ -76,8 +80,10 @@ class Ledger:
         try:
             try:
                 self._open(coordinators)
-            except CorruptLedger as error:
-                logger.error("%s; it is kept in %s. Starting empty", error, self._set_aside())
+            except DataError as error:
+                if not isinstance(verdict := _verdict(self._path, error), CorruptLedger):
+                    raise verdict from None
+                logger.error("%s; it is kept in %s. Starting empty", verdict, self._set_aside())
                 self._open(coordinators)
         except BaseException:
             os.close(self._lock)
@@ -150,10 +156,7 @@ class Ledger:
                 f"{coordinators}; a majority of another number might lack a commit, so resume "
                 f"with {head.coordinators}"
             )
-        if (result := database.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
-            raise CorruptLedger(f"{self._path} is corrupt ({result})")
-        for _ in _read_all(database, self._path, outline):
-            pass
+        _examine(database, self._path, outline)
         # What a killed process wrote may be readable and yet not synced.
         database.execute("PRAGMA wal_checkpoint(PASSIVE)")
         os.fsync(self._lock)
@@ -202,12 +205,15 @@ def read_log(folder: Path) -> StoredLog:
     path = folder / DATABASE
 
     def snapshot() -> Iterator[Outline | bytes]:
-        with _explained(path), _for_reading(path) as database:
-            database.execute("BEGIN")
-            found = _read_head(database, path)
-            outline = found[1] if found else Outline()
-            yield outline
-            yield from _read_all(database, path, outline)
+        try:
+            with _explained(path), _for_reading(path) as database:
+                database.execute("BEGIN")
+                found = _read_head(database, path)
+                outline = found[1] if found else Outline()
+                yield outline
+                yield from _read_all(database, path, outline)
+        except CorruptLedger as error:
+            raise _verdict(path, error) from None
 
     if not path.exists():
         return StoredLog(folder, Position(0, 0), iter(()))
@@ -251,15 +257,57 @@ def _for_reading(path: Path) -> Iterator[sqlite3.Connection]:
         try:
             database.execute("PRAGMA user_version")
         except sqlite3.OperationalError:
-            scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="samestep-")))
-            for file in path, *path.parent.glob(f"{DATABASE}-wal"):
-                shutil.copyfile(file, scratch / file.name)
-            database = stack.enter_context(closing(sqlite3.connect(scratch / DATABASE)))
+            database = stack.enter_context(_copy_of(path))
         yield database
 
 
 @contextmanager
-def _explained(path: Path) -> Iterator[None]:
+def _copy_of(path: Path) -> Iterator[sqlite3.Connection]:
+    with ExitStack() as stack:
+        with trying_to(f"copy {path} to check it, so it is left as it is"):
+            scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="samestep-")))
+            shutil.copyfile(path, scratch / "copy")
+            with suppress(FileNotFoundError):
+                shutil.copyfile(f"{path}-wal", scratch / "copy-wal")
+        yield stack.enter_context(closing(sqlite3.connect(scratch / "copy", isolation_level=None)))
+
+
+def _verdict(path: Path, error: DataError) -> DataError:
+    """What to make of an error: a `CorruptLedger` only if a copy of the database fails too.
+
+    SQLite reports a failed read as corruption. Copying the files either shows that failure for what
+    it is, or gives their true bytes.
+    """
+    if not path.exists():
+        return error
+    with _copy_of(path) as database:
+        try:
+            # The copy may be written to, unless a damaged header forbids it.
+            with _explained(path, sqlite3.SQLITE_READONLY):
+                if found := _read_head(database, path):
+                    _examine(database, path, found[1])
+        except CorruptLedger as damage:
+            return damage
+    return _unusable(path, "a read failed") if isinstance(error, CorruptLedger) else error
+
+
+def _examine(database: sqlite3.Connection, path: Path, outline: Outline) -> None:
+    """Checks the database's structure, every entry, and that it takes writes."""
+    if (result := database.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
+        raise CorruptLedger(f"{path} is corrupt ({result})")
+    database.execute("UPDATE head SET value = value WHERE 0")
+    for _ in _read_all(database, path, outline):
+        pass
+
+
+def _unusable(path: Path, cause: object) -> DataError:
+    return DataError(
+        f"cannot use {path}: {cause}; nothing is lost, so free some space or repair the disk"
+    )
+
+
+@contextmanager
+def _explained(path: Path, *also_damage: int) -> Iterator[None]:
     """Turns SQLite's errors into `CorruptLedger` for a damaged database, and else `DataError`.
 
     A damaged database is given up, while a disk that is full or failing is tried again.
@@ -271,11 +319,9 @@ def _explained(path: Path) -> Iterator[None]:
     except sqlite3.Error as error:
         # An error has no code if it is about a cell that has turned into undecodable text.
         code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
-        if code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR):
+        if code in (*_DAMAGE, *also_damage):
             raise CorruptLedger(f"{path} is corrupt ({error})") from error
-        raise DataError(
-            f"cannot use {path}: {error}; nothing is lost, so free some space or repair the disk"
-        ) from error
+        raise _unusable(path, error) from error
     except (TypeError, UnicodeDecodeError) as error:  # A damaged cell has another type.
         raise CorruptLedger(f"{path} is corrupt ({error})") from error
 
@@ -289,13 +335,13 @@ def _read_head(database: sqlite3.Connection, path: Path) -> tuple[_Head, Outline
     (version,) = database.execute("PRAGMA user_version").fetchone()
     if version == 0 and not database.execute("SELECT 1 FROM sqlite_master").fetchall():
         return None
-    if version > FORMAT_VERSION:
+    if version > FORMAT_VERSION and version.bit_count() % 2:
         raise DataError(
             f"{path} has format {version} and this samestep reads format {FORMAT_VERSION}; "
             "use the release that wrote it"
         )
-    row = database.execute("SELECT head.*, openings.value FROM head, openings").fetchone()
-    value, checksum, openings = row
+    query = "SELECT head.value, head.checksum, openings.value FROM head, openings"
+    value, checksum, openings = database.execute(query).fetchone()
     if _checksum(value) == checksum:
         head = msgspec.msgpack.decode(value, type=_Head)
         if _checksum(openings) == head.openings_checksum:
