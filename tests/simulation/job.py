@@ -20,6 +20,7 @@ from samestep.protocol.member.following import parcels
 from . import program
 from .consensus import small_blocks
 from .faults import Faults
+from .keeper import Keeper
 from .ledger import Ledger
 from .referee import Referee
 from .roles import Agent, JobCoordinator
@@ -66,7 +67,7 @@ class Job:
         self.unseeded = False  # If so, each process draws another initial state.
         self.splits_grad = False  # If so, `grad` travels as two keys, which may be packed.
         self.habits = program.Habits()
-        self.referee = Referee(self)
+        self.referee, self.keeper = Referee(self), Keeper(self)
         self.ledger = Ledger(world, coordinators, partial(JobCoordinator, self))
         self.ledger.start()
         self.start_agents()
@@ -333,6 +334,7 @@ def simulate(world, *, balance=False, alone=False):
             knows_rank=random.random() < 0.1,
             forgets=random.choice([""] * 8 + ["compute", "update"]),
         )
+        job.keeper.lag_s = (0, 0, 0.3, 3.0)[job.start.limit * len(job.homes) % 4]
         if job.start.settings.stateless and job.habits.forgets == "update":
             job.habits.forgets = ""
         kind = LoneFaults if alone else FollowerFaults if balance else JobFaults

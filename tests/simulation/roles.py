@@ -215,7 +215,7 @@ class Disk:
 
     def __init__(self, agent):
         self.home, self.world, self.after = agent.home, agent.world, agent.after
-        self._referee = agent.job.referee
+        self._referee, self._keeper = agent.job.referee, agent.job.keeper
 
     @property
     def job(self):
@@ -249,6 +249,7 @@ class Disk:
                 return
             self.home.files[step, checksum(state)] = state.copy()
             self._referee.saved.add((step, checksum(state)))
+            self._keeper.saved((step, checksum(state)))
             then(checksum(state), "")
 
         self.after(self.world.duration(0.3), finish)
@@ -256,6 +257,7 @@ class Disk:
     def discard(self, files):
         for file in files:
             self._referee.discarded(file)
+            self._keeper.discarded(file)
             self.home.files.pop(file, None)
 
 
@@ -275,6 +277,7 @@ class JobCoordinator(Coordinator):
         entry = entries.decode(payload)
         if index == len(self.ledger.reported):
             self.job.referee.reported(index, entry)
+            self.job.keeper.reported(entry)
         super().learned(index, payload)
         self.history.apply(index, entry)
         if self.leader:
@@ -314,6 +317,9 @@ class _LeaderPort:
 
     def append(self, entry):
         self._coordinator.node.append([entries.encode(entry)])
+
+    def entries_everywhere(self):
+        return self._coordinator.job.keeper.shared
 
     def read(self, index):
         return entries.decode(self._coordinator.node.read_range(index, index + 1)[0][1])

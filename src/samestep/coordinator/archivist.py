@@ -34,6 +34,7 @@ class Archivist:
         self.checkpoint_dir, self._job = checkpoint_dir, job
         self._archive, self._read_range = Archive(checkpoint_dir), read_range
         self.learned = self._digest = 0
+        self.saved = 0  # How many entries the copy is known to hold.
         self._page_digests = array("Q", [0])  # The digests of the first 0, 1, 2, ... pages.
         self._turn = asyncio.Lock()
         self._audited = False
@@ -90,7 +91,7 @@ class Archivist:
         # the files inside it, so that long file, which may be the damaged one, is removed here.
         long = [old for old in segments if old.start >= start and _spans_volumes(old)]
         await asyncio.to_thread(self._archive.remove, long)
-        self._audited = True
+        self._audited, self.saved = True, stop
 
     async def _sound(self) -> bool:
         """Whether the copy is undamaged.

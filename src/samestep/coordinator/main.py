@@ -254,6 +254,9 @@ class Coordinator:
     def read(self, index: int) -> Entry:
         return entries.decode(self.replica.read(index))
 
+    def entries_everywhere(self) -> int:
+        return self._archivist.saved if self._archivist else self._learned
+
     # The network.
 
     def _receive(self, link: Link, message: Any, _payload: object) -> None:

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Collection
 from statistics import fmean
 
-from samestep.core.entries import Halt, Policy, StateSource
+from samestep.core.entries import Halt, StateSource
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 from samestep.core.messages.status import (
@@ -17,7 +17,6 @@ from samestep.core.messages.status import (
 )
 from samestep.core.reduce import teams
 from samestep.protocol.history import History
-from samestep.protocol.leader.checkpoint_schedule import kept_steps
 from samestep.protocol.leader.leader import Leader
 
 _PHASES = "read", "compute", "wait", "reduce", "commit"
@@ -33,7 +32,7 @@ def recorded(history: History, files: Collection[tuple[int, int]] | None = None)
     """
     view, commits = history.view, history.recent_commits
     if files is None:
-        saved = kept_steps(history, view.policy if view and view.policy else Policy(machines=1))
+        saved = set(history.retention.kept)
     else:
         saved = {at for at, each in history.checkpoints.items() if (at, each.digest) in files}
     scalars = commits[-1].scalars if commits else {}

@@ -33,6 +33,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder
 from samestep.protocol.commit_index import CommitIndex
 from samestep.protocol.data_plan import PLAN_SETTINGS, moves_the_past, plan_of, refusal
+from samestep.protocol.retention import Retention
 from samestep.protocol.state_checks import StateChecks
 
 
@@ -74,7 +75,8 @@ class History:
         self.chain = 0
         self.commits = CommitIndex()
         self.cursor = 0  # The number of committed steps, which is also the next step's number.
-        self.checkpoints: dict[int, Checkpoint] = {}
+        self.checkpoints: dict[int, Checkpoint] = {}  # Also those that have been released.
+        self.retention = Retention()
         self.named: dict[str, int] = {}  # The step of each checkpoint that the program has named.
         # The ledger's index of each evaluation, by step and key.
         self.evaluations: dict[int, dict[int, int]] = {}
@@ -160,6 +162,8 @@ class History:
                 # can compare only their results.
                 if entry.state_sample:
                     self.checks.step, self.checks.provable = entry.step, self.last_run
+                if not self.retention.settled:
+                    self._release_checkpoints(index)
             case View():
                 self.view, self.step_in_view, self.halt = entry, entry.start, None
                 self.job = self.job or first_job_id(entry.machines, entry.time)
@@ -173,7 +177,7 @@ class History:
                 self.exit_orders.update(dict.fromkeys(entry.dismissed, dismissal))
                 if entry.source is StateSource.FRESH and not self.cursor:
                     self.checkpoints.clear()  # Nothing yet depends on the old initial state.
-                    self.checks.last = None
+                    self.checks.last, self.retention = None, Retention()
             case Start():
                 if old := self._proven or self.start:
                     self.edited &= self._proven is None
@@ -188,10 +192,13 @@ class History:
                     self.slots = entry.settings.slots or self.view.world_size
             case Checkpoint():
                 self.checkpoints[entry.step] = entry
-                self.named |= dict.fromkeys(entry.names, entry.step)
+                self.retention.add(index, entry)
+                # Earlier releases repeated a step's old names when they saved it again.
+                self.named |= {x: max(self.named.get(x, 0), entry.step) for x in entry.names}
                 if entry.step == self.cursor:
                     self._note_metrics(entry)
                 self._note_state(entry.step, entry.state)
+                self._release_checkpoints(index)
             case Trial():
                 self.trial, self.trial_begun = entry, False
                 self._note_state(entry.commit.step, entry.commit.state)
@@ -203,6 +210,7 @@ class History:
             case Finish():
                 self.finished, self._finished_at = True, entry.step
                 self._note_progress()
+                self._release_checkpoints(index)
             case Halt():
                 self.halt, self.last_halt, self.resize = entry, entry, None
                 self.trial = None
@@ -223,6 +231,24 @@ class History:
                 self.job = forked_job_id(self.job, entry)
                 self.finished, self.broke_at, self.trial = False, None, None
                 self.checks.nans, self.checks.unsaved, self.run_s = [], [], 0.0
+
+    def names_of(self, step: int) -> tuple[str, ...]:
+        """The names that the checkpoint of this step holds now."""
+        return tuple(sorted(name for name, at in self.named.items() if at == step))
+
+    def _release_checkpoints(self, index: int) -> None:
+        """Only a run that has got somewhere does this, so a refused resume deletes nothing."""
+        if self.view is None or self.view.policy is None:
+            return  # Version 0.2 did not record how many it was to keep.
+        # A resume must replay a step to prove itself, so it cannot use the very latest yet.
+        provable = self.checks.provable
+        self.retention.review(
+            index,
+            latest=self.view.policy.keep_checkpoints,
+            usable=self.cursor if self.cursor == self.limit else provable,
+            pinned=(0, self.origin, *self.named.values()),
+            reach=(provable, *(nan.sound for nan in self.checks.nans)),
+        )
 
     def _note_progress(self) -> None:
         self.start = self._proven = self.last_recorded

@@ -36,6 +36,12 @@ class LeaderPort(Protocol):
 
     def read(self, index: int) -> Entry: ...
 
+    def entries_everywhere(self) -> int:
+        """How many of the ledger's first entries each copy that a resume may use is known to have.
+
+        The shared history may lag behind the coordinators.
+        """
+
     def warn(self, text: str) -> None:
         """Shows a warning to the user."""
 

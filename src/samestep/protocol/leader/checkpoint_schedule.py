@@ -1,19 +1,24 @@
-"""When to checkpoint, when a checkpoint counts, and which ones may be deleted.
+"""When to checkpoint, when a checkpoint counts, and which files may be deleted.
 
 A checkpoint counts once a machine has synced it, and the ranks' votes have shown that they all had
 that state. The state of step 0 is rank 0's by definition, so its checkpoint needs no votes.
+
+A file goes only on proof that nothing needs it. Either an entry has released it, and every copy of
+the history has that entry. Or no entry names it, and the job has passed its step without it.
 """
 
-from bisect import bisect_right
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
-from samestep.core.entries import Checkpoint, Commit, Entry, LateMetrics, Policy, StateCheck, View
+from msgspec.structs import replace
+
+from samestep.core.entries import Checkpoint, Entry, Policy, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
-from samestep.protocol.layout import checkpoint_writers
+from samestep.protocol.layout import among_contributors, checkpoint_writers
+from samestep.protocol.retention import File
 
 
 class CheckpointSchedule:
@@ -21,14 +26,11 @@ class CheckpointSchedule:
         self.step: int | None = None  # The checkpoint that is being written.
         self.essential = False  # The job cannot go on, or end, without it.
         self._history = history
-        self._agreed = self._lasting = False
-        self._state: StateCheck | None = None
-        self._names: tuple[str, ...] = ()
-        self._metrics: tuple[dict[str, float], LateMetrics] = {}, {}
+        self._draft: Checkpoint | None = None  # What the ranks' votes have said of it.
+        self._following: tuple[int, ...] = ()  # Who followed at its step, and so does not write.
+        self._written: Checkpoint | None = None  # The entry, until the history has it.
         self._tried_at = 0.0
         self._synced_at: float | None = None  # When the first copy was synced.
-        self._kept: set[int] | None = None
-        self._provable_then = 0
 
     def due(self, policy: Policy, date: float) -> bool:
         newest = self._history.checkpoints.get(max(self._history.checkpoints, default=0))
@@ -37,8 +39,8 @@ class CheckpointSchedule:
 
     def begin(self, step: int, date: float, *, essential: bool) -> None:
         self.step, self.essential, self._tried_at = step, essential, date
-        self._agreed, self._synced_at = step == 0, None
-        self._state, self._names, self._metrics, self._lasting = None, (), ({}, {}), False
+        self._draft = None if step else Checkpoint(0, 0, date)
+        self._following, self._synced_at = (), None
 
     def insist(
         self,
@@ -46,18 +48,20 @@ class CheckpointSchedule:
         heartbeats: Mapping[int, Heartbeat],
         date: float,
         names: tuple[str, ...] = (),
+        *,
+        lasting: bool = False,
     ) -> None:
         """Makes sure that the job does not pass this step without a checkpoint of it.
 
-        No new one is written if the ledger has one with these names, and a live machine has its
-        file.
+        No new one is written if the ledger keeps one as asked, and a live machine has its file.
         """
-        known = self._history.checkpoints.get(step)
+        known = self._history.retention.kept.get(step)
         if self.step == step:
             self.essential = True
         elif (
             known is None
             or not set(names) <= set(known.names)
+            or (lasting and not known.lasting)
             or not any((step, known.digest) in each.files for each in heartbeats.values())
         ):
             self.begin(step, date, essential=True)
@@ -67,49 +71,35 @@ class CheckpointSchedule:
         if self.step is not None:
             self.step, self._tried_at = None, 0.0
 
-    def agreed(
-        self,
-        step: int,
-        state: StateCheck | None,
-        names: tuple[str, ...],
-        metrics: tuple[dict[str, float], LateMetrics],
-        *,
-        lasting: bool,
-    ) -> None:
-        """Call when every rank has voted on this step, which lets its checkpoint count."""
-        if step == self.step:
-            self._agreed, self._state, self._names, self._lasting = True, state, names, lasting
-            self._metrics = metrics
+    def agreed(self, draft: Checkpoint, following: tuple[int, ...]) -> None:
+        """Call when every rank has voted on the step, which lets its checkpoint count."""
+        self._draft, self._following = draft, following
 
-    def reconsider(self, entry: Entry) -> None:
-        """Call with each new entry, since it may change which checkpoints are kept."""
-        usable_already = max(self._kept or (), default=0) <= self._provable_then
-        if not (isinstance(entry, Commit) and usable_already):
-            self._kept = None
+    def learned(self, entry: Entry) -> None:
+        if entry == self._written:
+            self._written = None
 
-    def unwanted(
-        self, heartbeat: Heartbeat, step: int, policy: Policy
-    ) -> tuple[tuple[int, int], ...]:
-        """The checkpoint files that an agent may delete, now that the job has come to `step`."""
-        known = self._history.checkpoints
-        if self._kept is None:
-            self._kept = kept_steps(self._history, policy)
-            self._provable_then = self._history.checks.provable
+    def unwanted(self, files: Iterable[File], step: int, entries: int) -> tuple[File, ...]:
+        """The files that may be deleted, now that the job has come to `step`.
+
+        Every copy of the history has at least so many `entries`.
+        """
+        unrecorded = self.step, self._written and self._written.step
         return tuple(
-            (at, digest)
-            for at, digest in heartbeat.files
-            if 0 < at < step
-            and at != self.step
-            and (at not in self._kept or known[at].digest != digest)
+            file
+            for file in files
+            if 0 < file[0] < step
+            and file[0] not in unrecorded
+            and not self._history.retention.needs(file, entries=entries)
         )
 
     def review(
         self, view: View, heartbeats: Mapping[int, Heartbeat], policy: Policy, date: float
     ) -> Checkpoint | None:
         """The entry to append, once each writer has answered or is late. Raises `MustHalt`."""
-        if self.step is None or not self._agreed:
+        if self.step is None or (draft := self._draft) is None:
             return None
-        writers = checkpoint_writers(view)
+        writers = checkpoint_writers(among_contributors(view, self._following))
         reports = [heartbeats[each.id].saved for each in writers if each.id in heartbeats]
         answers = [r for r in reports if r and (r.view, r.step) == (view.number, self.step)]
         digests = Counter(answer.digest for answer in answers if not answer.error)
@@ -130,28 +120,14 @@ class CheckpointSchedule:
             )
         if not digests:
             return None
-        old = self._history.checkpoints.get(step) or Checkpoint(step, 0, date)
-        names, lasting = self._names or old.names, self._lasting or old.lasting
-        # The files can still differ in a reference to an array that only some ranks keep.
-        digest = digests.most_common(1)[0][0]
-        return Checkpoint(
-            step, digest, date, self._state or old.state, names, lasting, *self._metrics
+        old = self._history.checkpoints.get(step) or draft
+        self._written = replace(
+            draft,
+            # The files can still differ in a reference to an array that only some ranks keep.
+            digest=digests.most_common(1)[0][0],
+            time=date,
+            state=draft.state or old.state,
+            names=tuple(sorted({*draft.names, *self._history.names_of(step)})),
+            lasting=draft.lasting or old.lasting,
         )
-
-
-def kept_steps(history: History, policy: Policy) -> set[int]:
-    """The steps of the checkpoints that must not be deleted."""
-    steps = sorted(history.checkpoints)
-
-    def newest_up_to(bound: int) -> list[int]:
-        return [step for step in steps if step <= bound][-1:]
-
-    # A resume must replay a step to prove itself, so it cannot use the very latest checkpoints yet.
-    # Those are kept, but do not count towards `keep_checkpoints`.
-    usable = history.cursor if history.cursor == history.limit else history.checks.provable
-    first_unusable = bisect_right(steps, usable)
-    kept = {history.origin, *history.named.values()}
-    kept.update(steps[max(first_unusable - policy.keep_checkpoints, 0) :])
-    kept.update(step for step in steps if history.checkpoints[step].lasting)
-    kept.update(step for nan in history.checks.nans for step in newest_up_to(nan.sound))
-    return kept.union(newest_up_to(history.checks.provable)).intersection(steps)
+        return self._written

@@ -5,7 +5,7 @@ from typing import Final, Literal
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Entry, Finish, View
+from samestep.core.entries import Checkpoint, Entry, Finish, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 from samestep.protocol.halt import MustHalt
@@ -70,14 +70,17 @@ def _must_save_first(term: Term, tally: Tally) -> bool:
     """Whether a checkpoint of this step has yet to be written, and no fault may skip it."""
     step, schedule = term.directive.step, term.checkpoint_schedule
     names, lasting = tally.findings.names or (), term.roster.policy.keeps(step)
-    if step < term.history.cursor:
-        names, lasting = (), False
-    elif names or lasting or (_stops_next(term) and tally.checked):
-        schedule.insist(step, term.roster.heartbeats, term.port.date(), names)
+    stops_next = _stops_next(term) and tally.checked
+    if step < term.history.cursor:  # The names were given when the job first came here.
+        names, stops_next = (), False
+        lasting &= term.recorded_state(step) is not None
+    if names or lasting or stops_next:
+        schedule.insist(step, term.roster.heartbeats, term.port.date(), names, lasting=lasting)
     if schedule.step != step:
         return False
     metrics = tally.findings.metrics, tally.late_metrics
-    schedule.agreed(step, state_check(tally, term.history), names, metrics, lasting=lasting)
+    draft = Checkpoint(step, 0, 0.0, state_check(tally, term.history), names, lasting, *metrics)
+    schedule.agreed(draft, term.directive.following)
     if not term.directive.save:
         term.tell_all(replace(term.directive, save=True))
     return schedule.essential

@@ -104,7 +104,7 @@ class Leader:
         self._appended_at = None
         for text in self._notices.about(entry):
             self._port.warn(text)
-        term.checkpoint_schedule.reconsider(entry)
+        term.checkpoint_schedule.learned(entry)
         match entry, self._phase:
             case View() as view, _:
                 term.take_members()

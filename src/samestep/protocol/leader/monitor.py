@@ -6,7 +6,7 @@ from samestep.core.entries import Break, Checkpoint, StateSource, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action, Evict, Heartbeat
 from samestep.protocol.halt import MustHalt
-from samestep.protocol.layout import among_contributors, contributors
+from samestep.protocol.layout import contributors
 from samestep.protocol.leader import proofs
 from samestep.protocol.leader.notices import closing_words
 from samestep.protocol.leader.recovery import latest_restore, newest_checkpoint, slow_donor
@@ -38,9 +38,8 @@ class Monitor:
         if self._exited >= term.members.keys():
             raise self._all_exited()
         self.fault = self.fault or self._silent_machine()
-        date, writers = term.port.date(), among_contributors(self._view, directive.following)
         if checkpoint := term.checkpoint_schedule.review(
-            writers, term.roster.heartbeats, term.roster.policy, date
+            self._view, term.roster.heartbeats, term.roster.policy, term.port.date()
         ):
             return checkpoint
         self.fault = self.fault or self._better_source()
@@ -54,7 +53,7 @@ class Monitor:
             if heartbeat.heard >= (directive.term, opened_serial)
             and heartbeat.machine.id not in directive.following
         ]
-        everyone = len(heartbeats) == len(writers.machines)
+        everyone = len(heartbeats) == len(contributors(self._view, directive.following))
         if everyone and not directive.following and (end := self._loop_end(heartbeats)):
             return end
         if everyone and all(heartbeat.activity.idle for heartbeat in heartbeats):

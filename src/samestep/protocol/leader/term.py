@@ -101,7 +101,7 @@ class Term:
 
     def reply(self, heartbeat: Heartbeat, view: View | None) -> None:
         unwanted = self.checkpoint_schedule.unwanted(
-            heartbeat, self.directive.step, self.roster.policy
+            heartbeat.files, self.directive.step, self.port.entries_everywhere()
         )
         agent = heartbeat.machine.id
         invitation = self.invitations.open.get(agent)

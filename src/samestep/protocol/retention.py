@@ -1,0 +1,53 @@
+"""Which checkpoints the ledger still needs, and which entry released each of the others.
+
+It is a part of the `History`, and so follows from committed entries alone. A checkpoint that has
+been released stays so, until an entry records it again. So a copy of the history that ends at any
+entry needs just the files that no entry up to there has released.
+"""
+
+from bisect import bisect_right
+from collections.abc import Iterable
+
+from samestep.core.entries import Checkpoint
+
+File = tuple[int, int]
+"""A checkpoint's step and digest."""
+
+
+class Retention:
+    def __init__(self) -> None:
+        self.kept: dict[int, Checkpoint] = {}  # By step.
+        self.settled = True  # Whether a commit can release none of them.
+        self._released_by: dict[File, int] = {}  # The index of the entry that did.
+        self._last_written = 0  # A replay's checkpoint is older than others, and as much wanted.
+
+    def needs(self, file: File, *, entries: int) -> bool:
+        """Whether the ledger, or a copy that has at least so many of its entries, needs it."""
+        step, digest = file
+        known = self.kept.get(step)
+        return bool(known and known.digest == digest) or self._released_by.get(file, -1) >= entries
+
+    def add(self, index: int, checkpoint: Checkpoint) -> None:
+        if checkpoint.step in self.kept:
+            self._release(index, checkpoint.step)
+        self.kept[checkpoint.step], self._last_written = checkpoint, checkpoint.step
+
+    def review(
+        self, index: int, *, latest: int, usable: int, pinned: Iterable[int], reach: Iterable[int]
+    ) -> None:
+        """Lets entry `index` release what the job does not keep.
+
+        It keeps the `latest` checkpoints up to step `usable` and all after it, those of the steps
+        in `pinned`, and the newest from which a replay gets to each step in `reach`.
+        """
+        steps = sorted(self.kept)
+        first_unusable = bisect_right(steps, usable)
+        wanted = {self._last_written, *pinned, *steps[max(first_unusable - latest, 0) :]}
+        wanted.update(steps[count - 1] for step in reach if (count := bisect_right(steps, step)))
+        for step in steps:
+            if step not in wanted and not self.kept[step].lasting:
+                self._release(index, step)
+        self.settled = first_unusable == len(steps)
+
+    def _release(self, index: int, step: int) -> None:
+        self._released_by[step, self.kept.pop(step).digest] = index
