@@ -140,6 +140,7 @@ class View(Record, frozen=True, tag=2):
     restores: bool = False  # Some worker is new, and is given the state.
     # With `balance`, ids of the machines that may be short of `start`, and get there by following.
     behind: tuple[int, ...] = ()
+    shared: str = ""  # The shared folder, if the leader has found one.
 
     @property
     def world_size(self) -> int:
@@ -278,8 +279,23 @@ class Trial(Record, frozen=True, tag=11):
     restart: Restart
 
 
+class TakeUp(Record, frozen=True, tag=12):
+    """The entries so far are a shared folder's, whose run had no halt and may have gone on."""
+
+
 Entry = (
-    Start | View | Commit | Checkpoint | Finish | Halt | Resize | Fork | Evaluation | Break | Trial
+    Start
+    | View
+    | Commit
+    | Checkpoint
+    | Finish
+    | Halt
+    | Resize
+    | Fork
+    | Evaluation
+    | Break
+    | Trial
+    | TakeUp
 )
 
 encode = msgspec.msgpack.Encoder().encode

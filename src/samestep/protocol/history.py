@@ -25,6 +25,7 @@ from samestep.core.entries import (
     Start,
     StateCheck,
     StateSource,
+    TakeUp,
     Trial,
     View,
     digest_of,
@@ -94,6 +95,8 @@ class History:
         self.resize: Resize | None = None
         self.pacing = Pacing()
         self.forks: list[Fork] = []
+        self.shared_folders: list[str] = []  # Each that the job has had, with the present one last.
+        self.may_lack_commits = False  # It is set from a `TakeUp` until the job commits or stops.
         self.exit_orders: dict[int, ExitOrder] = {}  # By agent id.
         self.recent_commits: deque[Commit] = deque(maxlen=100)
         self.recent_views: deque[View] = deque(maxlen=10)
@@ -137,6 +140,20 @@ class History:
             changed.append(("the limit in steps", was.limit, start.limit))
         return moves_the_past(was, start, self.cursor) or (refusal(*changed[0]) if changed else "")
 
+    def objection_to_size(self, view: View) -> str:
+        """Why this view might run steps again, with other bits, that were once committed."""
+        if not (self.may_lack_commits and self.view and self.start) or self.start.settings.slots:
+            return ""
+        was, now = self.view.world_size, view.world_size
+        if was == now or (view.policy and view.policy.min_machines):
+            return ""
+        return (
+            f"the job had {was} workers, and now has {now}. Its last run did not stop, so it may "
+            f"have committed steps from {self.cursor} on that the shared folder lacks, and those "
+            f"would now get other bits. Resume with the old --dir or with {was} workers, or give "
+            "--min-machines to accept another size"
+        )
+
     def skips(self, step: int) -> bool:
         return any(start <= step < stop for fork in self.forks for start, stop in fork.skips)
 
@@ -168,6 +185,9 @@ class History:
                 self.view, self.step_in_view, self.halt = entry, entry.start, None
                 self.job = self.job or first_job_id(entry.machines, entry.time)
                 self.recent_views.append(entry)
+                if entry.shared:
+                    earlier = (each for each in self.shared_folders if each != entry.shared)
+                    self.shared_folders = [*earlier, entry.shared]
                 self.trial_begun = True
                 self.finished &= entry.start == self.cursor  # A replay is checked to its end.
                 self._served.update(machine.id for machine in entry.machines)
@@ -215,7 +235,7 @@ class History:
                 self.halt, self.last_halt, self.resize = entry, entry, None
                 self.trial = None
                 if entry.code in (Exit.FINISHED, Exit.STOPPED):
-                    self._clean_halt = entry
+                    self._clean_halt, self.may_lack_commits = entry, False
                 else:
                     self._note_failure(entry.code)
                 exit_order = ExitOrder(entry.code, entry.reason)
@@ -225,8 +245,11 @@ class History:
                 self._served.clear()
             case Resize():
                 self.resize = entry
+            case TakeUp():
+                self.may_lack_commits = True
             case Fork():
                 self.forks.append(entry)
+                self.shared_folders = []
                 self._clean_halt = self._finished_at = None
                 self.job = forked_job_id(self.job, entry)
                 self.finished, self.broke_at, self.trial = False, None, None
@@ -252,7 +275,7 @@ class History:
 
     def _note_progress(self) -> None:
         self.start = self._proven = self.last_recorded
-        self.edited = self.refuted = self._change_refuted = False
+        self.edited = self.refuted = self._change_refuted = self.may_lack_commits = False
         self._clean_halt = None
 
     def _note_failure(self, code: Exit) -> None:

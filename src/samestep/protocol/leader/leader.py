@@ -1,7 +1,8 @@
 """The job's leader for one term. It decides the ledger's next entry, one at a time.
 
 A commit and a new view compete for that entry, so a step is either saved or retried, never both.
-Agents hear of an entry only once a majority has it. The leader is always in one of two phases:
+Agents hear of an entry only once a majority has it. All of a ledger but its last entry is therefore
+committed, which `consensus.lineage` relies on. The leader is always in one of two phases:
 
     From        On                                      To
     (elected)                                           RollCall
@@ -28,6 +29,7 @@ from samestep.core.entries import (
     Trial,
     View,
 )
+from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Vote
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
@@ -88,6 +90,9 @@ class Leader:
 
     def request_stop(self) -> None:
         self.term.stop_requested = bool(self.term.roster.heartbeats)
+
+    def request_halt(self, why: ExitOrder) -> None:
+        self._must_halt = self._must_halt or why
 
     def request_resize(self, machines: int) -> None:
         self._queued.append(Resize(machines, self.term.roster.policy.machines))
@@ -152,7 +157,10 @@ class Leader:
     def _next(self, review: bool) -> Entry | EndOfView | None:
         if self._must_halt is not None:
             return self._halt(self._must_halt)
-        return self._queued.pop(0) if self._queued else self._phase.decide(review=review)
+        decision = self._queued.pop(0) if self._queued else self._phase.decide(review=review)
+        if isinstance(decision, View) and (why := self._history.objection_to_size(decision)):
+            raise MustHalt(Exit.USAGE, why)
+        return decision
 
     def _halt(self, why: ExitOrder) -> Halt:
         term, history = self.term, self._history
