@@ -135,7 +135,7 @@ def test_how_pyarrow_decodes_and_writes_leaves_the_fingerprint(
     first = indexed()
     shutil.rmtree(corpus.parent / "corpus.json.samestep")
     monkeypatch.setattr(block_copy, "COMPRESSION", "lz4")
-    monkeypatch.setattr(parquet, "MOST_ROWS", 37)
+    monkeypatch.setattr(parquet, "BATCH_BYTES", 37)
     second = indexed()
     assert first.sources[0].files.sizes != second.sources[0].files.sizes
     assert first.fingerprint == second.fingerprint

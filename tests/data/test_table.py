@@ -64,7 +64,7 @@ def test_damage_of_each_kind(manifest_of, everything, monkeypatch, name, damage)
     manifest = manifest_of(name)
     right, path = everything(manifest), table_of(manifest)
     path.write_bytes(DAMAGE[damage](path.read_bytes()))
-    monkeypatch.setattr(table, "_hashed", set())  # As in a new process.
+    monkeypatch.setattr(table, "_page_hashes", {})  # As in a new process.
     assert refusals(manifest, right)
 
 

@@ -33,3 +33,14 @@ def test_a_file_that_others_can_read_is_refused(folder):
     next(folder.iterdir()).chmod(0o644)
     with pytest.raises(UsageError, match="private file"):
         PageCache()
+
+
+def test_a_smaller_size_shrinks_the_file(folder, monkeypatch):
+    monkeypatch.setenv("SAMESTEP_CACHE_MIB", "30")
+    large = PageCache()
+    for key in range(1, 101):
+        large.put(key, bytes([key]) * PAGE_BYTES)
+    monkeypatch.setenv("SAMESTEP_CACHE_MIB", "3")
+    PageCache()
+    assert next(folder.iterdir()).stat().st_size <= 3 << 20
+    assert all(large.get(key) in (None, bytes([key]) * PAGE_BYTES) for key in range(1, 101))

@@ -114,14 +114,12 @@ class BlockStore:
             if objects.size_of(path := files.stored(file)) != files.sizes[file]:
                 raise table.resized(files, file)
             with columnar.blaming_the_file():
-                opened = self._open(path)
-                block = opened.read(offset, columnar.held_by(opened))
-                intact = block.num_rows == rows and columnar.intact(opened, offset, block, checksum)
+                block = columnar.checked(self._open(path), offset, checksum)
         except OSError as error:
             raise table.unreadable(files.stored(file), error) from None
         except (Unsound, LookupError, ValueError) as error:
             raise table.changed(files, file, str(error)) from None
-        if not intact:
+        if block is None or block.num_rows != rows:
             place = number - self._first_blocks[file]
             raise table.changed(files, file, f"block {place} differs from its checksum")
         return block

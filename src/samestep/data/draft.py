@@ -2,7 +2,8 @@
 
 A piece is the table's entries for one file, or for a part of a big one. Pieces are appended in
 order, and each gets a line in a log. A later run keeps the first pieces, as far as they were made
-from the same inputs and still match their hash. So nothing needs syncing before the end.
+from the same inputs and still match their hash, as must their copies. So the table needs no
+syncing before the end.
 """
 
 import fcntl
@@ -25,6 +26,16 @@ class DraftPiece(msgspec.Struct, array_like=True):
     hash: int
     entries: int
     decoded_bytes: int
+    copy: str
+
+
+def copy_name(path: Path) -> str:
+    """A copy is named by its content, so that its name vouches for it, and no other can take it."""
+    digest = xxhash.xxh3_128()
+    with path.open("rb") as stream:
+        while chunk := stream.read(1 << 20):
+            digest.update(chunk)
+    return f"{digest.hexdigest()}.copy"
 
 
 class Draft:
@@ -64,6 +75,9 @@ class Draft:
                 entries = self._table.read(piece.entries * ENTRY.itemsize)
                 if xxhash.xxh3_64_intdigest(entries) != piece.hash:
                     break
+                copy = self._folder / piece.copy
+                if piece.copy and not (copy.is_file() and copy_name(copy) == piece.copy):
+                    break
                 self._count(piece, entries)
                 log_end, table_end = log_end + len(line), self._table.tell()
         for stream, end in ((self._log, log_end), (self._table, table_end)):
@@ -75,7 +89,9 @@ class Draft:
     def add(self, key: str, scan: Scan) -> None:
         lengths = np.frombuffer(scan.entries, ENTRY)["length"]
         size = int(lengths.sum()) if scan.decoded_bytes is None else scan.decoded_bytes
-        piece = DraftPiece(key, xxhash.xxh3_64_intdigest(scan.entries), len(lengths), size)
+        piece = DraftPiece(
+            key, xxhash.xxh3_64_intdigest(scan.entries), len(lengths), size, scan.copy
+        )
         self._table.write(scan.entries)
         self._log.write(msgspec.json.encode(piece) + b"\n")
         self._count(piece, scan.entries)

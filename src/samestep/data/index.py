@@ -1,7 +1,8 @@
 """Turns files into a manifest: survey their headers, say what will be copied, scan, save.
 
-Everything is written beside the manifest, never into the corpus. An earlier manifest of the
-same name stays usable until the new one replaces it.
+Everything is written beside the manifest, never into the corpus. Tables and copies are named by
+their content, and none is ever deleted, since a mixture or a running job may still read it. Nor is
+one trusted for being there: each is written again, which mends any damage.
 """
 
 import os
@@ -9,6 +10,7 @@ import re
 import shutil
 from collections.abc import Iterator, Sequence
 from contextlib import closing, suppress
+from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple, cast
 
@@ -20,9 +22,17 @@ from samestep.data import compression, formats, pool
 from samestep.data.block_plan import choose_blocks, choose_ranges
 from samestep.data.discovery import Found, discover
 from samestep.data.discovery.selection import INDEX_SUFFIX
-from samestep.data.draft import Draft
+from samestep.data.draft import Draft, copy_name
 from samestep.data.formats.base import Format, NeedsCopy, Scan, Unsound
-from samestep.data.manifest import Files, Layout, Manifest, Source, StrPath, check_replaceable
+from samestep.data.manifest import (
+    Files,
+    Layout,
+    Manifest,
+    Source,
+    StrPath,
+    check_replaceable,
+    is_manifest,
+)
 from samestep.data.survey import Input, may_crash, naming, survey_all
 from samestep.data.table import read_entries
 from samestep.system.atomic import replacing
@@ -31,7 +41,6 @@ if TYPE_CHECKING:
     from samestep.data.formats.columnar import Columnar
 
 BATCH_BYTES, BATCH_FILES = 8 << 20, 64  # Small files go to a process this many at a time.
-OWN_FILES = re.compile(r"[0-9a-f]+\.(table|copy|copy\.\d+)|draft\.log")
 
 
 class Watcher:
@@ -47,13 +56,10 @@ class _Task(NamedTuple):
     file: Input
     piece: int
 
-    def key(self, folder: Path) -> str:
-        """Names this piece in the draft's log. It changes if the file's copy has been deleted.
-
-        So the copy is made and scanned again, and an earlier run's piece is not kept without it.
-        """
-        copied = os.path.exists(self.file.copy_in(folder))
-        return f"{self.file.key} {self.piece}/{self.file.survey.pieces} {copied}"
+    @property
+    def key(self) -> str:
+        """Names this piece in the draft's log."""
+        return f"{self.file.key} {self.piece}/{self.file.survey.pieces}"
 
     @property
     def size(self) -> int:
@@ -100,11 +106,11 @@ def build(
     folder = target.with_name(target.name + INDEX_SUFFIX)
     try:
         with closing(Draft(folder)) as draft:
-            _announce_copies(inputs, folder, watcher)
             _scan_all(inputs, scanner, folder, draft, jobs, watcher)
             manifest = Manifest([_source(target.stem, found, inputs, draft, lanes, in_blocks)])
+            _share_copies(target, manifest.sources[0])
             manifest.save(target)
-            _tidy(folder, manifest)
+            (folder / "draft.log").unlink()
     except OSError as error:
         raise DataError(
             f"cannot write the index {folder}: {error.strerror}. Choose another place with -o"
@@ -124,15 +130,12 @@ def _checked(asked: Layout, lanes: int | None) -> Format:
 def _announce_copies(inputs: Sequence[Input], folder: Path, watcher: Watcher) -> None:
     for abandoned in folder.glob("*.copy.*"):
         abandoned.unlink()
-    missing = [
-        f
-        for f in inputs
-        if f.survey.copy_bytes is not None and not os.path.exists(f.copy_in(folder))
-    ]
+    missing = [file for file in inputs if file.survey.copy_bytes is not None]
     if not missing:
         return
+    # A copy that is there already is most likely replaced by an equal one.
     size, free = sum(f.survey.copy_bytes or 0 for f in missing), shutil.disk_usage(folder).free
-    if size > free:
+    if size > free + sum(copy.stat().st_size for copy in folder.glob("*.copy")):
         raise DataError(
             f"seekable copies of {len(missing):,} files need about {size / 1e9:,.1f} GB, and "
             f"{folder} has {free / 1e9:,.1f} GB free. Choose a bigger disk with -o"
@@ -155,8 +158,9 @@ def _scan_all(
         for file in inputs:
             file.key += together
     tasks = [_Task(file, piece) for file in inputs for piece in range(file.survey.pieces)]
-    draft.resume(task.key(folder) for task in tasks)
+    draft.resume(task.key for task in tasks)
     kept = len(draft.pieces)
+    _announce_copies([task.file for task in tasks[kept:]], folder, watcher)
     watcher.started(sum(task.size for task in tasks), sum(task.size for task in tasks[:kept]))
     batches = list(_batches(tasks[kept:], 1 if may_crash(format) else BATCH_FILES))
     scanned = pool.in_order(
@@ -170,7 +174,7 @@ def _scan_all(
     with closing(scanned):
         for batch, scans in zip(batches, scanned, strict=True):
             for task, scan in zip(batch, scans, strict=True):
-                draft.add(task.key(folder), scan)
+                draft.add(task.key, scan)
             draft.flush()
             watcher.advanced(sum(task.size for task in batch))
 
@@ -185,23 +189,25 @@ def _batches(tasks: Sequence[_Task], most: int) -> Iterator[Sequence[_Task]]:
 
 
 def _scan(task: _Task, format: Format, folder: Path) -> Scan:
-    path, copy, scan = task.file.path, task.file.copy_in(folder), None
-    with naming(path):
-        if task.file.survey.copy_bytes is None and not os.path.exists(copy):
+    file, scan = task.file, None
+    with naming(file.path):
+        if file.survey.copy_bytes is None:
             with suppress(NeedsCopy):
-                scan = format.scan(path, task.piece, task.file.survey.pieces)
-        scan = scan or format.scan(_copied(path, Path(copy), format), 0, 1)
-        if os.path.getsize(task.file.path) != task.file.size:
+                scan = format.scan(file.path, task.piece, file.survey.pieces)
+        scan = scan or _scan_a_copy(file.path, folder / f"{file.key}.copy.new", format)
+        status = os.stat(file.path)
+        if (status.st_size, status.st_mtime_ns) != (file.size, file.modified_ns):
             raise Unsound("it is still being written. Wait for that to end")
     return scan
 
 
-def _copied(path: str, copy: Path, format: Format) -> str:
-    if not copy.exists():
-        make = compression.unpack if format.compressible else cast("Columnar", format).copy
-        with replacing(copy) as draft:
-            make(path, str(draft))
-    return str(copy)
+def _scan_a_copy(path: str, copy: Path, format: Format) -> Scan:
+    make = compression.unpack if format.compressible else cast("Columnar", format).copy
+    with replacing(copy) as draft:
+        make(path, str(draft))
+        scan = msgspec.structs.replace(format.scan(str(draft), 0, 1), copy=copy_name(draft))
+    copy.replace(copy.with_name(scan.copy))
+    return scan
 
 
 def _source(
@@ -213,7 +219,8 @@ def _source(
     in_blocks: bool,
 ) -> Source:
     pieces = iter(draft.pieces)
-    entries = [sum(next(pieces).entries for _ in range(file.survey.pieces)) for file in inputs]
+    by_file = [list(islice(pieces, file.survey.pieces)) for file in inputs]
+    entries = [sum(piece.entries for piece in own) for own in by_file]
     root, layout = found.root, inputs[0].survey.layout
     if not any(entries):
         why = (
@@ -224,7 +231,7 @@ def _source(
         raise DataError(f"found no records in {inputs[0].path if not inputs[1:] else root}: {why}")
     table, digest = draft.finish()
     folder = Path(table).parent
-    copies = {n: Path(c) for n, f in enumerate(inputs) if os.path.exists(c := f.copy_in(folder))}
+    copies = {number: folder / own[0].copy for number, own in enumerate(by_file) if own[0].copy}
     partitions = found.partitions if layout.partitions else []
     files = Files(
         root=root,
@@ -247,13 +254,18 @@ def _source(
     return Source(name=name, counts=counts, files=files, blocks=blocks)
 
 
-def _tidy(folder: Path, manifest: Manifest) -> None:
-    used = {
-        name
-        for source in manifest.sources
-        if source.files
-        for name in (os.path.basename(source.files.table), *source.files.copies.values())
-    }
-    for path in folder.iterdir():
-        if path.name not in used and OWN_FILES.fullmatch(path.name):
-            path.unlink()
+def _share_copies(target: Path, source: Source) -> None:
+    """Links the copies that the manifest at `target` has under other names to the new ones.
+
+    Earlier releases named a copy by its original's time stamps. A mixture may hold such a name.
+    """
+    if not (new := source.files) or not is_manifest(target):
+        return
+    folder = Path(new.table).parent
+    with suppress(DataError, OSError):  # It is damaged, or the file system has no hard links.
+        for old in (each.files for each in Manifest.load(target).sources if each.files):
+            if (old.table, old.sizes) == (new.table, new.sizes):
+                for number in old.copies.keys() & new.copies.keys():
+                    if re.fullmatch(r"[0-9a-f]+\.copy", name := old.copies[number]):
+                        with replacing(folder / name) as draft:
+                            draft.hardlink_to(folder / new.copies[number])

@@ -6,13 +6,16 @@ Records are checked as they are on a local disk, so the cache cannot change one.
 import io
 import os
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache, lru_cache, partial
+from typing import TypeVar
 
 from xxhash import xxh3_64_intdigest
 
+from samestep.core.errors import DataError
 from samestep.data.page_cache import PAGE_BYTES, PageCache
+from samestep.data.retry import ReadFailed
 from samestep.system.paths import is_url
 from samestep.system.stores import RangeFile, Url
 
@@ -20,8 +23,24 @@ REQUESTS_AT_ONCE, REQUEST_PAGES = 16, 32
 Range = tuple[str, int, int]
 """A URL, an offset and a length."""
 Page = tuple[str, int]
+T = TypeVar("T")
 
 machine_cache = cache(PageCache)
+
+
+def past_the_cache(read: Callable[[], T]) -> T:
+    """Calls `read`, and again with an empty cache if it meets bytes that fail their check.
+
+    The cache outlives a job, so it may hold pages of an earlier or a damaged object at that URL.
+    """
+    try:
+        return read()
+    except ReadFailed:
+        raise
+    except DataError:
+        machine_cache().clear()
+        _stored_size.cache_clear()
+        return read()
 
 
 def read_ranges(ranges: Sequence[Range]) -> list[bytes]:

@@ -34,6 +34,8 @@ class PageCache:
         self.size = self._sets * WAYS * PAGE_BYTES
         folder = os.environ.get(FOLDER_VARIABLE) or tempfile.gettempdir()
         self._descriptor = _open_private(os.path.join(folder, f"samestep-cache-{os.getuid()}"))
+        if os.fstat(self._descriptor).st_size > self._sets * _SET_BYTES:
+            os.ftruncate(self._descriptor, self._sets * _SET_BYTES)  # An earlier job allowed more.
 
     def get(self, key: int) -> bytes | None:
         start = key % self._sets * _SET_BYTES

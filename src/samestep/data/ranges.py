@@ -47,8 +47,8 @@ class RangeStore:
         self._known["name"] = starts(map(len, names))[:-1]
         self._known["size"] = [*files.sizes, table.table_bytes(records)]
         self._known["descriptor"] = BORROW
-        self._known["descriptor"][np.argsort(files.entries)[::-1][:descriptors]] = KEEP
-        self._known["descriptor"][-1] = KEEP
+        wanted = [*files.entries, 0 if fits else records + 1]
+        self._known["descriptor"][np.argsort(wanted)[::-1][:descriptors]] = KEEP
 
     def fetch(self, ids: Ids, lanes: int) -> Sequence[bytes]:
         entries, which = self._entries(ids), holding(self._firsts, ids)
@@ -134,19 +134,16 @@ class RangeStore:
     def _entries(self, ids: Ids) -> table.Entries:
         if self._table is not None:
             return self._table.take(ids)
-        wanted = np.empty(len(ids), table.ENTRY)
-        wanted["offset"] = len(table.HEADER) + ids * table.ENTRY.itemsize
+        wanted = np.empty(1 + len(ids), table.ENTRY)  # The header is as long as an entry.
+        wanted["offset"] = np.append(0, len(table.HEADER) + ids * table.ENTRY.itemsize)
         wanted["length"] = table.ENTRY.itemsize
-        if not len(ids):
-            return wanted
-        last = np.full(len(ids), len(self._known) - 1)
+        last = np.full(len(wanted), len(self._known) - 1)
         found, _, fault = self._read_ranges(last, wanted, False)
         with table.naming_the_table(self._files):
             if fault == OTHER_SIZE:
                 raise table.bad_table(self._files, "it is damaged")
             if fault:
                 raise OSError(fault, os.strerror(fault))
-            entries = np.frombuffer(bytearray().join(found), table.ENTRY)
-            descriptor = None if self._in_store[-1] else int(self._known["descriptor"][-1])
-            table.check(self._files, descriptor, entries, ids)
+            entries = np.frombuffer(bytearray().join(found[1:]), table.ENTRY)
+            table.check(self._files, found[0], entries, ids)
         return entries

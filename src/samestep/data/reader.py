@@ -10,6 +10,7 @@ import resource
 import sys
 import threading
 from collections.abc import Sequence
+from functools import partial
 from typing import Any, Protocol, cast
 
 import numpy as np
@@ -18,9 +19,9 @@ from samestep.core.errors import DataError
 from samestep.core.order.shuffle import Ids
 from samestep.data import formats
 from samestep.data.manifest import Files, Manifest, Source, holding
-from samestep.data.objects import machine_cache
+from samestep.data.objects import machine_cache, past_the_cache
 from samestep.data.ranges import RangeStore
-from samestep.data.retry import ReadFailed, retrying
+from samestep.data.retry import retrying
 
 MAX_DESCRIPTORS, MAX_TABLE_BYTES = 4096, 32 << 20
 """Limits on open files and on the tables held in memory, for all sources together."""
@@ -93,25 +94,23 @@ class Reader:
             places.setdefault(source, []).append(place)
         return list(places.items())
 
-    def _fetch(self, number: int, ids: Ids, lanes: int, *, anew: bool = False) -> Sequence[Any]:
+    def _fetch(self, number: int, ids: Ids, lanes: int) -> Sequence[Any]:
         source = self._manifest.sources[number]
         if not source.files:
             return cast(list[int], ids.tolist())
-        if number not in self._stores:
-            self._stores[number] = self._open(source, source.files)
-        try:
-            stored = self._stores[number].fetch(ids - self._manifest.first_ids[number], lanes)
-        except ReadFailed:
-            self._stores.pop(number).close()  # Its open files may be stale after an outage.
-            raise
-        except DataError:
-            if anew or not source.files.in_store:
-                raise
-            machine_cache().clear()  # It may hold pages of an earlier object at the same URL.
-            self._stores.pop(number).close()
-            return self._fetch(number, ids, lanes, anew=True)
+        read = partial(self._from_store, number, source.files, ids, lanes)
+        stored = past_the_cache(read) if source.files.in_store else read()
         self._has_read = True
         return stored
+
+    def _from_store(self, number: int, files: Files, ids: Ids, lanes: int) -> Sequence[Any]:
+        if number not in self._stores:
+            self._stores[number] = self._open(self._manifest.sources[number], files)
+        try:
+            return self._stores[number].fetch(ids - self._manifest.first_ids[number], lanes)
+        except DataError:
+            self._stores.pop(number).close()  # Its open files and its footers may be stale.
+            raise
 
     def _open(self, source: Source, files: Files) -> Store:
         if files.in_store and not source.blocks and sum(files.sizes) > machine_cache().size:

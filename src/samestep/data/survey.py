@@ -4,7 +4,6 @@ import os
 import stat
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from pathlib import Path
 
 import msgspec
 import xxhash
@@ -17,12 +16,9 @@ from samestep.data.formats.base import Format, Survey, Unsound
 class Input(msgspec.Struct):
     path: str
     size: int
+    modified_ns: int
     key: str
     survey: Survey
-
-    def copy_in(self, folder: Path) -> str:
-        """Where this file's seekable copy is, if it needs one. The copy is then read instead."""
-        return f"{folder}/{self.key}.copy"
 
 
 @contextmanager
@@ -69,9 +65,9 @@ def _survey(path: str, format: Format) -> Input:
             survey = Survey(layout=format.layout, copy_bytes=size)
         else:
             raise Unsound(f"{format.layout.format} files are read in place. Decompress it first")
-    facts = (path, status.st_size, status.st_mtime_ns, status.st_ctime_ns, survey.layout)
+    facts = (path, status.st_size, status.st_mtime_ns, status.st_ctime_ns, survey)
     key = xxhash.xxh3_128_hexdigest(msgspec.json.encode(facts))
-    return Input(path, status.st_size, key, survey)
+    return Input(path, status.st_size, status.st_mtime_ns, key, survey)
 
 
 def _is_parquet(path: str, format: Format) -> bool:

@@ -5,12 +5,14 @@ noticed whatever the file's size and time stamp say, and a faithful copy always 
 
 That checksum cannot tell whether the entry itself is the right one. So a finished table is sealed
 (see seal.py). The tables of version 1 manifests are not sealed, so they are hashed whole before
-they are used.
+they are used, and each later read is compared with a hash of its page from that pass.
 """
 
 import os
+from array import array
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -19,8 +21,9 @@ from numpy.typing import NDArray
 
 from samestep.core.errors import DataError
 from samestep.core.order.shuffle import Ids
+from samestep.data._records import checksum
 from samestep.data.manifest import ROOT_VARIABLE, Files, Manifest, holding
-from samestep.data.objects import open_file
+from samestep.data.objects import open_file, past_the_cache
 from samestep.data.retry import ReadFailed
 from samestep.data.seal import seal, unseal
 from samestep.data.windows import Span
@@ -35,8 +38,9 @@ CHUNK_ENTRIES = 1 << 14
 
 Entries = NDArray[np.void]
 
-_hashed: set[tuple[str, int, int]] = set()
-"""The path, inode and time of last change of each unsealed table that was found to be sound."""
+PAGE_ENTRIES = 256
+_page_hashes: dict[str, NDArray[np.uint32]] = {}
+"""By path, a hash of each page of every unsealed table that was found to be sound."""
 
 
 def table_bytes(entries: int) -> int:
@@ -61,46 +65,49 @@ def seal_table(path: str, digest: str) -> None:
 def read_entries(files: Files, first: int, count: int) -> Entries:
     entries = np.empty(count, ENTRY)
     with naming_the_table(files), open_file(files.table) as table:
+        header = table.read(len(HEADER))
         table.seek(table_bytes(first))
         if table.readinto(entries.view(np.uint8).data) != entries.nbytes:
             raise bad_table(files, "it is damaged")
-        descriptor = None if is_url(files.table) else table.fileno()
         for at in range(0, count, CHUNK_ENTRIES):
             chunk = entries[at : at + CHUNK_ENTRIES]
-            check(files, descriptor, chunk, first + at + np.arange(len(chunk)))
+            check(files, header, chunk, first + at + np.arange(len(chunk)))
     return entries
 
 
-def check(files: Files, descriptor: int | None, entries: Entries, positions: Ids) -> None:
-    """Check entries that were just read through `descriptor`, and unseal them in place.
-
-    A table in an object store has no descriptor, and must be a sealed one.
-    """
-    if descriptor is None or (header := os.pread(descriptor, len(HEADER), 0)) == SEALED_HEADER:
+def check(files: Files, header: bytes, entries: Entries, positions: Ids) -> None:
+    """Check entries that were just read from a table with this header, and unseal them in place."""
+    if header == SEALED_HEADER:
         unseal(entries, positions, files.digest)
         sound = entries["offset"].max(initial=0) < MAX_OFFSET
     else:
-        sound = header == HEADER and _matches_its_name(files.table, descriptor, entries)
+        sound = header == HEADER and _as_first_hashed(files.table, entries, positions)
     if not sound:
         raise bad_table(files, "it is damaged")
 
 
-def _matches_its_name(path: str, descriptor: int, entries: Entries) -> bool:
-    """Whether an unsealed table still has the hash that it is named for."""
-    status = os.fstat(descriptor)
-    stamp = path, status.st_ino, status.st_ctime_ns
-    # A failing disk can return zeros without changing the time stamp, and a zeroed entry looks like
-    # an empty record. So such an entry has the table hashed again.
-    zeros = not entries["offset"][entries["length"] == 0].all()
-    if stamp in _hashed and not zeros:
-        return True
-    whole, at = xxhash.xxh3_64(), len(HEADER)
-    while data := os.pread(descriptor, CHUNK_ENTRIES * ENTRY.itemsize, at):
-        whole.update(data)
-        at += len(data)
-    if sound := whole.hexdigest() == Path(path).stem:
-        _hashed.add(stamp)
-    return sound
+def _as_first_hashed(path: str, entries: Entries, positions: Ids) -> bool:
+    """Whether these are the entries of an unsealed table that has the hash that it is named for."""
+    page_bytes = PAGE_ENTRIES * ENTRY.itemsize
+    pages, inside = np.divmod(positions, PAGE_ENTRIES)
+    with open_file(path) as table:
+        if path not in _page_hashes:
+            table.seek(len(HEADER))
+            whole, found = xxhash.xxh3_64(), array("I")
+            while data := table.read(page_bytes):
+                whole.update(data)
+                found.append(checksum(data))
+            if whole.hexdigest() != Path(path).stem:
+                return False
+            _page_hashes[path] = np.frombuffer(found, np.uint32)
+        for page in np.unique(pages).tolist():
+            table.seek(len(HEADER) + page * page_bytes)
+            data, own = table.read(page_bytes), pages == page
+            if checksum(data) != _page_hashes[path][page]:
+                return False
+            if (np.frombuffer(data, ENTRY)[inside[own]] != entries[own]).any():
+                return False
+    return True
 
 
 def record_offset(manifest: Manifest, record_id: int) -> int | None:
@@ -110,7 +117,8 @@ def record_offset(manifest: Manifest, record_id: int) -> int | None:
     if not source.files or source.files.columnar:
         return None
     entry = record_id - int(manifest.first_ids[number])
-    return int(read_entries(source.files, entry, 1)["offset"][0])
+    read = partial(read_entries, source.files, entry, 1)
+    return int((past_the_cache(read) if is_url(source.files.table) else read())["offset"][0])
 
 
 @contextmanager

@@ -5,37 +5,40 @@ Face's cache uses, has no such list, so one is found by its byte offset. A check
 batch's message, the dictionaries and the schema.
 """
 
-import struct
 from collections.abc import Iterator, Sequence
 
 import pyarrow as pa
 import xxhash
 
+from samestep.data.formats import ipc_metadata
 from samestep.data.formats.base import Unsound
-from samestep.data.formats.block_file import BlockFile, hash_range, low_bits, open_bytes
+from samestep.data.formats.block_file import BlockFile, hash_range, low_bits
 from samestep.data.formats.columnar import Columnar
+from samestep.data.formats.pinned import Pinned
 from samestep.data.formats.values import inner_types
 
 _OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
-_DICTIONARIES, _BATCHES = 2, 3
-"""The numbers of two fields of a file's footer."""
+_MAGIC = b"ARROW1"
 
 
 class Arrow(Columnar):
     def open_original(self, path: str) -> BlockFile:
-        with open_bytes(path) as stream:
-            head = stream.read(6)
+        head = Pinned(path).read(0, len(_MAGIC))
         if head.startswith(b"FEA1"):
             raise Unsound(
                 "it is in Feather version 1, which is not Arrow's format. Read it with pandas or "
                 "pyarrow and save it again, which gives version 2"
             )
-        return _File(path) if head == b"ARROW1" else _Stream(path)
+        # The checksums of an old manifest depend on the types that are registered.
+        plain = bool(self.layout.revision)
+        return _File(path, plain) if head == _MAGIC else _Stream(path, plain)
 
-    def intact(self, file: BlockFile, offset: int, block: pa.Table, checksum: int) -> bool:
+    def checked(self, file: BlockFile, offset: int, checksum: int) -> pa.Table | None:
         if self.layout.revision:
-            return super().intact(file, offset, block, checksum)
-        return any(_decoded_checksum(block, stored) == checksum for stored in (True, False))
+            return super().checked(file, offset, checksum)
+        block = file.read(file.view(), offset, self.held_by(file))
+        intact = any(_decoded_checksum(block, stored) == checksum for stored in (True, False))
+        return block if intact else None
 
 
 class _Ipc(BlockFile):
@@ -44,29 +47,33 @@ class _Ipc(BlockFile):
 
 
 class _File(_Ipc):
-    def __init__(self, path: str) -> None:
-        self._path = path
-        with open_bytes(path) as stream:
-            self.schema = pa.ipc.open_file(stream).schema  # This checks the footer's structure.
-            end = stream.size() - 10
-            length = int.from_bytes(stream.read_at(4, end), "little")
-            self._footer = stream.read_at(length, end - length)
-        self._batches = _listed_ranges(self._footer, _BATCHES)
+    def __init__(self, path: str, plain: bool) -> None:
+        super().__init__(path)
+        headers, end = self._headers, self._headers.size - 10
+        self._footer_at = end - int.from_bytes(headers.read(end, end + 4), "little")
+        self._footer = headers.read(self._footer_at, end)
+        if plain and self._footer:
+            headers.overwrite(self._footer_at, ipc_metadata.plain_footer(self._footer))
+        self.schema = pa.ipc.open_file(headers.stream()).schema  # This checks the structure.
+        self._batches = ipc_metadata.listed_ranges(self._footer, ipc_metadata.BATCHES)
+        self._dictionaries = ipc_metadata.listed_ranges(self._footer, ipc_metadata.DICTIONARIES)
 
     def offsets(self) -> range:
         return range(len(self._batches))
 
-    def read(self, offset: int, columns: Sequence[str]) -> pa.Table:
-        with open_bytes(self._path) as stream:
-            return _chosen(pa.ipc.open_file(stream, options=_OPTIONS).get_batch(offset), columns)
+    def read(self, view: Pinned, offset: int, columns: Sequence[str]) -> pa.Table:
+        return _chosen(pa.ipc.open_file(view.stream(), options=_OPTIONS).get_batch(offset), columns)
 
-    def checksum(self, offset: int, columns: Sequence[str]) -> int:
+    def checksum(self, view: Pinned, offset: int, columns: Sequence[str]) -> int:
         digest = xxhash.xxh3_64(self._footer)
-        with open_bytes(self._path) as stream:
-            # pyarrow reads the dictionaries again with every batch, so each checksum covers them.
-            for each in [*_listed_ranges(self._footer, _DICTIONARIES), self._batches[offset]]:
-                hash_range(digest, stream, *each)
+        # pyarrow reads the dictionaries again with every batch, so each checksum covers them.
+        for each in [*self._dictionaries, self._batches[offset]]:
+            hash_range(digest, view, *each)
         return low_bits(digest)
+
+    def check_whole(self) -> None:
+        listed = max(map(sum, self._batches + self._dictionaries), default=0)
+        self._refuse_seam(listed, self._footer_at, _MAGIC)
 
     def needs_copy(self, columns: Sequence[str], limit: int) -> bool:
         return any(length > limit for _, length in self._batches)
@@ -75,34 +82,33 @@ class _File(_Ipc):
 class _Stream(_Ipc):
     """Arrow's stream form. A block is one batch, with any dictionaries just before it."""
 
-    def __init__(self, path: str) -> None:
-        self._path = path
+    def __init__(self, path: str, plain: bool) -> None:
+        super().__init__(path)
+        pa.ipc.read_message(stream := self._headers.stream())
+        self._path, self._head = path, self._headers.read(0, stream.tell())
+        head = ipc_metadata.plain_schema(self._head) if plain else self._head
+        self._headers.overwrite(0, head)
+        self.schema = pa.ipc.open_stream(head).schema
         as_stored = pa.ipc.IpcReadOptions(ensure_native_endian=False)
-        with open_bytes(path) as stream:
-            self.schema = pa.ipc.open_stream(stream).schema
-            self._head = stream.read_at(stream.tell(), 0)
-        self._swapped = pa.ipc.open_stream(self._head, options=as_stored).schema != self.schema
+        self._swapped = pa.ipc.open_stream(head, options=as_stored).schema != self.schema
 
     def offsets(self) -> Iterator[int]:
         return (offset for offset, _, kind in self._messages() if kind == "record batch")
 
-    def read(self, offset: int, columns: Sequence[str]) -> pa.Table:
+    def read(self, view: Pinned, offset: int, columns: Sequence[str]) -> pa.Table:
         if self._swapped:  # pyarrow swaps the byte order only when it reads a whole stream.
             raise Unsound("it is big-endian, and so can only be read from a copy")
-        with open_bytes(self._path) as stream:
-            stream.seek(offset)
-            message = pa.ipc.read_message(stream)
-        return _chosen(pa.ipc.read_record_batch(message, self.schema), columns)
+        (stream := view.stream()).seek(offset)
+        return _chosen(pa.ipc.read_record_batch(pa.ipc.read_message(stream), self.schema), columns)
 
-    def checksum(self, offset: int, columns: Sequence[str]) -> int:
+    def checksum(self, view: Pinned, offset: int, columns: Sequence[str]) -> int:
         digest = xxhash.xxh3_64(self._head)
-        with open_bytes(self._path) as stream:
-            stream.seek(offset)
-            for message in pa.ipc.MessageReader.open_stream(stream):
-                digest.update(message.metadata)
-                digest.update(message.body or b"")
-                if message.type == "record batch":
-                    break
+        (stream := view.stream()).seek(offset)
+        for message in pa.ipc.MessageReader.open_stream(stream):
+            digest.update(message.metadata)
+            digest.update(message.body or b"")
+            if message.type == "record batch":
+                break
         return low_bits(digest)
 
     def needs_copy(self, columns: Sequence[str], limit: int) -> bool:
@@ -111,9 +117,8 @@ class _Stream(_Ipc):
         return self._swapped or any(unfit)
 
     def all_batches(self, columns: Sequence[str]) -> Iterator[pa.RecordBatch]:
-        with open_bytes(self._path) as stream:
-            for batch in pa.ipc.open_stream(stream, options=_OPTIONS):
-                yield batch.select(columns)
+        for batch in pa.ipc.open_stream(self.view(pins=False).stream(), options=_OPTIONS):
+            yield batch.select(columns)
 
     def _messages(self) -> Iterator[tuple[int, int, str]]:
         """For each message, the offset of its block, the block's size so far, and its type."""
@@ -136,24 +141,6 @@ def _chosen(batch: pa.RecordBatch, columns: Sequence[str]) -> pa.Table:
     if chosen.num_columns < batch.num_columns:
         chosen = chosen.copy_to(pa.default_cpu_memory_manager())
     return pa.Table.from_batches([chosen])
-
-
-def _listed_ranges(footer: bytes, field: int) -> list[tuple[int, int]]:
-    """The start and length of each message in one of the footer's lists, which pyarrow hides.
-
-    The footer is a FlatBuffers table, described in File.fbs of Arrow's specification.
-    """
-
-    def number(code: str, at: int) -> int:
-        return int(struct.unpack_from(f"<{code}", footer, at)[0])
-
-    table = number("I", 0)
-    fields, slot = table - number("i", table), 4 + 2 * field
-    if slot >= number("H", fields) or not (place := number("H", fields + slot)):
-        return []
-    start = table + place + number("I", table + place)
-    listed = struct.iter_unpack("<qi4xq", footer[start + 4 : start + 4 + 24 * number("I", start)])
-    return [(offset, head + body) for offset, head, body in listed]
 
 
 def _decoded_checksum(block: pa.Table, as_stored: bool) -> int:

@@ -44,6 +44,8 @@ class Survey(msgspec.Struct, kw_only=True):
     """About how big a copy is, if the file cannot be read at random where it is."""
     header_bytes: int | None = None
     """The size of the file's header. It is set only if records run on from file to file."""
+    companion: str = ""
+    """A digest of any other file that says where this one's records are."""
 
 
 class Surveyed(Protocol):
@@ -56,6 +58,8 @@ class Scan(msgspec.Struct, kw_only=True):
     entries: bytes
     decoded_bytes: int | None = None
     """How much memory the blocks take, for a format that has blocks."""
+    copy: str = ""
+    """The name of the seekable copy that was scanned in the file's place, if any."""
 
 
 class Format(ABC):

@@ -17,7 +17,9 @@ import xxhash
 
 from samestep.data.formats.arrays import Numbers, expanded
 from samestep.data.formats.base import Unsound
-from samestep.data.formats.block_file import BlockFile, low_bits, open_bytes
+from samestep.data.formats.block_file import BlockFile, low_bits
+from samestep.data.formats.ipc_metadata import plain_schema
+from samestep.data.formats.pinned import Pinned
 
 MAGIC = b"samestep blocks 1"
 COMPRESSION = "zstd"
@@ -35,32 +37,29 @@ Measured = tuple[pa.RecordBatch, Numbers]
 
 class BlockCopy(BlockFile):
     def __init__(self, path: str) -> None:
-        self._path, self.schema = path, pa.schema([])  # Each block has its own schema.
+        super().__init__(path)
+        self.schema = pa.schema([])  # Each block has its own schema.
 
     def offsets(self) -> Iterator[int]:
-        with open_bytes(self._path) as stream:
-            offset = len(MAGIC)
-            while offset < stream.size():
-                yield offset
-                offset += _HEADER.size + _header(stream, offset)[0]
+        view, offset = self.view(pins=False), len(MAGIC)
+        while offset < view.size:
+            yield offset
+            offset += _HEADER.size + _header(view, offset)[0]
 
-    def read(self, offset: int, columns: Sequence[str]) -> pa.Table:
-        with open_bytes(self._path) as stream:
-            length, checksum, expected = _header(stream, offset)
-            stored = stream.read_at(min(length, stream.size()), offset + _HEADER.size)
+    def read(self, view: Pinned, offset: int, columns: Sequence[str]) -> pa.Table:
+        length, checksum, expected = _header(view, offset)
+        stored = view.read(start := offset + _HEADER.size, start + length)
         if xxhash.xxh3_64_intdigest(stored, checksum) != expected:
             raise Unsound(f"the copied block at byte {offset:,} differs from its checksum")
         options = pa.ipc.IpcReadOptions(use_threads=False)
-        return pa.ipc.open_stream(stored, options=options).read_all()
+        return pa.ipc.open_stream(plain_schema(stored), options=options).read_all()
 
-    def checksum(self, offset: int, columns: Sequence[str]) -> int:
-        with open_bytes(self._path) as stream:
-            return _header(stream, offset)[1]
+    def checksum(self, view: Pinned, offset: int, columns: Sequence[str]) -> int:
+        return _header(view, offset)[1]
 
 
 def is_copy(path: str) -> bool:
-    with open_bytes(path) as stream:
-        return bytes(stream.read(len(MAGIC))) == MAGIC
+    return Pinned(path).read(0, len(MAGIC)) == MAGIC
 
 
 def write(path: str, rows: Iterable[Measured], checksums: Iterable[int], block_bytes: int) -> None:
@@ -80,8 +79,8 @@ def write(path: str, rows: Iterable[Measured], checksums: Iterable[int], block_b
             out.write(stored)
 
 
-def _header(stream: pa.NativeFile, offset: int) -> tuple[int, ...]:
-    if len(header := stream.read_at(_HEADER.size, offset)) < _HEADER.size:
+def _header(view: Pinned, offset: int) -> tuple[int, ...]:
+    if len(header := view.read(offset, offset + _HEADER.size)) < _HEADER.size:
         raise Unsound(f"the copied block at byte {offset:,} is cut short")
     return _HEADER.unpack(header)
 

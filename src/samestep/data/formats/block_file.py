@@ -10,25 +10,35 @@ from collections.abc import Iterable, Iterator, Sequence
 import pyarrow as pa
 import xxhash
 
-from samestep.data.objects import open_file
-from samestep.system.paths import is_url
+from samestep.data.formats.base import Unsound
+from samestep.data.formats.pinned import Pinned
 
 HASH_BYTES = 1 << 20
 
 
 class BlockFile(ABC):
-    """Holds no descriptor between calls. A block is found by the `offset` of its entry."""
+    """Holds no descriptor between calls. A block is found by the `offset` of its entry.
+
+    A block that is read and hashed through one `view` is sure to be made of the hashed bytes.
+    """
 
     schema: pa.Schema
+
+    def __init__(self, path: str) -> None:
+        self._headers = Pinned(path)
+        """Keeps the bytes that the schema and the list of blocks were made from."""
+
+    def view(self, *, pins: bool = True) -> Pinned:
+        return self._headers.copy(pins=pins)
 
     @abstractmethod
     def offsets(self) -> Iterable[int]: ...
 
     @abstractmethod
-    def read(self, offset: int, columns: Sequence[str]) -> pa.Table: ...
+    def read(self, view: Pinned, offset: int, columns: Sequence[str]) -> pa.Table: ...
 
     @abstractmethod
-    def checksum(self, offset: int, columns: Sequence[str]) -> int:
+    def checksum(self, view: Pinned, offset: int, columns: Sequence[str]) -> int:
         """32 bits that cover every byte on which these columns of the block depend."""
 
     def needs_copy(self, columns: Sequence[str], limit: int) -> bool:
@@ -40,7 +50,7 @@ class BlockFile(ABC):
 
     def batches(self, offset: int, columns: Sequence[str]) -> Iterable[pa.RecordBatch]:
         """A block in parts, where the format can decode a part without the whole."""
-        parts: list[pa.RecordBatch] = self.read(offset, columns).to_batches()
+        parts: list[pa.RecordBatch] = self.read(self.view(pins=False), offset, columns).to_batches()
         return parts
 
     def all_batches(self, columns: Sequence[str]) -> Iterator[pa.RecordBatch]:
@@ -51,16 +61,21 @@ class BlockFile(ABC):
         """The memory of a batch's buffers, or 0 if that depends on pyarrow and not on the file."""
         return 0
 
+    def check_whole(self) -> None:
+        """Raises `Unsound` if the file holds rows that its list of blocks leaves out."""
+        return
 
-def open_bytes(path: str) -> pa.NativeFile:
-    """Given a name, pyarrow would pick a file system by rules of its own."""
-    return pa.PythonFile(open_file(path), "r") if is_url(path) else pa.OSFile(path)
+    def _refuse_seam(self, start: int, stop: int, magic: bytes) -> None:
+        """Files that were joined have only the last one's list, and a seam after what it lists."""
+        for at in range(start, stop, HASH_BYTES):
+            if 2 * magic in self.view().read(at, min(at + HASH_BYTES + 2 * len(magic), stop)):
+                raise Unsound("it is several files joined end to end. Index those files instead")
 
 
-def hash_range(digest: xxhash.xxh3_64, stream: pa.NativeFile, start: int, length: int) -> None:
-    stop = min(start + length, stream.size())
+def hash_range(digest: xxhash.xxh3_64, view: Pinned, start: int, length: int) -> None:
+    stop = min(start + length, view.size)
     for at in range(start, stop, HASH_BYTES):
-        digest.update(stream.read_at(min(HASH_BYTES, stop - at), at))
+        digest.update(view.read(at, min(at + HASH_BYTES, stop)))
 
 
 def low_bits(digest: xxhash.xxh3_64) -> int:

@@ -53,7 +53,8 @@ class Columnar(Format):
 
     def survey(self, path: str, size: int) -> Survey:
         with self.blaming_the_file():
-            file = self.open_original(path)
+            file = type(self)(replace(self.layout, revision=REVISION)).open_original(path)
+            file.check_whole()
             names = file.schema.names
             names += [name for name in self.layout.partitions or () if name not in names]
             columns = self.layout.columns or tuple(sorted(names))
@@ -80,7 +81,9 @@ class Columnar(Format):
             for offset in file.offsets():
                 rows, size = _measure_block(file, offset, columns)
                 if rows:
-                    entries.append((offset, rows, file.checksum(offset, columns)))
+                    entries.append(
+                        (offset, rows, file.checksum(file.view(pins=False), offset, columns))
+                    )
                     decoded += size
         return Scan(entries=np.array(entries, ENTRY).tobytes(), decoded_bytes=decoded)
 
@@ -88,13 +91,16 @@ class Columnar(Format):
         with self.blaming_the_file():
             file = self.open_original(path)
             columns = self.held_by(file)
-            checksums = (file.checksum(offset, columns) for offset in file.offsets())
+            view = file.view(pins=False)
+            checksums = (file.checksum(view, offset, columns) for offset in file.offsets())
             rows = (part for batch in file.all_batches(columns) for part in _measured(batch))
             block_copy.write(target, rows, checksums, COPY_BLOCK_BYTES)
 
-    def intact(self, file: BlockFile, offset: int, block: pa.Table, checksum: int) -> bool:
-        """Whether a block that has just been read is the one that was indexed."""
-        return file.checksum(offset, block.column_names) == checksum
+    def checked(self, file: BlockFile, offset: int, checksum: int) -> pa.Table | None:
+        """The block, or None if it is not the one that was indexed."""
+        view, columns = file.view(), self.held_by(file)
+        intact = file.checksum(view, offset, columns) == checksum
+        return file.read(view, offset, columns) if intact else None
 
     def columns(self, block: pa.Table) -> Columns:
         try:

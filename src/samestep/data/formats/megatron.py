@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
+import xxhash
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -54,7 +55,8 @@ class Megatron(Tokens):
             raise UsageError("--stride needs --window")
         self.check_dtype(dtype)
         layout = replace(self.layout, dtype=str(dtype))
-        return Survey(layout=layout, pieces=size // base.PIECE_BYTES + 1)
+        companion = xxhash.xxh3_128_hexdigest(tokens.tobytes())
+        return Survey(layout=layout, pieces=size // base.PIECE_BYTES + 1, companion=companion)
 
     def check_corpus(self, files: Sequence[Surveyed]) -> None:
         paths = {file.path for file in files}
