@@ -1,0 +1,85 @@
+"""Checkpoints at the moments that random faults seldom hit. The keeper judges each deletion."""
+
+from msgspec.structs import replace
+
+from samestep.core.entries import Policy
+
+from .job import Job
+from .world import World
+
+
+def new_job(*, steps=60, workers=(1,), slots=None, **options):
+    options = {"machine_timeout_s": 1.0, "checkpoint_every_s": 0.3, "self_test": False} | options
+    policy = Policy(options.pop("machines", len(workers)), **options)
+    return Job(
+        World(0),
+        coordinators=1,
+        workers=workers,
+        policy=policy,
+        steps=steps,
+        slots=slots,
+        compute_s=0.1,
+    )
+
+
+def files(job):
+    return sorted({step for home in job.homes.values() for step, _ in home.files})
+
+
+def leader_of(job):
+    return next(each.leader for each in job.ledger.running() if each.leader)
+
+
+def test_a_checkpoint_is_not_deleted_while_its_entry_is_being_synced():
+    job = new_job(keep_checkpoints=1000)
+    for host in job.ledger.hosts.values():
+        host.sync_s = 0.25
+    assert job.world.run(100, job.ended)
+    assert len(files(job)) > 10 and files(job) == sorted(job.referee.history.checkpoints)
+
+
+def test_a_spares_options_delete_nothing():
+    job = new_job(workers=(1, 1), machines=1, keep_checkpoints=1000)
+    world, history = job.world, job.referee.history
+    assert world.run(60, lambda: len(history.checkpoints) == 8)
+    spare, member = sorted(job.agents(), key=lambda x: x.member.context.place is not None)
+    member.pause(0.9)
+    (address,) = job.ledger.addresses
+    job.ledger.crash(address)
+    spare.member.heartbeats.own_policy = replace(job.policy, keep_checkpoints=2)
+    spare.member.heartbeats.enlisted = False
+    job.ledger.start()
+    assert world.run(100, job.ended)
+    assert files(job) == sorted(history.checkpoints)
+
+
+def test_nothing_is_pruned_before_the_shared_history_has_released_it():
+    job = new_job()
+    job.keeper.lag_s = 2.0
+    assert job.world.run(100, job.ended)
+    assert job.world.events["checkpoint pruned"] > 3
+
+
+def test_checkpoints_go_on_if_other_machines_contribute_by_the_end_of_a_write():
+    job = new_job(workers=(1, 1, 1, 1), slots=8, steps=400, machine_timeout_s=5.0)
+    job.start = replace(job.start, balance=True)
+    world, history = job.world, job.referee.history
+    assert world.run(60, lambda: history.cursor == 10)
+    agents = {agent.machine: agent for agent in job.agents()}
+    *first, last = (agents[machine] for machine in history.view.machines)
+    save = last.disk.save
+    last.disk.save = lambda *arguments: last.after(6, save, *arguments)
+    for agent in first:
+        agent.local_workers[0].crash()
+    assert world.run(1, lambda: all(x.local_workers[0].alive for x in first))
+    for agent in first:
+        agent.local_workers[0].pause(3)
+    leader = leader_of(job)
+    term = leader.term
+    assert world.run(3, lambda: len(term.directive.following) == 3 and term.directive.save)
+    step, view = term.directive.step, history.view
+    leader.tick = lambda: None  # The three come back between two reviews.
+    assert world.run(6, lambda: not term.directive.following)
+    del leader.tick
+    assert world.run(10, lambda: max(history.checkpoints) > step)
+    assert step in history.checkpoints and history.view == view
