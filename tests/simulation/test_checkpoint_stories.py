@@ -1,8 +1,10 @@
 """Checkpoints at the moments that random faults seldom hit. The keeper judges each deletion."""
 
+import pytest
 from msgspec.structs import replace
 
 from samestep.core.entries import Policy
+from samestep.core.errors import Exit
 
 from .job import Job
 from .world import World
@@ -83,3 +85,51 @@ def test_checkpoints_go_on_if_other_machines_contribute_by_the_end_of_a_write():
     del leader.tick
     assert world.run(10, lambda: max(history.checkpoints) > step)
     assert step in history.checkpoints and history.view == view
+
+
+def replaying(*, cursor, step, **options):
+    """A job whose state is recorded every 16 steps, and which has lost its only worker."""
+    job = new_job(**{"checkpoint_every_s": 300.0} | options)
+    job.habits.period, world, history = 16, job.world, job.referee.history
+    job.referee.excused.add(Exit.STOPPED)
+    assert world.run(20, lambda: history.cursor == cursor)
+    (agent,) = job.agents()
+    agent.local_workers[0].crash()
+    assert world.run(20, lambda: history.view.number == 2 and agent.member.context.step == step)
+    return job, agent
+
+
+@pytest.mark.parametrize(("cursor", "saved"), [(20, [0, 7]), (14, [0, 14, 15])])
+def test_a_stop_in_a_replay_saves_a_state_from_which_the_job_resumes(cursor, saved):
+    job, agent = replaying(cursor=cursor, step=6)
+    world, history = job.world, job.referee.history
+    agent.after(0, agent.member.request_stop)
+    assert world.run(10, lambda: history.halt is not None)
+    assert (history.halt.code, [*history.checkpoints]) == (Exit.STOPPED, saved)
+    assert world.run(10, lambda: history.halt is None)
+    assert history.view.start == saved[1]
+
+
+def test_a_stop_in_a_replay_saves_no_state_that_the_ledger_does_not_bear_out():
+    job, agent = replaying(cursor=20, step=6)
+    job.referee.excused.add(Exit.NOT_REPRODUCIBLE)
+    agent.local_workers[0].state = agent.local_workers[0].state + 1
+    agent.after(0, agent.member.request_stop)
+    assert job.world.run(10, job.ended)
+    assert [*job.referee.history.checkpoints] == [0]
+
+
+def test_a_long_replay_saves_checkpoints_and_the_named_one_that_was_lost():
+    job = new_job()
+    job.habits.period, job.habits.names_at = 8, 21
+    world, history = job.world, job.referee.history
+    assert world.run(20, lambda: history.cursor == 50)
+    (agent,) = job.agents()
+    agent.die()
+    agent.home.files.clear()
+    job.start_agents()
+    assert world.run(20, lambda: history.view.number == 2)
+    assert world.run(20, lambda: leader_of(job).term.directive.step == 40)
+    job.agents()[0].local_workers[0].crash()
+    assert world.run(20, lambda: history.view.number == 3)
+    assert history.view.start > 21 and 21 in files(job)

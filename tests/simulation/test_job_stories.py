@@ -164,19 +164,3 @@ def test_a_late_copy_of_an_older_state_does_not_answer_the_request_for_the_last(
     assert world.run(20, job.ended)
     assert job.referee.ending.code is Exit.FINISHED and 5 in job.referee.history.checkpoints
     assert job.referee.history.view.number == 1
-
-
-def test_a_stop_in_a_replay_saves_no_state_that_the_ledger_cannot_check():
-    policy = Policy(1, self_test=False)
-    job = Job(
-        World(0), coordinators=1, workers=[1], policy=policy, steps=40, slots=None, compute_s=0.1
-    )
-    job.habits.period, world, history = 16, job.world, job.referee.history
-    job.referee.excused.add(Exit.STOPPED)
-    assert world.run(10, lambda: history.cursor == 14)
-    (agent,) = job.agents()
-    agent.local_workers[0].crash()
-    assert world.run(10, lambda: history.view.number == 2 and agent.member.context.step == 6)
-    agent.after(0, agent.member.request_stop)
-    assert world.run(10, lambda: history.halt is not None)
-    assert (history.halt.code, history.cursor, [*history.checkpoints]) == (Exit.STOPPED, 14, [0])

@@ -10,10 +10,10 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from samestep.core.entries import Checkpoint, Entry, Evaluation, Fork
+from samestep.core.entries import Checkpoint, Entry, Evaluation, Fork, Start
 from samestep.core.errors import UsageError
 from samestep.postmortem.ledger_reader import LedgerReader
-from samestep.postmortem.rerun import refuse_parents_steps, rerun_to, write_history
+from samestep.postmortem.rerun import checked_at, refuse_parents_steps, rerun_to, write_history
 from samestep.protocol.history import History, forked_job_id
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim
@@ -53,11 +53,29 @@ def create_fork(
                     f"{files.given} has lost its first checkpoint: fork its parent instead"
                 )
             with rerun_to(at, files, ledger, script, workers) as rebuilt:
-                checkpoint = _copy_checkpoint(rebuilt, rebuilt.history(), at, folder, job)
+                history = rebuilt.history()
+                _require_proof(ledger, at, history)
+                checkpoint = _copy_checkpoint(rebuilt, history, at, folder, job)
         assert checkpoint is not None
-        added.append(checkpoint)
+        added.append(replace(checkpoint, names=ledger.history.names_of(at)))
     write_history(folder, kept, added, f"forked from {files.location} at step {at}")
     FolderClaim(folder).make(job)
+
+
+def _require_proof(ledger: LedgerReader, at: int, rebuilt: History) -> None:
+    """With no state in the ledger to compare it with, only the parent's program is trusted."""
+    if not at or ledger.state(checked_at(ledger, at)) is not None:
+        return
+    was, now = ledger.in_force(Start, at - 1), rebuilt.start
+    assert now is not None
+    # The files may have other names by now. Version 0.2 did not record them.
+    edited = bool(was.code) and sorted(was.code.values()) != sorted(now.code.values())
+    if edited or was.command[1:] != now.command[1:]:
+        raise UsageError(
+            f"the ledger has no state from step {at} on, so nothing can show that a changed "
+            "program rebuilds the one that the job had. Name the program and the arguments that "
+            "ran those steps: samestep fork ... -- old_train.py ARGS"
+        )
 
 
 def _copy_checkpoint(

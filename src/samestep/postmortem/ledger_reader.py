@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import TypeVar, overload
 
 from samestep.core import entries
-from samestep.core.entries import Commit, DataPhase, Entry, Start, View
+from samestep.core.entries import Commit, DataPhase, Entry, Start, StateCheck, View
 from samestep.core.errors import DataError, UsageError
 from samestep.core.order.order import ORDER_VERSION, Order
 from samestep.data.manifest import Manifest, Source
@@ -70,6 +70,12 @@ class LedgerReader:
         commit = self.entries[self.history.commits.index_of(step)]
         assert isinstance(commit, Commit)
         return commit
+
+    def state(self, step: int) -> StateCheck | None:
+        """What was recorded of the state on entering this step. Most steps have nothing."""
+        commit = self.commit(step) if step < self.history.cursor else None
+        found = commit, self.history.checkpoints.get(step)
+        return next((each.state for each in found if each and each.state), None)
 
     def before(self, step: int) -> Sequence[Entry]:
         """The entries that precede this step's commit, or all if it has none."""

@@ -64,6 +64,19 @@ def refuse_parents_steps(ledger: LedgerReader, step: int) -> None:
         )
 
 
+def checked_at(ledger: LedgerReader, stop: int) -> int:
+    """How far a rerun must go to check the state of `stop`: to the next that the ledger has.
+
+    If the program's steps end before there is one, their results are all that can be compared.
+    """
+    start, end = ledger.in_force(Start, max(stop - 1, 0)), stop
+    while 0 < end < ledger.history.cursor and ledger.state(end) is None:
+        if ledger.commit(end).state_sample or ledger.in_force(Start, end) != start:
+            break  # Version 0.2 recorded a sample in place of the state.
+        end += 1
+    return end
+
+
 @contextmanager
 def rerun_to(
     stop: int, files: RunFiles, ledger: LedgerReader, script: list[str] | None, workers: int | None
@@ -79,12 +92,14 @@ def rerun_to(
             f"the job ran {start.command[0]} in {start.directory}, where it no longer is: "
             "name the script and its arguments at the end of this command"
         )
-    # The next commit and a checkpoint of `stop` both tell whether the last update came out right.
-    added: list[Entry] = [ledger.commit(stop)] if 0 < stop < _last(ledger, start) else []
-    added += (each for at, each in ledger.history.checkpoints.items() if at <= stop)
-    length = len(ledger.before(step)) + 1  # With the step's own commit, if it has one.
+    # The commit and a checkpoint of `end` both tell whether the updates came out right.
+    end = checked_at(ledger, stop)
+    added: list[Entry] = [ledger.commit(end)] if 0 < end < _last(ledger, start) else []
+    added += (each for at, each in ledger.history.checkpoints.items() if at <= end)
+    length = len(ledger.before(max(end - 1, 0))) + 1  # With that step's commit, if it has one.
     kept, later = ledger.entries[:length], ledger.entries[length:]
-    added += (each for each in later if isinstance(each, Evaluation) and each.step <= stop)
+    added += (each for each in later if isinstance(each, Evaluation) and each.step <= end)
+    added += (each for each in later if isinstance(each, Break) and stop < each.step == end)
     threads = start.environment.get("threads", "")
     with TemporaryDirectory(prefix="samestep-") as name:
         scratch = Path(name)
@@ -102,22 +117,22 @@ def rerun_to(
                 until=stop,
                 replay_from=step,
             )
-            print(f"samestep: {_work(RunFiles(scratch), options, ledger)}", file=sys.stderr)
-            end = run_job(options, scratch, machines=1, spares=0, coordinators=1)
-        if end.code is Exit.FINISHED:
-            RunResult(Exit.FAILED, f"the rerun never reached step {stop}: {end.reason}").exit()
+            print(f"samestep: {_work(RunFiles(scratch), options, ledger, end)}", file=sys.stderr)
+            result = run_job(options, scratch, machines=1, spares=0, coordinators=1)
+        if result.code is Exit.FINISHED:
+            RunResult(Exit.FAILED, f"the rerun never reached step {stop}: {result.reason}").exit()
         done = RunFiles(scratch)
-        if end.code is not Exit.STOPPED or all(at != stop for at, _ in done.checkpoints().paths()):
-            RunResult(end.code, end.reason).exit()
+        saved = any(at == stop for at, _ in done.checkpoints().paths())
+        if result.code is not Exit.STOPPED or not saved:
+            RunResult(result.code, result.reason).exit()
         yield done
 
 
-def _work(scratch: RunFiles, options: AgentOptions, ledger: LedgerReader) -> str:
+def _work(scratch: RunFiles, options: AgentOptions, ledger: LedgerReader, end: int) -> str:
     """How much the rerun will compute, judging by the time that those steps took."""
-    assert options.until is not None
     latest = latest_restore(scratch.history(), options.policy(1), ())
     first = max((at for at, _ in scratch.checkpoints().paths() if at <= latest), default=0)
-    commits = [ledger.commit(step) for step in range(first, options.until)]
+    commits = [ledger.commit(step) for step in range(first, end)]
     if not commits:
         return "starting the program to rebuild its first state"
     then = ledger.in_force(View, commits[-1].step).world_size

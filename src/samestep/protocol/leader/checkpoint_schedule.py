@@ -1,7 +1,8 @@
 """When to checkpoint, when a checkpoint counts, and which files may be deleted.
 
 A checkpoint counts once a machine has synced it, and the ranks' votes have shown that they all had
-that state. The state of step 0 is rank 0's by definition, so its checkpoint needs no votes.
+that state. The state of step 0 is rank 0's by definition, so its checkpoint needs no votes. In a
+replay, the ledger must also have borne that state out, or a later one: see `stopping`.
 
 A file goes only on proof that nothing needs it. Either an entry has released it, and every copy of
 the history has that entry. Or no entry names it, and the job has passed its step without it.
@@ -29,18 +30,20 @@ class CheckpointSchedule:
         self._draft: Checkpoint | None = None  # What the ranks' votes have said of it.
         self._following: tuple[int, ...] = ()  # Who followed at its step, and so does not write.
         self._written: Checkpoint | None = None  # The entry, until the history has it.
+        self._confirmed = 0  # The latest step up to which this view's states are the job's.
         self._tried_at = 0.0
         self._synced_at: float | None = None  # When the first copy was synced.
 
     def due(self, policy: Policy, date: float) -> bool:
         newest = self._history.checkpoints.get(max(self._history.checkpoints, default=0))
         last = self._tried_at or (newest.time if newest else 0.0)
-        return self.step is None and abs(date - last) >= policy.checkpoint_every_s
+        is_free = self.step is None and self._written is None
+        return is_free and abs(date - last) >= policy.checkpoint_every_s
 
     def begin(self, step: int, date: float, *, essential: bool) -> None:
         self.step, self.essential, self._tried_at = step, essential, date
         self._draft = None if step else Checkpoint(0, 0, date)
-        self._following, self._synced_at = (), None
+        self._following, self._synced_at, self._written = (), None, None
 
     def insist(
         self,
@@ -70,10 +73,16 @@ class CheckpointSchedule:
         """The view has ended. An unfinished checkpoint is due again at once."""
         if self.step is not None:
             self.step, self._tried_at = None, 0.0
+        self._written, self._confirmed = None, 0
 
     def agreed(self, draft: Checkpoint, following: tuple[int, ...]) -> None:
         """Call when every rank has voted on the step, which lets its checkpoint count."""
         self._draft, self._following = draft, following
+
+    def confirm(self, step: int) -> Checkpoint | None:
+        """The state at this step is the job's. Returns the entry that has waited for that."""
+        self._confirmed = step
+        return self._written
 
     def learned(self, entry: Entry) -> None:
         if entry == self._written:
@@ -130,4 +139,4 @@ class CheckpointSchedule:
             names=tuple(sorted({*draft.names, *self._history.names_of(step)})),
             lasting=draft.lasting or old.lasting,
         )
-        return self._written
+        return self._written if step <= self._confirmed else None

@@ -16,6 +16,7 @@ from samestep.protocol.leader.commits import (
     state_check,
     state_mismatch,
 )
+from samestep.protocol.leader.stopping import Stopping, settles
 from samestep.protocol.leader.term import Term
 from samestep.protocol.tally import Tally
 
@@ -28,7 +29,7 @@ REPLAYED: Final = Closed.REPLAYED
 
 
 def close_step(
-    term: Term, view: View, tally: Tally, *, resizing: bool, self_test: bool
+    term: Term, view: View, tally: Tally, stopping: Stopping, *, resizing: bool, self_test: bool
 ) -> Entry | Literal[Closed.REPLAYED] | None:
     """Returns None while the step must stay open. Raises `MustHalt`."""
     history, directive, policy = term.history, term.directive, term.roster.policy
@@ -37,12 +38,15 @@ def close_step(
         return None  # The tally still holds the votes that closed the job.
     if mismatch := state_mismatch(history, term.recorded_state(step), tally):
         raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
+    stopping.require_proof(step)
+    if settles(term, step) and (checkpoint := term.checkpoint_schedule.confirm(step)):
+        return checkpoint
     if _must_save_first(term, tally):
         return None
     if directive.action is Action.CLOSE:
-        if step == history.limit != policy.until:
+        if stopping.saved is None and step == history.limit != policy.until:
             return Finish(step)
-        raise MustHalt(Exit.STOPPED, f"stopped at step {step}, with a checkpoint")
+        raise MustHalt(Exit.STOPPED, f"stopped at step {stopping.saved or step}, with a checkpoint")
     if len({spec.name for spec in tally.outcomes}) < len(tally.outcomes):
         return None  # Two reductions have one name. The job will stall, and the diagnosis says why.
     commit = make_commit(
@@ -71,14 +75,19 @@ def _must_save_first(term: Term, tally: Tally) -> bool:
     step, schedule = term.directive.step, term.checkpoint_schedule
     names, lasting = tally.findings.names or (), term.roster.policy.keeps(step)
     stops_next = _stops_next(term) and tally.checked
-    if step < term.history.cursor:  # The names were given when the job first came here.
-        names, stops_next = (), False
-        lasting &= term.recorded_state(step) is not None
+    metrics = tally.findings.metrics, tally.late_metrics
+    if step < term.history.cursor:
+        # Names and metrics were given when the job first came here. A lost file is written again.
+        known = term.history.retention.kept.get(step)
+        names = term.history.names_of(step) if known else ()
+        lasting = lasting or bool(known and known.lasting)
+        stops_next, metrics = False, ({}, {})
+        if term.roster.policy.replay_from is not None or term.recorded_state(step) is None:
+            names, lasting = (), False
     if names or lasting or stops_next:
         schedule.insist(step, term.roster.heartbeats, term.port.date(), names, lasting=lasting)
     if schedule.step != step:
         return False
-    metrics = tally.findings.metrics, tally.late_metrics
     draft = Checkpoint(step, 0, 0.0, state_check(tally, term.history), names, lasting, *metrics)
     schedule.agreed(draft, term.directive.following)
     if not term.directive.save:

@@ -2,11 +2,9 @@
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Entry, StateSource, Timing, View
-from samestep.core.errors import Exit
+from samestep.core.entries import Entry, Recover, StateSource, Timing, View
 from samestep.core.messages.agents import Action, Directive, Heartbeat, KnownWork, Trust, Vote
 from samestep.protocol.agreement import Agreement
-from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import among_contributors, vote_heads
 from samestep.protocol.leader import proofs
 from samestep.protocol.leader.closing import REPLAYED, close_step
@@ -15,6 +13,7 @@ from samestep.protocol.leader.cover_review import CoverReview
 from samestep.protocol.leader.monitor import Monitor
 from samestep.protocol.leader.recovery import reason_to_go_back
 from samestep.protocol.leader.roll_call import EndOfView
+from samestep.protocol.leader.stopping import Stopping
 from samestep.protocol.leader.term import Term
 from samestep.protocol.tally import Tally
 
@@ -23,7 +22,8 @@ class Running:
     def __init__(self, term: Term, cover: Cover, view: View) -> None:
         self._term, self._cover, self._view = term, cover, view
         self._monitor = Monitor(term, view)
-        self._admitting = self._stopping = self._nears_stop = self._resizing = False
+        self._stopping = Stopping(term, view)
+        self._admitting = self._nears_stop = self._resizing = False
         self._tally = Tally(view.number, view.start)
         self._witness: int | None = None
         self._hashes = False
@@ -70,8 +70,6 @@ class Running:
     def decide(self, *, review: bool) -> Entry | EndOfView | None:
         """With `review`, it also looks for faults. Raises `MustHalt`."""
         term, monitor = self._term, self._monitor
-        if self._stops_unrecorded:
-            raise MustHalt(Exit.STOPPED, f"stopped at step {term.history.cursor}, during a replay")
         if self._may_admit and not monitor.fault:
             return self._admit()
         if review:
@@ -87,9 +85,14 @@ class Running:
             if term.directive.action is Action.RUN and not self._tally.holds_each_once(slots):
                 return EndOfView(f"a slot of step {self._tally.step} was not computed exactly once")
             self._tally.checked &= not self._cover.owes_passes
-            testing = term.directive.step == self._self_test_step
+            testing = term.directive.step == self._self_test_step and not term.stop_requested
             closed = close_step(
-                term, self._view, self._tally, resizing=self._resizing, self_test=testing
+                term,
+                self._view,
+                self._tally,
+                self._stopping,
+                resizing=self._resizing,
+                self_test=testing,
             )
             if decision := self.pass_step() if closed is REPLAYED else closed:
                 return decision
@@ -122,7 +125,7 @@ class Running:
             size = sum(spec.result_bytes for spec in self._tally.outcomes if not spec.members)
             overdue = cover.has_held_up_checkpoint(date, due=due)
             cover.next_step(step, size, needs_all=overdue or self._needs_all(step))
-        if due and not cover.owes_passes:
+        if (due or self._saves_replay(step, date)) and not cover.owes_passes:
             term.checkpoint_schedule.begin(step, date, essential=False)
         term.announce(self._open(step))
         heads = vote_heads(among_contributors(self._view, cover.following))
@@ -145,12 +148,13 @@ class Running:
     def _all_voted(self) -> bool:
         return len(self._tally.machines) == len(self._view.machines) - len(self._cover.following)
 
-    @property
-    def _stops_unrecorded(self) -> bool:
-        """Whether a stop would save a replay's state, with nothing in the ledger to check it by."""
-        term, directive = self._term, self._term.directive
-        stops = self._stopping and term.stop_requested and directive.replayed
-        return stops and directive.step > 0 and term.recorded_state(directive.step) is None
+    def _saves_replay(self, step: int, date: float) -> bool:
+        """Whether a long replay is due for a checkpoint, from which a resume could go on."""
+        term, policy = self._term, self._term.roster.policy
+        is_usable = step <= term.history.checks.provable and policy.recover is not Recover.ORIGIN
+        is_free = policy.until is None and not term.stop_requested
+        is_long = abs(date - self._view.time) >= policy.checkpoint_every_s
+        return is_usable and is_free and is_long and term.checkpoint_schedule.due(policy, date)
 
     @property
     def _may_admit(self) -> bool:
@@ -216,9 +220,7 @@ class Running:
     def _open(self, step: int) -> Directive:
         """Begins an attempt at the step, and returns the directive that must be announced next."""
         term, until = self._term, self._term.roster.policy.until
-        # The step before a stop gets a checkpoint, so every rank must have checked its state there.
-        may_stop = term.stop_requested and self._tally.checked
-        self._stopping = may_stop or (until is not None and step >= until)
+        self._stopping.open(step, checked=self._tally.checked)
         self._nears_stop = term.stop_requested or step + 1 == until
         self._tally = Tally(self._view.number, step)
         self._opened_serial, self._opened_at = term.directive.serial + 1, term.port.now()
@@ -237,11 +239,12 @@ class Running:
         term, history, policy = self._term, self._term.history, self._term.roster.policy
         if step == history.limit:
             action = Action.FINISH if history.finished else Action.CLOSE
-        elif self._stopping:
+        elif self._stopping.closes:
             action = Action.CLOSE
         else:
             action = Action.SKIP if history.skips(step) else Action.RUN
-        if action in (Action.CLOSE, Action.FINISH) or not history.begun:
+        ends_here = action in (Action.CLOSE, Action.FINISH) and self._stopping.saved is None
+        if ends_here or not history.begun:
             term.checkpoint_schedule.insist(step, term.roster.heartbeats, term.port.date())
         recorded, witnessed = term.recorded(step), proofs.needs_witness(history, self._view, step)
         # A replay lets the program skip parts of a pass that has run before. It must not if that

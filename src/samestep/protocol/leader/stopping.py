@@ -1,0 +1,70 @@
+"""At which step a view closes, when the job is asked to stop or has come to `--until`.
+
+    The job is                                  It saves               It closes
+    at a new step                               that and the next      at the next
+    in a replay, at a state that is recorded    that step              there
+    in a replay, at any other                   that step              at the next recorded state
+    in a replay, past the last recorded state   as at the first new step, which it goes on to
+
+A large state is recorded only now and then. What a replay rebuilds in between counts once the
+replay has gone on from it to a state that the ledger has. A resume must do the same, so a
+checkpoint past the last such state is of no use to it. `--until` saves one all the same, and
+replays the steps that are left.
+"""
+
+from samestep.core.entries import StateSource, View
+from samestep.core.errors import Exit
+from samestep.protocol.halt import MustHalt
+from samestep.protocol.leader.term import Term
+
+
+def settles(term: Term, step: int) -> bool:
+    """Whether a replay that gets here has been compared with all that the ledger can show."""
+    history = term.history
+    return (
+        not 0 < step < history.cursor
+        or term.recorded_state(step) is not None
+        or history.checks.last is None  # Version 0.2 recorded no states.
+    )
+
+
+class Stopping:
+    def __init__(self, term: Term, view: View) -> None:
+        self.closes = False  # At the current step.
+        self.saved: int | None = None  # The replayed step that is saved, if it closes at a later.
+        self._term, self._view = term, view
+
+    def open(self, step: int, *, checked: bool) -> None:
+        """`checked` says that every rank digested its state at the step before, if it had one."""
+        term, history, until = self._term, self._term.history, self._term.roster.policy.until
+        first = step == self._view.start
+        if self.saved is not None or (until is not None and step >= until):
+            self._save_or_close(step)
+        elif not term.stop_requested:
+            self.closes = False
+        elif step == history.cursor:
+            # The step before a stop gets a checkpoint, unless it was a replay.
+            is_saved = first or not term.directive.replayed or term.recorded_state(step)
+            self.closes = checked and bool(is_saved)
+        elif step <= history.checks.provable or (first and self._view.source != StateSource.LIVE):
+            self._save_or_close(step)
+
+    def require_proof(self, step: int) -> None:
+        """Call before the checkpoint counts. Raises `MustHalt` if nothing has vouched for it."""
+        term, history = self._term, self._term.history
+        unchecked = self.closes and self.saved is not None and term.recorded_state(step) is None
+        # `replay` keeps no checkpoint, and `fork` judges its own.
+        if unchecked and history.edited and term.roster.policy.replay_from is None:
+            raise MustHalt(
+                Exit.USAGE,
+                f"the ledger has no state after that of step {history.checks.step}, so nothing "
+                f"can show that a changed program rebuilds the job's state of step {self.saved}. "
+                "Use the program and the arguments that ran those steps",
+            )
+
+    def _save_or_close(self, step: int) -> None:
+        term = self._term
+        self.closes = settles(term, step)
+        if self.saved is None and not self.closes:
+            self.saved = step
+            term.checkpoint_schedule.insist(step, term.roster.heartbeats, term.port.date())

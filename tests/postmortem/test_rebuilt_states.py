@@ -1,0 +1,82 @@
+"""A state that a replay rebuilds between two recorded ones counts only once it is compared."""
+
+import signal
+
+import pytest
+
+import samestep
+from tests.interface.small_jobs import run, status, write
+
+pytestmark = pytest.mark.slow
+
+LARGE = "state['large'], state['average'] = np.zeros(3 << 20), 0.0"  # Recorded every 32 steps.
+
+
+def program(shell, *, decay=0.9, steps=50, more=""):
+    """The average feeds no result, so only the state can show its decay."""
+    loop = f"state['average'] = {decay} * state['average'] + n\n{more}"
+    write(shell, before=LARGE, loop=loop, steps=steps)
+
+
+def average(shell, folder, step):
+    return samestep.load_state(shell.folder / folder, step)["average"]
+
+
+def true_average(steps):
+    value = 0.0
+    for n in range(steps):
+        value = 0.9 * value + n
+    return value
+
+
+def test_until_saves_only_the_state_that_the_job_had(shell):
+    program(shell)
+    run(shell, "--until", 30, code=75)
+    program(shell, decay="(0.9 if n < 5 else 0.5)")
+    assert "'average' is not what it was" in run(shell, "--until", 10, code=4).err
+    assert 10 not in status(shell)["checkpoints"]
+    program(shell, more="print('only more logging')")
+    assert "stopped at step 10," in run(shell, "--until", 10, code=75).err
+    assert average(shell, "run", 10) == true_average(10)
+
+
+@pytest.mark.parametrize(("at", "more"), [(21, ""), (40, ""), (40, "if n == 44: break")])
+def test_fork_and_replay_compare_the_next_state_that_the_ledger_has(shell, at, more):
+    program(shell, more=more)
+    run(shell)
+    fork, replay = ("fork", "run", "--at", at, "--dir", "fork"), ("replay", "--dir", "run")
+    program(shell, decay=f"(0.9 if n < {at - 1} else 0.5)", more=more)
+    assert "'average' is not what it was" in shell.run(*fork, code=4).err
+    assert "'average' is not what it was" in shell.run(*replay, "--step", at - 1, code=4).err
+    program(shell, more=f"print('only more logging')\n{more}")
+    assert "unchecked" not in shell.run(*replay, "--step", at - 1).out
+    shell.run(*fork)
+    assert average(shell, "fork", at) == true_average(at)
+
+
+def test_past_the_last_recorded_state_only_the_jobs_own_program_is_trusted(shell):
+    hold = "while n == 20 and not os.path.exists('go'): time.sleep(0.05)"
+    program(shell, more=hold)
+    job = shell.start("run", "--dir", "run", "train.py")
+    shell.status_when(lambda now: now.committed_steps == 21)
+    job.signal(signal.SIGINT)
+    job.ends_with(130)
+    (shell.folder / "go").touch()
+    (shell.folder / "train.py").rename(shell.folder / "old.py")
+    program(shell, decay="(0.9 if n < 5 else 0.5)", more=hold)
+    for at in 10, 21:
+        fork = "fork", "run", "--at", at, "--dir", f"fork-{at}"
+        assert "nothing can show" in shell.run(*fork, code=2).err
+        shell.run(*fork, "--", "old.py")
+        assert average(shell, f"fork-{at}", at) == true_average(at)
+    assert "unchecked" in shell.run("replay", "--dir", "run", "--step", 9).out
+    refused = shell.run("run", "--dir", "run", "--until", 10, "train.py", code=2)
+    assert "nothing can show" in refused.err and status(shell)["checkpoints"] == [0]
+
+
+def test_a_fork_has_no_name_that_its_step_has_lost(shell):
+    write(shell, loop="if n + 1 in (3, 8): job.checkpoint('best')")
+    run(shell)
+    for at, named in (3, {}), (8, {"best": 8}):
+        shell.run("fork", "run", "--at", at, "--dir", at)
+        assert shell.run("status", "--dir", at, "--json").json["named"] == named
