@@ -120,9 +120,7 @@ and past that bound the machine's other workers would be lost too. The log warns
   A follower now keeps its metrics for its next vote.
 - The leader believed a follower's last heartbeat, however old, if it showed no state. But a vote
   needs no heartbeat, so a machine could get its state, run steps and be cut off between two of them.
-  A checkpoint then passed it by (`followers`, seeds 17522159, 17526196 and 17527671). Now only a
-  recent heartbeat of this view counts, from a machine that has not voted in it and is not about to
-  get a state. A newcomer whose report of `join` is lost can still be passed by for three heartbeats.
-  It has never voted, so those passes are among the ones that a new worker may miss.
+  A checkpoint then passed it by (`followers`, seeds 17522159, 17526196 and 17527671). Believing only
+  recent heartbeats [was not enough](bugs/02-checkpoint-passes-a-newcomer.md), and now every follower counts as owing.
 
 `newcomers.md` later took the donor's copy, the proof and the swap's repeated step out of the job's way.

@@ -1,4 +1,4 @@
-"""When the leader may take it that a follower has no state, and so owes no pass."""
+"""A follower may owe passes, whatever it has told the leader."""
 
 import pytest
 
@@ -28,20 +28,20 @@ def in_second_view(behind):
 
 
 @pytest.mark.parametrize(
-    ("news", "age_s", "owes"),
+    ("news", "age_s"),
     [
-        pytest.param({}, 0, False, id="it is starting"),
-        pytest.param({"view": 1}, 0, True, id="it said so in another view"),
-        pytest.param({}, 4, True, id="it said so long ago"),
-        pytest.param({"activity": Activity(joining=True)}, 0, True, id="it is about to get one"),
+        pytest.param({}, 0, id="it is starting"),
+        pytest.param({"view": 1}, 0, id="it said so in another view"),
+        pytest.param({}, 4, id="it said so long ago"),
+        pytest.param({"activity": Activity(joining=True)}, 0, id="it is about to get one"),
     ],
 )
-def test_a_follower_that_reported_no_state(news, age_s, owes):
+def test_a_follower_that_reported_no_state(news, age_s):
     cover, _, roster = in_second_view(behind=(NEW.id,))
     hear(roster, NEW, Trust.NO_STATE, **news)
     roster.expire(age_s)
     assert cover.following == (NEW.id,) and NEW.id in roster.heartbeats
-    assert cover.owes_passes is owes
+    assert cover.owes_passes
 
 
 def test_a_follower_that_has_voted_owes_passes_whatever_its_last_heartbeat_said():

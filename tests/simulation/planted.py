@@ -13,7 +13,6 @@ from samestep.protocol.leader import closing
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.cover_review import CoverReview
 from samestep.protocol.leader.pace import Pace
-from samestep.protocol.leader.roll_call import RollCall
 from samestep.protocol.leader.roster import Roster
 from samestep.protocol.leader.running import Running
 from samestep.protocol.leader.term import Term
@@ -22,6 +21,7 @@ from samestep.protocol.member.attempt import Attempt
 from samestep.protocol.member.directives import Directives
 from samestep.protocol.member.following import alone
 from samestep.protocol.member.following.supplier import Supplier
+from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.meeting import Meetings
 from samestep.protocol.member.packs import Packs
@@ -99,7 +99,7 @@ JOB_BUGS = {
         "lasting",
     ),
     "any spare resumes the job": (Roster._asks_for_other_size, "or changed", "or True"),
-    "a swap cuts a pass short": (RollCall._leavers_are_done, "each.activity.passing or", ""),
+    "a swap cuts a pass short": (Heartbeats._loop_progress, "each.in_pass and", "False and"),
     "the newest agent's options": (Roster.choose_policy, " if not heartbeat.enlisted", ""),
 }
 

@@ -10,7 +10,7 @@
          restored worker gets wrong is ever committed or checkpointed.
 
 Also, the job ends where the program leaves its loop, a checkpoint that was asked for is neither
-skipped nor pruned, and the ledger's options hold.
+skipped nor pruned, no pass is dropped in silence, and the ledger's options hold.
 """
 
 from itertools import accumulate
@@ -32,6 +32,7 @@ from samestep.core.reduce.arithmetic import checksum
 from samestep.protocol.history import History
 
 from . import program
+from .passes import Passes
 from .world import require
 
 _OTHER_BITS = Exit.NOT_REPRODUCIBLE
@@ -44,7 +45,7 @@ def _same(first, second):
 class Referee:
     def __init__(self, job):
         self.history = History()
-        self.saved = set()
+        self.saved, self.passes = set(), Passes()
         self.restored = False  # Whether any worker was given the state of a step after the first.
         self.ending = None  # The halt after which the operator does not resume the job.
         self.excused = {Exit.FINISHED}  # Faults add the other ways in which the job may halt.
@@ -73,7 +74,9 @@ class Referee:
         match entry:
             case Commit():
                 self._committed(entry)
+                self.passes.committed(entry.step, history.view, balance=self._job.start.balance)
             case View():
+                self.passes.viewed(entry)
                 self._world.events[f"View from {entry.source.name}"] += 1
                 self._world.events["slow machine swapped"] += "stayed slow" in entry.reason
                 self._world.events["replay from the origin"] += (
@@ -117,6 +120,7 @@ class Referee:
                 self._world.events[f"Halt with {entry.code.name}"] += 1
                 self._halted(entry)
                 if entry.code is Exit.FINISHED:
+                    self.passes.require_none_dropped()
                     limit = self._job.end
                     require(history.finished and history.cursor == limit, "the job ended early")
                     left = {(limit, rank) for rank in range(history.view.world_size)}

@@ -109,7 +109,9 @@ class Worker(Process):
                     if self._forgot and self.job.habits.forgets == "update":
                         self.state = self.state + 1
                     fresh = not self.go.assignment.pass_done
+                    self._rank = self.go.assignment.rank
                     self.step, self.go = self.step + 1, None
+                    self.job.referee.passes.began(self, self._rank)
                     self._begin_pass(fresh)
 
     def _begin_pass(self, fresh):
@@ -144,7 +146,9 @@ class Worker(Process):
         if self.fails_in_pass:
             self.world.note("failure in a pass", self.address)
             self.crash("exited with code 1")
-        elif fresh and self.step == habits.breaks_at:
+            return
+        self.job.referee.passes.end(self, self._rank)
+        if fresh and self.step == habits.breaks_at:
             self.left = True
             self._say(Leaving(can_donate=not self.local_rank))
             self._work(self.world.duration(0.3), self._say, Left())

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable
 
-from samestep.core.entries import Checkpoint, Commit, Entry
+from samestep.core.entries import Checkpoint, Commit, Entry, Trial
 from samestep.protocol.tally import largest
 
 Rows = dict[int, dict[str, int | float]]
@@ -13,10 +13,12 @@ Rows = dict[int, dict[str, int | float]]
 def rows_of(ledger: Iterable[Entry]) -> Rows:
     rows: Rows = {}
     keys: tuple[str, ...] = ()
-    for entry in ledger:
-        if isinstance(entry, Commit):
-            keys = keys if entry.keys is None else entry.keys
-            rows[entry.step] = {keys[place]: value for place, value in entry.scalars.items()}
+    for each in ledger:
+        # The pass before a trial counts as done, so a replay may leave its metrics out.
+        entry = each.commit if isinstance(each, Trial) else each
+        if isinstance(each, Commit):
+            keys = keys if each.keys is None else each.keys
+            rows[each.step] = {keys[place]: value for place, value in each.scalars.items()}
         if isinstance(entry, Commit | Checkpoint) and entry.step - 1 in rows:
             rows[entry.step - 1] |= entry.metrics
             for step in entry.late_metrics.keys() & rows.keys():

@@ -192,12 +192,14 @@ class Activity(Record, frozen=True):
 class LoopProgress(Record, frozen=True):
     """How a machine's workers stand with the program's loop, and with its last pass."""
 
-    cut_short: tuple[int, ...] = ()  # Ranks that were replaced during the loop's pass.
+    cut_short: tuple[int, ...] = ()  # Ranks that have lost a pass, which no view has reported yet.
     rewind: bool = False  # The program failed in that pass, which must therefore run again.
     looping: bool = False  # A rank that began the loop's last pass has not left the loop.
     left: bool = False  # A rank has left the loop.
     all_left_at: int | None = None  # The step at which every rank has left the loop.
     exited: bool = False  # Every worker has exited 0.
+    passing: tuple[int, ...] = ()  # Ranks that are in a pass.
+    owing: bool = False  # A worker that follows alone has passes that it has yet to begin.
 
 
 class Following(Record, frozen=True):

@@ -51,7 +51,6 @@ class Cover:
         self._view, step = view, view.start
         self._unusual_until = step
         self._known_from: dict[int, tuple[int, int]] = {}  # See `proved`.
-        self._voted: set[int] = set()  # The followers that have contributed in this view.
         stay = [each.id for each in view.machines if each.id in self.following]
         self.following = ()
         self.keep_from = min(self.keep_from, step - 1) if view.behind else step - 1
@@ -109,7 +108,6 @@ class Cover:
         if set(before) - set(self.following):
             self._check_until = step + 1
         if before != self.following:
-            self._voted |= set(self.following) - set(before)
             self._unusual_until = step
 
     @property
@@ -118,14 +116,11 @@ class Cover:
 
     @property
     def owes_passes(self) -> bool:
-        """Whether a follower may have a state, and so have yet to run passes that others have run.
+        """Whether a machine may have yet to run passes that others have run.
 
-        A heartbeat that shows none proves nothing if it is old, or a vote may have come after it.
+        Any follower may, since it can get a state from its peers without the leader's knowing.
         """
-        return not self._voted.isdisjoint(self.following) or any(
-            each is None or any(each.trust) or each.activity.joining
-            for each in map(self._fresh, self.following)
-        )
+        return bool(self.following)
 
     def has_held_up_checkpoint(self, date: float, *, due: bool) -> bool:
         """Whether one has waited for a deadline, since a resume from it would skip owed passes."""

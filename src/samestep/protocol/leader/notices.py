@@ -54,15 +54,22 @@ def _about_entry(history: History, entry: Entry) -> Iterator[str]:
                 "workers cannot prove themselves on a replay"
             )
         case View() if entry.cut_short:
-            yield (
-                f"rank {spell(entry.cut_short)} may not have finished the loop's pass for step "
-                f"{entry.start - 1}, and will not run it again ({entry.reason}). Whatever only "
-                "that rank does there, such as logging or exporting, may be missing"
-            )
+            yield _about_lost_passes(history, entry)
         case View() if entry.source is not StateSource.LIVE and history.cursor > history.origin:
             yield from _about_replay(history, entry)
         case View(number=1, world_size=1, policy=Policy(self_test_new_job=True)):
             yield "--self-test does nothing here, since it compares two workers"
+
+
+def _about_lost_passes(history: History, view: View) -> str:
+    last, balances = view.start - 1, history.start is not None and history.start.balance
+    earlier = range(history.checks.step, last) if balances else ()
+    owed = f" If it was following, that holds for step {spell(earlier)} too." if earlier else ""
+    return (
+        f"rank {spell(view.cut_short)} may not have finished the loop's pass for step {last}, and "
+        f"will not run it again ({view.reason}).{owed} Whatever only that rank does there, such as "
+        "logging or exporting, may be missing"
+    )
 
 
 def _goes_on_without_new_workers(history: History, view: View) -> bool:

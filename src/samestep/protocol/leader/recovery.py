@@ -45,7 +45,7 @@ def latest_restore(history: History, policy: Policy, heartbeats: Sequence[Heartb
     elif ended and not history.edited:
         provable = history.cursor  # The last pass has ended, and nothing more will be computed.
     elif history.start is not None and history.start.settings.stateless:
-        provable = history.last_run
+        provable = min(history.last_run, history.checks.step)  # Later passes may still be owed.
     else:
         provable = history.checks.provable
     return min(latest_start(history, policy), max(provable, history.origin))
@@ -184,9 +184,8 @@ def _live_state(
     old = {each.id for each in view.machines}
     answers = [heartbeats[each.id] for each in machines if each.id in old]
     intact = tuple(machines) == view.machines and least_trust(answers) is Trust.TRUSTED
-    if any(each.loop.rewind for each in answers) or (
-        policy.recover is Recover.ORIGIN and not intact
-    ):
+    failed = any(heartbeats[each].loop.rewind for each in old & heartbeats.keys())
+    if failed or (policy.recover is Recover.ORIGIN and not intact):
         return -1, []
     last = latest_start(history, policy)
     if _must_break_again(history, [heartbeats[each.id] for each in machines]):

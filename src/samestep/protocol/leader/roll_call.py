@@ -6,8 +6,7 @@ state that it claims to hold is still the one that it holds when the view arrive
 With `balance`, a member that is slow to answer is not waited for if another has the latest state.
 It keeps its place, and follows.
 
-A slow machine gives its place to a spare only when its ranks have ended the loop's pass. If that
-takes longer than a step, it stays for now.
+`leavers.py` says when a member that answers may be left out.
 """
 
 from typing import NamedTuple
@@ -17,10 +16,12 @@ from msgspec.structs import replace
 from samestep.core.entries import Machine, StateSource, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action, Heartbeat, Trust, Vote
+from samestep.core.reduce.spec import spell
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import first_job_id
 from samestep.protocol.layout import ranks_by_place
 from samestep.protocol.leader.cover import Cover
+from samestep.protocol.leader.leavers import Leavers, reason_to_stay
 from samestep.protocol.leader.proofs import least_trust, rank_to_restart
 from samestep.protocol.leader.recovery import Recovery, plan_recovery
 from samestep.protocol.leader.term import Term
@@ -57,6 +58,7 @@ class RollCall:
         self._began_at = self._answered_at = term.port.now()
         self._complete_at: float | None = None
         self._links_counted = False
+        self._leavers = Leavers(self._began_at)
         term.checkpoint_schedule.cancel()
         waiting = replace(term.directive, action=Action.WAIT, save=False, inquire=False)
         term.tell_all(replace(waiting, restart=rank_to_restart(term.history)))
@@ -94,11 +96,11 @@ class RollCall:
         if self._cover.is_allowed and self._port.now() - self._answered_at > patience_s:
             self._excused = set(self._members)
         self._choose_policy()
-        wanted, resize = self._term.wanted_machines, self._end.resize
         # The wait for a checkpoint, below, starts again if the job has to wait for anything else.
         complete_at, self._complete_at = self._complete_at, None
         if not self._settled():
             return None
+        wanted, resize = self._term.wanted_machines, self._end.resize
         roster, now, old = self._roster, self._port.now(), tuple(self._members.values())
         machines = roster.choose_machines(old, wanted, resize=resize)
         if isinstance(machines, str):
@@ -118,6 +120,9 @@ class RollCall:
         if recovery is None:
             self._wait_for("a machine that holds a checkpoint")
             return None
+        if recovery.source is StateSource.LIVE and (ranks := self._passing_leavers(machines)):
+            self.waiting_for = f"the loop's pass of rank {spell(ranks)}"
+            return None
         leavers = set(old) - set(machines) if resize and len(machines) < len(old) else ()
         date = self._port.date()
         return View(
@@ -130,7 +135,7 @@ class RollCall:
             job=self._history.job or first_job_id(machines, date),
             policy=roster.policy,
             planned=self._end.planned and all(each.id in roster.heartbeats for each in old),
-            cut_short=self._cut_short(machines)
+            cut_short=self._cut_short(machines, recovery.start)
             if recovery.source is StateSource.LIVE and recovery.start
             else (),
             behind=behind,
@@ -170,21 +175,34 @@ class RollCall:
         self._roster.fixed_slots = bool(start and start.settings.slots)
         self._roster.choose_policy(view.policy if view else None, self._members)
 
-    def _cut_short(self, staying: tuple[Machine, ...]) -> tuple[int, ...]:
+    def _cut_short(self, staying: tuple[Machine, ...], start: int) -> tuple[int, ...]:
         """The ranks that may not have finished the loop's pass.
 
         A machine that is lost, or left out before it has answered, cannot say how far its ranks had
         come, so all of them count.
         """
-        view, heartbeats = self._history.view, self._roster.heartbeats
+        view, lost = self._history.view, set[int]()
         assert view is not None
-        return tuple(
-            rank
-            for machine, ranks in zip(view.machines, ranks_by_place(view), strict=True)
-            if self._answered(machine.id) or self._roster.lost(machine) or machine not in staying
-            for rank in (
-                heartbeats[machine.id].loop.cut_short if self._answered(machine.id) else ranks
-            )
+        for machine, ranks in zip(view.machines, ranks_by_place(view), strict=True):
+            heartbeat = self._roster.heartbeats.get(machine.id)
+            if heartbeat is not None and heartbeat.view == view.number:
+                lost.update(heartbeat.loop.cut_short)
+            if machine in staying:
+                continue
+            if heartbeat is None or not self._is_answer(heartbeat):
+                lost.update(ranks)
+            else:
+                is_behind = any(heartbeat.trust) and heartbeat.step < start
+                lost.update(ranks if is_behind or heartbeat.loop.owing else heartbeat.loop.passing)
+        return tuple(sorted(lost))
+
+    def _passing_leavers(self, staying: tuple[Machine, ...]) -> list[int]:
+        answers, ids = self._answers, {machine.id for machine in staying}
+        return self._leavers.awaited(
+            [each for each in answers if each.machine.id not in ids],
+            [each for each in answers if each.machine.id in ids],
+            self._roster.policy,
+            self._port.now(),
         )
 
     def _settled(self) -> bool:
@@ -193,7 +211,7 @@ class RollCall:
         if (awaited := self._unanswered - self._excused) or not roster.heartbeats:
             self._wait_for_answers(awaited)
             return False
-        if not self._leavers_are_done():
+        if not self._change_is_settled():
             return False
         if not self._links_counted:
             self._links_counted = True
@@ -202,21 +220,25 @@ class RollCall:
             return False
         return self._all_answered(members.keys() - self._excused)
 
-    def _leavers_are_done(self) -> bool:
-        """Whether the machines that are to leave may do so now. May call the swap off."""
-        lateness, heartbeats = self._cover.lateness, self._roster.heartbeats
-        answers = [heartbeats[agent] for agent in self._end.leaving if self._answered(agent)]
-        done = [
-            each
-            for each in answers
-            if not (each.activity.passing or each.activity.unhurried or each.loop.left)
-        ]
-        if len(done) < len(self._end.leaving):
+    def _change_is_settled(self) -> bool:
+        """Whether a swap or a resize, if one is planned, may go ahead or has been called off."""
+        end, answers, lateness = self._end, self._answers, self._cover.lateness
+        if not (end.leaving or end.resize):
+            return True
+        done = {x.machine.id for x in answers if not (x.loop.passing or x.activity.unhurried)}
+        reason = reason_to_stay(answers)
+        if not reason and not done.issuperset(end.leaving):
             if self._port.now() - self._began_at <= lateness.usual_s + lateness.margin_s:
                 return False
+            reason = "a swap was put off for a long pass"
+        if reason:
             self._roster.keep_slow()
-            self._end = EndOfView("a swap was put off for a long pass", planned=True)
+            self._end = EndOfView(reason, planned=not any(each.trouble for each in answers))
         return True
+
+    @property
+    def _answers(self) -> list[Heartbeat]:
+        return [each for each in self._term.member_heartbeats if self._is_answer(each)]
 
     def _all_answered(self, agents: set[int]) -> bool:
         """A member that fell silent and came back has not answered."""

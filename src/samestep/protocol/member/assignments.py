@@ -33,6 +33,7 @@ class Assignments:
         self._port, self._local_workers = port, local_workers
         self._runs = 0
         self._lingers = False
+        self._latest = Directive(0, 0, 0, 0, Action.WAIT)  # The last that it has assigned.
 
     def can_prove(self, directive: Directive, *, witness: bool) -> bool:
         """Whether the directive lets each restored worker prove itself. If not, none may run.
@@ -64,6 +65,7 @@ class Assignments:
         and starts nothing if a worker has run this step's body before.
         """
         workers, dealer, now = self._local_workers.all, self._local_workers.dealer, self._port.now()
+        self._latest = directive
         trusted = [worker for worker in workers if worker.trusted]
         donors = trusted[-1:] if saves_soon or any(x.step is None for x in workers) else []
         claims = layout.counts is not None and directive.action is Action.RUN
@@ -136,14 +138,14 @@ class Assignments:
     def follow(self, step: int, slots: int, world_size: int, *, proves: bool) -> None:
         """Starts the body with no slot, on each worker that does not run it so already."""
         for worker in (each for each in self._local_workers.all if each.step == step):
-            run, idle = worker.run, _idle(worker, slots, world_size, proves=proves)
+            run, idle = worker.run, self._idle(worker, slots, world_size, proves=proves)
             if not (run and run.follows and run.assignment == idle):
                 worker.set_run(self.start_idle(worker, slots, world_size, proves=proves))
 
     def start_idle(self, worker: Worker, slots: int, world_size: int, *, proves: bool) -> WorkerRun:
         """With `proves`, a worker that owes a proof goes on to repeat slot 0."""
         self._runs += 1
-        idle = _idle(worker, slots, world_size, proves=proves)
+        idle = self._idle(worker, slots, world_size, proves=proves)
         go = Go(self._runs, idle, first=Slots(self._runs, (), last=True))
         self._port.workers.send(worker.local_rank, go)
         return WorkerRun(self._runs, idle, (), follows=True)
@@ -158,6 +160,22 @@ class Assignments:
                 worker.run.linger()
             else:  # It may contribute only after its loop, so there is nothing to wait for.
                 self._port.workers.send(worker.local_rank, worker.run.close())
+
+    def _idle(self, worker: Worker, slots: int, world_size: int, *, proves: bool) -> Assignment:
+        """A replay passes no step without this machine's vote, so it has had that step's order."""
+        assert worker.step is not None
+        replayed = self._latest.replayed and self._latest.step == worker.step
+        return Assignment(
+            worker.step,
+            Action.RUN,
+            slots,
+            worker.rank,
+            world_size,
+            replayed,
+            pass_done=replayed and self._latest.pass_done,
+            proof=0 if proves and worker.owes_proof else None,
+            shared=(),
+        )
 
     def _deal(self, layout: MachineLayout) -> bool:
         """Shares out the slots that no run has.
@@ -179,14 +197,6 @@ class Assignments:
         lingers = last and self._lingers and not settle
         worker.run.add_slots(spans, last=last and not lingers)
         return Slots(worker.run.number, spans, last and not lingers, lingers)
-
-
-def _idle(worker: Worker, slots: int, world_size: int, *, proves: bool) -> Assignment:
-    assert worker.step is not None
-    proof = 0 if proves and worker.owes_proof else None
-    return Assignment(
-        worker.step, Action.RUN, slots, worker.rank, world_size, False, proof=proof, shared=()
-    )
 
 
 def _has_records(directive: Directive, layout: MachineLayout, start: Start | None) -> bool:

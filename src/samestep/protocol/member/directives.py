@@ -16,6 +16,7 @@ from samestep.core.messages.agents import (
     KnownWork,
 )
 from samestep.core.messages.evaluation import Answer, Grant
+from samestep.core.reduce.spec import spell
 from samestep.protocol.layout import contributors, ranks_by_place, vote_team
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.heartbeats import Heartbeats
@@ -117,6 +118,8 @@ class Directives:
         elif self._heartbeats.failure is None:
             ranks = ranks_by_place(view)[place]
             context.local_workers.arrange(view, ranks, step, continuous=continuous)
+            if lost := context.local_workers.cut_short:  # Only a view can put that in the ledger.
+                self._heartbeats.abort(f"rank {spell(lost)} was replaced as the view changed")
 
     def _evict(self, ranks: tuple[int, ...]) -> None:
         local_workers = self._context.local_workers

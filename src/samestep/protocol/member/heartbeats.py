@@ -158,6 +158,8 @@ class Heartbeats:
             left=any(worker.left for worker in workers),
             all_left_at=context.step if workers and all(each.left for each in workers) else None,
             exited=bool(workers) and not self.failure and all(each.exited for each in workers),
+            passing=tuple(each.rank for each in workers if each.in_pass and not each.exited),
+            owing=any(each.backlog for each in workers),
         )
 
     def _catching_up(self) -> bool:

@@ -29,7 +29,7 @@ class LocalWorkers:
     def __init__(self, processes: Workers) -> None:
         self.all: list[Worker] = []  # In the order of their local ranks.
         self.dealer = Dealer(0)
-        self.cut_short: set[int] = set()  # The ranks that were replaced mid-pass in this view.
+        self.cut_short: set[int] = set()  # Ranks that have lost a pass, until a view says so.
         self.rewind = False  # The program failed in a pass, so all workers must go back before it.
         self.needs_parts = False  # The program's body has failed on a follower, for lack of a part.
         self.late_metrics: LateMetrics = {}  # They go with the next vote.
@@ -77,10 +77,14 @@ class LocalWorkers:
         """
         self._world_size = view.world_size
         self.rewind &= view.source is StateSource.LIVE
+        # A view that goes back runs the lost passes again.
+        goes_on = view.source is StateSource.LIVE and view.start > 0
+        self.cut_short = self.cut_short.difference(view.cut_short) if goes_on else set()
         if not self.all or not ranks:
             self._start_all(ranks)
             return
         keeps = continuous and view.source is not StateSource.FRESH
+        lost = set(self.cut_short)
         for local_rank, rank in enumerate(ranks):
             worker = self.all[local_rank]
             if worker.step is None:
@@ -93,12 +97,14 @@ class LocalWorkers:
                     usable &= worker.rank == rank and view.source is StateSource.LIVE
                     usable &= len(view.machines) == 1
                 fits = keeps and worker.step + len(worker.backlog) == step and usable
+            if not fits and worker.step is not None and (worker.in_pass or worker.step < step):
+                lost.add(worker.rank)
             worker.take_rank(rank)
             if not fits:
                 self.replace(worker)
             elif worker.step is not None and view.source is not StateSource.LIVE:
                 worker.weigh(Evidence.RESUMED)
-        self.cut_short.clear()
+        self.cut_short = lost if goes_on else set()
 
     def prepare(self, ranks: range, world_size: int) -> None:
         """On a spare, starts the workers that it is about to need, or ends those that it has."""
@@ -126,7 +132,7 @@ class LocalWorkers:
             return  # It has just been replaced together with another worker.
         torn = worker.writing and worker.meeting is None
         for each in list(self.all) if torn else [worker]:
-            if each.in_pass:
+            if each.in_pass or each.backlog:
                 self.cut_short.add(each.rank)
             self._processes.kill(each.local_rank, show_stack=show_stack and each is worker)
             self.all[each.local_rank] = self._spawn(each.local_rank, each.rank)

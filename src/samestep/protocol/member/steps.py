@@ -53,6 +53,8 @@ class Steps:
         """Tells the workers that the current step is committed, and moves to the next one."""
         local_workers = self._context.local_workers
         done = [worker for worker in local_workers.all if worker.run and worker.run.done]
+        # These were replaced after the vote, and their successors begin at the next step.
+        local_workers.cut_short.update(x.rank for x in local_workers.present if x not in done)
         on_trial = not all(worker.trusted for worker in done)
         for worker in done:
             attempt.deliver(worker)

@@ -1,0 +1,18 @@
+# A checkpoint passed a newcomer that was in a pass
+
+**Found by** an independent test of the bugs that the journal and the manual had listed.
+
+**How it showed.** A restarted machine's heartbeats were lost from just before `join`. It got a state and began a pass, checkpoints went on,
+and a resume skipped its passes 85 to 121 with no warning.
+
+**Cause.** The leader took a follower to owe nothing if its last heartbeat, up to three periods old, showed no state. But a follower
+gets its state from a peer.
+
+**Fix.** The guess is deleted: every follower counts as owing. The other option was for the leader to acknowledge each `join` before a
+state may be fetched. That keeps the guess, and adds a message whose loss must be handled.
+
+**Tests.** `test_no_checkpoint_passes_a_newcomer_that_the_leader_has_not_heard_join`. One row of `tests/protocol/test_cover.py` asserted the
+guess, and now asserts the opposite.
+
+**Cost.** A periodic checkpoint or a resize is put off while a machine starts. If a checkpoint has been due for one deadline, the job
+waits for that machine. Commits record no check of the state meanwhile, so more passes may run again with `step.replayed` false.
