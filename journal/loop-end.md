@@ -8,30 +8,40 @@ export on rank 0 was skipped if that rank died, and the folder kept an older mod
 
 ## Telling a break from an exception
 
-Python closes the loop's generator in both cases, and does not say which it was.
+Python drops the loop's iterator in both cases, and does not say which it was. If a variable holds a
+wrapper, as in `bar = tqdm(enumerate(loop))`, it does not even drop it.
 
 | Option | Outcome |
 | --- | --- |
 | Wait for the other ranks while the generator closes | An exception on one rank would hang there, and errors raised in a finalizer are lost |
-| Look at the caller's bytecode | Wrong behind `tqdm`, `enumerate` or our own `backward` |
-| Decide in `Job.__exit__`, or when the program ends | Kept |
+| Look at the caller's bytecode at the drop | Wrong behind `tqdm` or our own `backward`, and it cannot tell `sys.exit(0)` from an error |
+| Keep a snapshot at the drop, and decide when the `with` ends | Released in d97963f. A caught exception passed for a `break`, and the code after the loop ran before the job had ended, or although it never would. Nine bugs came of it |
+| Refuse a loop whose end was not seen | It would stop `while ...: next(steps)`, one of our ordinary programs |
+| Trace every pass | Right, but a pure Python sum in the pass took 5.6 ms in place of 1.5, and an AdamW step 2.0 ms in place of 1.7 (Python 3.11, a loaded machine) |
+| `sys.monitoring` | It is not in Python 3.11 |
+| Trace from the drop, and whole passes only if no drop is sure to come | Kept |
 
-By then the code after the loop may have changed the state, say by loading the best weights. So the
-worker digests the state when the generator closes, and one worker on each machine keeps a copy for
-the checkpoint. All of them keeping one would double a machine's memory just as the job ends.
+After the drop, the program's frames are traced by instruction. If the next one to run is in an exception
+handler, the exception is read there. Otherwise the loop was left on purpose. A trace function, unlike a
+finalizer, may wait and may raise. So the worker ends the job at that place, exactly as after a last
+step, and the kept snapshot is gone, with the rule of who keeps it.
 
-So an agent must ask another worker if the one that it asked leaves the loop without a copy. It kept
-one flag for "was asked", and the simulator found the hang that this allows (`followers`, seed
-17522034). A paused worker was asked for the states of steps 14 and 15. Its answer to the first cleared
-the flag, it then took the `break`, and nobody was asked again, so the job waited for its last
-checkpoint for ever. The flag is now the step that the worker owes, and only that step's state clears
-it. The abort when a donor exits read the same flag. We first suspected a save that was reported under
-an older view, but no save had begun.
+A drop is sure if a `for`, in a function that is no generator, takes the loop itself or through one built-in such as
+`enumerate`. Otherwise each pass is traced by line, in the one frame that has the outermost `for` or `while`
+that began after `join`. That covers `groupby`, and `islice` in a loop over epochs. The lines come from the
+source's syntax tree, since in bytecode the block that ends in `break` is not part of the cycle.
+A debugger's trace function is never displaced for a whole pass, so under one a held wrapper still hides its `break`.
 
-`bar = tqdm(loop)` holds the generator, so it never closed. The loop is now an object whose
-`__iter__` makes a second generator, which only the `for` holds. That also exposed
-`for epoch in range(3): for step in loop`, which trained one epoch in silence. A wrapper of a
-wrapper still hides the `break`, and the manual says so.
+## Signals
+
+A handler that exits, or sets a flag for a `break`, looks like a purpose. Wrapping the program's handlers would
+miss one that is set later. `signal.set_wakeup_fd` reports every signal, whoever handles it, so a loop that is left
+after one counts as a stop. If the signal had nothing to do with it, the resume takes the `break` again.
+
+That alone would lose the checkpoint that SIGTERM promises, since a worker that has left in mid-pass has no state
+to save. So under a launcher the program's handler of SIGTERM is held back until the job has stopped.
+
+## Workers that missed the `break`
 
 We first gave a late worker the final state and an empty loop. It then took the `else` of a
 `for ... else`, or missed `stopped_early = True`, where 0.2.0 had been right by replaying everything.

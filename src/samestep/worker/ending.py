@@ -8,6 +8,7 @@ from typing import NoReturn
 
 from samestep.core.errors import Exit, UsageError
 from samestep.core.messages.workers import Crashing
+from samestep.worker.leaving.signals import Stopped
 from samestep.worker.self_check import StateChanged
 from samestep.worker.session import is_success, session
 from samestep.worker.start.environment import started_as
@@ -22,7 +23,7 @@ def end_program(error: BaseException | None) -> None:
     if is_success(error):
         try:
             # The program may not have used the job in a `with`, which does this too.
-            link.succeed()
+            link.on_end(error)
         except BaseException as later:
             error = later
     if error is None:
@@ -37,6 +38,8 @@ def end_program(error: BaseException | None) -> None:
 
 
 def _crash_report(error: BaseException) -> Crashing:
+    if isinstance(error, Stopped):
+        return Crashing(error.reason, Exit.STOPPED)
     if isinstance(error, SystemExit):
         return Crashing(_sendable([f"the program called sys.exit({error.code!r})"]), Exit.FAILED)
     if isinstance(error, StateChanged):

@@ -20,11 +20,12 @@ from samestep.state.state import State
 from samestep.transport.memory import check_mappings
 from samestep.worker.body.run import BodyRun
 from samestep.worker.evaluation import Evaluator, Function
+from samestep.worker.leaving.loop_end import LoopEnd
 from samestep.worker.loop import Loop
 from samestep.worker.map_reduce import map_slots
 from samestep.worker.one_loop import one_loop
 from samestep.worker.prepare.preparers import PREPARERS, Prepare, Preparers
-from samestep.worker.session import Session, is_success, session
+from samestep.worker.session import Session, session
 from samestep.worker.start.environment import describe, own_code, started_as
 from samestep.worker.start.program import Program
 from samestep.worker.step import BEFORE_PARTS, Part, Step
@@ -114,7 +115,7 @@ class Job:
         program = digest_of((start.command, sorted(start.code.items())))
         self._evaluator = Evaluator(link, state, order.seed, program=program)
         self._loop = Loop(link, admit, order, feed, state, self._evaluator)
-        link.on_success = self._loop.end
+        self._end = LoopEnd(link, self._loop)
 
     @property
     def rank(self) -> int:
@@ -126,12 +127,12 @@ class Job:
         return self._loop.world_size
 
     def __enter__(self) -> Self:
+        self._end.in_with = True
         return self
 
     def __exit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
         try:
-            if is_success(error):
-                self._session.succeed()
+            self._end.end(error)
         finally:
             self._feed.close()
 

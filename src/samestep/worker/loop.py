@@ -13,18 +13,16 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from samestep.core.errors import JobFailed
-from samestep.core.messages.agents import Action, Findings
-from samestep.core.messages.workers import Admit, Go, Leaving, Left
+from samestep.core.errors import JobFailed, UsageError
+from samestep.core.messages.agents import Action
+from samestep.core.messages.workers import Admit, Go, Left, Unhurried
 from samestep.core.order.order import Order
 from samestep.core.reduce.work import Work
 from samestep.data.feed import Feed
 from samestep.state.state import State
-from samestep.transport import memory
 from samestep.worker.body.run import BodyRun
 from samestep.worker.body.stand_in import OutOfReach, StandIn
 from samestep.worker.evaluation import Evaluator
-from samestep.worker.one_loop import second_loop
 from samestep.worker.prepare.preparers import Preparers
 from samestep.worker.seeding import loop_seed, seed_generators
 from samestep.worker.self_check import SelfCheck
@@ -33,6 +31,13 @@ from samestep.worker.step import Step
 
 Value = TypeVar("Value")
 Body = Callable[[Step, BodyRun], Any]
+
+
+def second_loop() -> UsageError:
+    return UsageError(
+        "a job has one loop, since a restarted worker could not tell which of several to begin "
+        "in. Pass `epochs` to `join`, and choose the phase by `step.number`"
+    )
 
 
 class Loop:
@@ -48,21 +53,18 @@ class Loop:
         self.rank, self.world_size = admit.rank, admit.world_size
         self.self_check = SelfCheck(state)
         self.in_pass = False
+        self.over = False  # The job has ended, or this worker waits for that.
+        self.failure: BaseException | None = None  # Why this worker can never end the job.
         self._session, self._order, self._feed, self._state = session, order, feed, state
         self._evaluator, self._step = evaluator, admit.step
-        self._begun = self._over = False
-        self._failure: Exception | None = None
+        self._begun = False
         self._preparers: Preparers | None = None
-        # The digests of the state at the moment when the program left the loop early.
-        self._final_findings: Findings | None = None
         self._resumed_at, session.waited_s = time.perf_counter(), 0.0
         evaluator.reached(admit.step, in_pass=False)
 
     def steps(
         self, body: Body, collect: Callable[[Any, BodyRun], Value], preparers: Preparers | None
     ) -> Iterator[tuple[Step, Value]]:
-        if self._begun:
-            raise second_loop()
         self._begun, self._preparers = True, preparers
         try:
             if preparers:
@@ -71,70 +73,54 @@ class Loop:
             self.self_check.require_unchanged("the code between `join` and the loop", why)
             self._state.begin_loop()
             self.self_check.begin_loop()
-            while not self._over:
+            while not self.over:
                 # Nothing here refers to the last step's results, so their memory can be reused.
                 committed = self._next(body, collect)
                 while committed:
                     self.in_pass = True
                     yield committed.pop()
-                    self.in_pass = False
-                    self.self_check.end_pass()
-                    self._state.end_pass(self._step)
+                    self._end_pass()
                     self._session.pass_ended()
-        except GeneratorExit:
-            self._note_loop_left()
-            raise
         except Exception as error:
-            self._failure = error
+            self.failure = error  # It may have been thrown in by a generator that is being closed.
             raise
         finally:
             if preparers:
                 preparers.close()
 
-    def end(self) -> None:
-        """Call when the program is done and has not failed. Waits for the job's end."""
-        if self._over:
-            return
-        self._note_loop_left()
-        if self._failure is not None:
-            # The program caught this error, but the job has not finished.
-            raise self._failure
-        self._over = True
-        if self._begun:
-            self._session.queue(Left())
-        while True:
-            go = self._wait_for_go()
-            if go.assignment.action is Action.FINISH:
-                return
-            if go.assignment.last:
-                self._vote_to_end(go)
-            elif not self._begun:
-                return  # The program never began a loop, and that must not end the job.
-
-    def _note_loop_left(self) -> None:
-        """Notes the state as the loop left it, since the code that follows may change it.
-
-        Python does not say whether a `break` or an exception has ended the loop, so this cannot
-        wait for the other ranks. One worker on each machine keeps a copy, to give out later.
-        """
-        if not self.in_pass:
-            return
-        self.in_pass = False
-        self._evaluator.reached(self._step, in_pass=False)
-        keeps = os.environ.get("LOCAL_RANK") == "0"
+    def finish(self) -> None:
+        """The program has left its loop on purpose, or has begun none. Waits for the job's end."""
+        self.over = True
         try:
-            self.self_check.end_pass()
-            self._state.end_pass(self._step)
-            self._state.check()
-            self._session.tell(Leaving(can_donate=keeps))
-            self._session.keep_state(self._state.snapshot(memory.allocate) if keeps else None)
-            self._final_findings = self.self_check.findings(self.self_check.look())
-        except Exception as error:
-            # Python would drop it here, while a generator closes. `end` raises it.
-            self._failure = error
+            if self.in_pass:
+                self._end_pass()
+                self._evaluator.reached(self._step, in_pass=False)
+                self._state.check()
+            if self._begun:
+                self._session.queue(Left())
+            while (go := self._wait_for_go()).assignment.action is not Action.FINISH:
+                if go.assignment.last:
+                    self._vote_to_end(go)
+                elif not self._begun:
+                    return  # That must not end the job.
+        except BaseException as error:
+            self.give_up(error)
+            raise
+
+    def give_up(self, failure: BaseException) -> None:
+        """The state may be half updated, so this worker never votes or gives it out again."""
+        self.failure, self.in_pass = self.failure or failure, False
+        self._evaluator.reached(self._step, in_pass=False)
+        with suppress(OSError):  # The failure may be that the agent has gone.
+            self._session.tell(Unhurried(True))  # The program may be slow to handle it.
+
+    def _end_pass(self) -> None:
+        self.in_pass = False
+        self.self_check.end_pass()
+        self._state.end_pass(self._step)
 
     def _vote_to_end(self, go: Go) -> None:
-        findings = self._final_findings or self.self_check.findings(self.self_check.look())
+        findings = self.self_check.findings(self.self_check.look())
         # This vote commits no step, so it always ends with the agent's next `Go`.
         with suppress(Abandoned):
             BodyRun(self._session, go).finish(findings, 0.0)
@@ -156,7 +142,7 @@ class Loop:
         action, number = go.assignment.action, go.assignment.step
         committed = []
         if action is Action.FINISH:
-            self._over = True
+            self.over = True
         else:
             run = BodyRun(self._session, go)
             step = Step(run, self._order, self._feed, self._preparers)

@@ -1,43 +1,73 @@
-"""The iterator of a program's `for`. It notices a `break`, even if a variable still holds it."""
+"""The iterator of a program's `for`. It says when it is dropped, even if a variable holds it."""
 
-from collections.abc import Callable, Iterator
+import sys
+from collections.abc import Callable, Generator, Iterator
 from functools import wraps
-from typing import ParamSpec, TypeVar
+from typing import ParamSpec, TypeVar, cast
 
-from samestep.core.errors import UsageError
+from samestep.worker.leaving.loop_end import LoopEnd
+from samestep.worker.leaving.statements import begins_own_for
+from samestep.worker.loop import second_loop
 
 Arguments = ParamSpec("Arguments")
 Item = TypeVar("Item")
+_building = False
 
 
 class OneLoop(Iterator[Item]):
     def __init__(self, steps: Iterator[Item]) -> None:
-        self._steps = steps
-        self._entered = False
+        self._steps, self._end = cast(Generator[Item, None, None], steps), LoopEnd.current
+        self._entered = self._will_drop = self._dropped = False
 
     def __next__(self) -> Item:
-        return next(self._steps)
+        return self._end.next(self._steps, will_drop=self._will_drop)
 
     def __iter__(self) -> Iterator[Item]:
-        """A generator that only the `for` refers to. A `break` closes it, and so the steps too."""
         if self._entered:
             raise second_loop()
-        self._entered = True
-        yield from self._steps
+        self._entered, self._will_drop = True, begins_own_for(sys._getframe(1))
+        return _Entered(self)
+
+    def drop(self) -> None:
+        """Call it directly from the finalizer."""
+        if not self._dropped and (caller := sys._getframe(1).f_back):
+            self._dropped = True
+            self._end.dropped(self._steps, caller)
+
+    def __del__(self) -> None:
+        self.drop()
+
+
+class _Entered(Iterator[Item]):
+    """What a `for` holds. A `break` drops it."""
+
+    def __init__(self, loop: OneLoop[Item]) -> None:
+        self._loop = loop
+
+    def __next__(self) -> Item:
+        return next(self._loop)
+
+    def close(self) -> None:
+        self._loop.drop()
+
+    __del__ = close
 
 
 def one_loop(steps: Callable[Arguments, Iterator[Item]]) -> Callable[Arguments, Iterator[Item]]:
-    """Decorates each function that gives a program its loop, so that it returns a `OneLoop`."""
+    """Decorates each function that gives a program its loop, so that it returns a `OneLoop`.
+
+    If one such function calls another, it gets the plain generator.
+    """
 
     @wraps(steps)
     def wrapped(*arguments: Arguments.args, **keywords: Arguments.kwargs) -> Iterator[Item]:
-        return OneLoop(steps(*arguments, **keywords))
+        global _building
+        if _building:
+            return steps(*arguments, **keywords)
+        _building = True
+        try:
+            return OneLoop(steps(*arguments, **keywords))
+        finally:
+            _building = False
 
     return wrapped
-
-
-def second_loop() -> UsageError:
-    return UsageError(
-        "a job has one loop, since a restarted worker could not tell which of several to begin "
-        "in. Pass `epochs` to `join`, and choose the phase by `step.number`"
-    )

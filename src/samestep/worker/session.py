@@ -25,6 +25,7 @@ from samestep.transport.memory import Bytes
 from samestep.worker.snapshot_memory import SnapshotMemory
 from samestep.worker.start import ahead
 from samestep.worker.start.own_job import start_own_job
+from samestep.worker.start.program import Program
 
 
 class Abandoned(BaseException):
@@ -32,17 +33,17 @@ class Abandoned(BaseException):
 
 
 class Session:
-    def __init__(self, descriptor: int) -> None:
+    def __init__(self, descriptor: int, *, launched: bool) -> None:
+        self.launched = launched  # False under plain `python`.
         self.pool = memory.Pool()
         self.snapshots = SnapshotMemory()
         self.donated_step: int | None = None
         self.state: State | None = None
         self.waited_s = 0.0
         self.in_body = False  # It stays true if the body raises.
-        self.on_success: Callable[[], None] = lambda: None
+        # Call it when the program is done with the job, with the exception that it ends by.
+        self.on_end: Callable[[BaseException | None], None] = lambda _: None
         self._pid, self._told_to_exit = os.getpid(), False
-        self._loop_left = False
-        self._kept_state: Bytes | None = None
         self._channel = Channel(descriptor, Envelope[ToWorker])
         self._lender = ArrayLender(private=True)
         self._deferred: deque[tuple[ToWorker, Bytes | None]] = deque()
@@ -64,18 +65,6 @@ class Session:
     def forked(self) -> bool:
         """Whether this is not the worker, but a process that its program has forked."""
         return os.getpid() != self._pid
-
-    def succeed(self) -> None:
-        """Call when the program is done with the job, and has not failed."""
-        if self.open:
-            self.on_success()
-
-    def keep_state(self, snapshot: Bytes | None) -> None:
-        """Call when the program has left its loop, and may go on to change the state.
-
-        Later requests for the state get `snapshot`, or no answer if that is None.
-        """
-        self._loop_left, self._kept_state = True, snapshot
 
     def pass_ended(self) -> None:
         self.queue(Began())
@@ -136,12 +125,9 @@ class Session:
 
     def _donate(self, step: int) -> None:
         assert self.state is not None
-        self.donated_step, allocate = step, self.snapshots.allocate
-        snapshot = self._kept_state if self._loop_left else self.state.snapshot(allocate)
-        # If no copy was kept, the agent knows that already and asks another worker.
-        if snapshot is not None:
-            self.queue(Donation(step), snapshot)
-            self.flush()  # Send it now. If the job is finishing, no later message would flush it.
+        self.donated_step = step
+        self.queue(Donation(step), self.state.snapshot(self.snapshots.allocate))
+        self.flush()  # Send it now. If the job is finishing, no later message would flush it.
 
     def _read(self) -> tuple[ToWorker, Bytes | None]:
         envelope = self._channel.receive()
@@ -153,9 +139,9 @@ class Session:
 
 @cache
 def session() -> Session:
-    descriptor = os.environ.pop("SAMESTEP_AGENT_FD", None)
+    descriptor = Program.running.link if Program.running else None
     ahead.stop_watching()
-    return Session(int(descriptor or start_own_job()))
+    return Session(descriptor or start_own_job(), launched=descriptor is not None)
 
 
 def is_success(error: BaseException | None) -> bool:

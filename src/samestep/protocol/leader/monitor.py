@@ -108,12 +108,24 @@ class Monitor:
         )
         if not left or directive.last:
             return None
+        self._stop_if_asked(heartbeats)
         if directive.replayed:
             what = "the replay left the loop, where the job had gone on"
             raise proofs.refuted(self._term.history, directive.step, what, heartbeats)
         return Break(directive.step, self._term.port.date())
 
+    def _stop_if_asked(self, heartbeats: list[Heartbeat]) -> None:
+        """The program may have heard of the stop too, and have left its loop for that reason."""
+        term = self._term
+        if term.stop_requested and not term.directive.last and any(x.loop.left for x in heartbeats):
+            raise MustHalt(
+                Exit.STOPPED,
+                f"stopped at step {term.history.cursor}. The program left its loop meanwhile, so "
+                "the resume runs that pass again",
+            )
+
     def _ask_why_idle(self, heartbeats: list[Heartbeat]) -> None:
+        self._stop_if_asked(heartbeats)
         directive = self._term.directive
         stalls = [
             heartbeat.activity.stall

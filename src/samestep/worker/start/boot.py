@@ -20,6 +20,7 @@ from typing import NoReturn
 
 from samestep.storage import sources
 from samestep.system.linux import die_with
+from samestep.worker.leaving.signals import leave_sigterm_to_the_agent
 from samestep.worker.start import ahead, imports
 from samestep.worker.start.program import Program
 
@@ -32,9 +33,7 @@ _GROUPS_AHEAD = "SAMESTEP_GROUPS_AHEAD"
 def main() -> None:
     _, agent, *sys.argv = sys.argv
     die_with(int(agent))
-    # A batch scheduler sends SIGTERM to every process. Workers ignore it, so that the agent can
-    # save a checkpoint before it stops them.
-    signal.signal(signal.SIGTERM, lambda *_: None)
+    leave_sigterm_to_the_agent()
     faulthandler.enable()
     faulthandler.register(signal.SIGUSR2)
     log = int(os.environ[sources.VARIABLE])
@@ -42,6 +41,7 @@ def main() -> None:
     if not os.environ.pop(_NEW_INTERPRETER, None):
         _run_template(program, int(agent), log)
     del os.environ[sources.VARIABLE]  # A process that the program starts is not part of this job.
+    program.link = int(os.environ.pop("SAMESTEP_AGENT_FD"))  # The program may clear its variables.
     os.set_inheritable(log, False)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     try:

@@ -30,6 +30,7 @@ class Program:
         self.command, self.directory, script = tuple(command), os.getcwd(), command[0]
         self.digests: dict[str, int] = {}  # A digest of each own file that has been run so far.
         self.unported = Unported()
+        self.link: int | None = None  # The descriptor of the link to the agent.
         self._script, self._sources = script, sources
         self._path = os.path.abspath(script)
         self._loaded: set[tuple[str, str]] = set()

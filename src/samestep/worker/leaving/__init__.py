@@ -1,0 +1,1 @@
+"""Notices when the program leaves its loop early, and whether it meant to."""

@@ -1,0 +1,92 @@
+"""The signals that ask a program to stop, whatever handlers it has for them.
+
+A program that leaves its loop after one does not mean to end the job. A batch scheduler sends
+SIGTERM to every process, and the agent then saves a checkpoint, for which it needs its workers. So
+under a launcher, the program's own handler of SIGTERM waits until that is done.
+"""
+
+import os
+import signal
+import threading
+from contextlib import suppress
+from signal import SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU
+from typing import Any
+
+from samestep.core.errors import Exit
+
+_STOPPING = {SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU}
+_has_agent = _terminated = False
+
+
+class Stopped(SystemExit):
+    """The program has left its loop because of a signal."""
+
+    def __init__(self, number: signal.Signals) -> None:
+        super().__init__(int(Exit.INTERRUPTED if number is SIGINT else Exit.STOPPED))
+        self.reason = f"the program left its loop after {number.name}. The same command resumes it"
+
+    @classmethod
+    def by_ctrl_c(cls) -> "Stopped":
+        return cls(SIGINT)
+
+
+def leave_sigterm_to_the_agent() -> None:
+    global _has_agent
+    _has_agent = True
+    signal.signal(SIGTERM, _note_sigterm)
+
+
+def _note_sigterm(*_: object) -> None:
+    global _terminated
+    _terminated = True
+
+
+class Signals:
+    """Only the main thread can handle signals. If the loop is in another, this sees none."""
+
+    def __init__(self) -> None:
+        self._seen: set[int] = set()
+        self._held: Any = None  # The program's own handler of SIGTERM.
+        self._reader, self._writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        if _in_main_thread():
+            # Python writes here the number of each signal that has a handler.
+            if (other := signal.set_wakeup_fd(self._writer, warn_on_full_buffer=False)) >= 0:
+                signal.set_wakeup_fd(other)  # An event loop depends on it.
+            else:
+                os.register_at_fork(after_in_child=self._forget_in_child)
+        self.pass_ended()
+
+    def pass_ended(self) -> None:
+        self._read()
+        self._seen.discard(SIGALRM)  # It may have been a time-out that the pass has dealt with.
+        if _has_agent and _in_main_thread() and signal.getsignal(SIGTERM) is not _note_sigterm:
+            self._held = signal.signal(SIGTERM, _note_sigterm)
+
+    def stop(self, *, exits: bool) -> Stopped | None:
+        """The stop that a signal has asked for. `exits` means that `sys.exit` ends the loop."""
+        self._read()
+        causes = self._seen & (_STOPPING | {SIGALRM} if exits else _STOPPING)
+        return Stopped(signal.Signals(min(causes))) if causes else None
+
+    def loop_ended(self, *, stopped: bool) -> None:
+        """Gives the program its handler back, and calls it if SIGTERM has stopped the job."""
+        self._read()
+        held, self._held = self._held, None
+        if held is not None and _in_main_thread() and signal.getsignal(SIGTERM) is _note_sigterm:
+            signal.signal(SIGTERM, held)
+            if stopped and _terminated and callable(held):
+                signal.raise_signal(SIGTERM)
+
+    def _read(self) -> None:
+        with suppress(BlockingIOError):
+            numbers = set(os.read(self._reader, 1 << 16))
+            hidden = signal.getsignal(SIGTERM) is _note_sigterm  # The program has not seen it.
+            self._seen |= numbers - {SIGTERM} if hidden else numbers
+
+    def _forget_in_child(self) -> None:
+        if (current := signal.set_wakeup_fd(-1)) != self._writer:
+            signal.set_wakeup_fd(current)
+
+
+def _in_main_thread() -> bool:
+    return threading.current_thread() is threading.main_thread()

@@ -1,0 +1,87 @@
+"""What the program's source and bytecode say about where a frame is."""
+
+import ast
+import dis
+import inspect
+import linecache
+from collections.abc import Iterator
+from functools import cache
+from types import CodeType, FrameType
+from typing import NamedTuple
+
+from samestep.system.own_code import is_own
+
+_SCOPES = ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef
+
+
+class LoopLines(NamedTuple):
+    """The lines of a `for` or `while` statement, without its `else`."""
+
+    whole: range
+    body: range
+
+
+def loops_around(frame: FrameType) -> list[LoopLines]:
+    """The loops that hold the frame's line, outermost first. Only the program's own code counts."""
+    return [each for each in _loops_of(frame.f_code) if frame.f_lineno in each.whole]
+
+
+def begins_own_for(frame: FrameType) -> bool:
+    """Whether the frame is getting an iterator that is dropped as soon as its `for` is left.
+
+    It may be for a built-in wrapper, such as `enumerate`. In a generator it may not be dropped,
+    since that can be left suspended in its `for`.
+    """
+    if frame.f_code.co_flags & (inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR):
+        return False
+    rest = (each for each in dis.get_instructions(frame.f_code) if each.offset >= frame.f_lasti)
+    names = [each.opname for each in rest if each.opname not in ("EXTENDED_ARG", "PRECALL")]
+    return names[names[0] in ("CALL", "CALL_KW") :][:2] == ["GET_ITER", "FOR_ITER"]
+
+
+def instruction(frame: FrameType) -> str:
+    return dis.opname[frame.f_code.co_code[frame.f_lasti]]
+
+
+def enters_handler(frame: FrameType) -> bool:
+    """Whether an exception has just brought the frame to where it is."""
+    entries = dis.Bytecode(frame.f_code).exception_entries  # type: ignore[attr-defined]
+    return any(entry.target == frame.f_lasti for entry in entries)
+
+
+@cache
+def _loops_of(code: CodeType) -> list[LoopLines]:
+    """It is empty if the source is not at hand, or has been edited since it was compiled."""
+    if not is_own(code):
+        return []
+    try:
+        tree = ast.parse("".join(linecache.getlines(code.co_filename)))
+        module = compile(tree, code.co_filename, "exec", dont_inherit=True)
+    except (SyntaxError, ValueError):
+        return []
+    if code not in _codes_in(module):
+        return []
+    scopes = [tree] if code == module else [x for x in ast.walk(tree) if _defines(x, code)]
+    return [loop for scope in scopes for loop in _loops_in(scope)]
+
+
+def _codes_in(code: CodeType) -> Iterator[CodeType]:
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from _codes_in(constant)
+
+
+def _defines(node: ast.AST, code: CodeType) -> bool:
+    if not isinstance(node, _SCOPES) or node.name != code.co_name:
+        return False
+    return code.co_firstlineno == min([node.lineno, *(each.lineno for each in node.decorator_list)])
+
+
+def _loops_in(parent: ast.AST) -> Iterator[LoopLines]:
+    for node in ast.iter_child_nodes(parent):
+        if isinstance(node, ast.For | ast.AsyncFor | ast.While):
+            stop = (node.body[-1].end_lineno or 0) + 1
+            yield LoopLines(range(node.lineno, stop), range(node.body[0].lineno, stop))
+        if not isinstance(node, _SCOPES):
+            yield from _loops_in(node)
