@@ -221,6 +221,7 @@ class History:
                 self._release_checkpoints(index)
             case Trial():
                 self.trial, self.trial_begun = entry, False
+                self._note_metrics(entry.commit)
                 self._note_state(entry.commit.step, entry.commit.state)
             case Break():
                 self.broke_at = entry.step

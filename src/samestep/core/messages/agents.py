@@ -216,6 +216,8 @@ class Process(Record, frozen=True):
     age_s: float = 0.0  # How long ago its process began.
     pid: int = 0
     worker_pids: tuple[int, ...] = ()
+    crew: int = 0  # How many agents its launchers start in all, if a launcher started it.
+    after_halt: float | None = None  # The `time` of the last halt that the launcher found, or 0.
 
 
 class Heartbeat(Record, frozen=True, tag=True):
@@ -274,11 +276,14 @@ class StateRequest(Record, frozen=True, tag=True):
 class StopRequest(Record, frozen=True, tag=True):
     """From the command line. The leader answers with `Accepted`."""
 
+    job: str = ""  # As in `Status`. The leader of another job ignores the request.
+
 
 class ResizeRequest(Record, frozen=True, tag=True):
     """From the command line. The leader answers with `Accepted` once the ledger has it."""
 
     machines: int
+    job: str = ""
 
 
 class Accepted(Record, frozen=True, tag=True):

@@ -77,7 +77,8 @@ class Running:
                 return end
             self._resizing = term.roster.should_resize(self._view.machines, term.wanted_machines)
             self._resizing = self._resizing and term.prepare_next_view(resize=True)
-            self._resizing &= not self._cover.owes_passes  # They are run under the old ranks.
+            owing = self._cover.owes_passes or any(x.loop.owing for x in term.member_heartbeats)
+            self._resizing &= not owing  # Those passes are run under the old ranks.
             if entry := monitor.review(self._opened_serial, all_voted=self._all_voted):
                 return entry
         if self._all_voted and self._agreement.has_heard(self._cover.contributors):
