@@ -28,10 +28,14 @@ def _text(comparison: Comparison) -> str:
     ours, theirs = comparison.committed_steps
     if comparison.step is None:
         rest = f"; A has {ours:,} and B has {theirs:,}" if ours != theirs else ""
+        if (at := comparison.states_agree_at) != min(ours, theirs):
+            rest += "\ntheir states are unchecked" + ("" if at is None else f" after step {at:,}")
         return f"the jobs agree on their first {min(ours, theirs):,} steps{rest}"
     lines = [f"the jobs part at step {comparison.step}"]
     if comparison.state_differs:
         lines.append("their states differ on entering it")
+        if (at := comparison.states_agree_at) is not None and at + 1 < comparison.step:
+            lines.append(f"they were last compared on entering step {at}, and may part sooner")
     if comparison.keys:
         lines.append(f"keys that differ: {', '.join(comparison.keys)}")
     lines += (f"{name}: {a} in A, {b} in B" for name, (a, b) in comparison.differences.items())

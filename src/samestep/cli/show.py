@@ -24,7 +24,7 @@ def show(
     """Show a step's records, digests and results, or the steps that consumed a record."""
     if (step is None) == (record is None) or (slot if step is None else epoch) is not None:
         raise UsageError("give either --step N [--slot K] or --record ID [--epoch E]")
-    ledger = LedgerReader.read(folder)
+    ledger = LedgerReader.read(folder, last_run=True)
     corpus = ledger.manifest(manifest or [])
     if step is not None:
         facts = step_facts(ledger, corpus, step, slot)

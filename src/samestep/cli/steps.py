@@ -1,6 +1,7 @@
 """`samestep steps`: the loss and the other metrics by step, as a table, as CSV or as a plot."""
 
 import csv
+import io
 import math
 import shutil
 import sys
@@ -13,7 +14,9 @@ from samestep.cli.options import Folder
 from samestep.core.errors import UsageError
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.series import Rows, means_of, rows_of
+from samestep.protocol.commit_index import distinct
 
+_FORMULA_SIGNS = "=", "+", "-", "@", "\t", "\r"  # A spreadsheet would run a cell that begins so.
 _PLOT_LINES = 16
 _NUMBER_WIDTH = 12  # Six digits, a sign, a point and an exponent.
 
@@ -39,8 +42,8 @@ def steps(
     rows = {step: row for step, row in rows.items() if step in wanted and row.keys() & names}
     rows = means_of(rows, every) if every > 1 else rows
     if as_csv:
+        print(_header(names))
         table = csv.writer(sys.stdout, lineterminator="\n")
-        table.writerow(["step", *names])
         table.writerows([step, *map(row.get, names)] for step, row in rows.items())
     elif not rows:
         print("no step has a metric or a scalar result here")
@@ -50,8 +53,15 @@ def steps(
         print("\n".join(_table(names, rows)))
 
 
+def _header(names: list[str]) -> str:
+    cells = [f"'{name}" if name.startswith(_FORMULA_SIGNS) else name for name in names]
+    line = io.StringIO()
+    csv.writer(line).writerow(distinct(["step", *cells]))  # It quotes both line ends.
+    return line.getvalue().removesuffix("\r\n")
+
+
 def _table(names: list[str], rows: Rows) -> Iterator[str]:
-    lines = [["step", *names]]
+    lines = [[*distinct(["step", *names])]]
     lines += ([str(step), *(_spelled(row.get(x)) for x in names)] for step, row in rows.items())
     widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
     return ("  ".join(map(str.rjust, line, widths)) for line in lines)

@@ -1,6 +1,6 @@
 """The checks of `samestep verify`. Each returns what it has shown, or raises `DataError`."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from itertools import groupby
 
@@ -18,7 +18,7 @@ from samestep.core.entries import (
     chained,
     digest_of,
 )
-from samestep.core.errors import DataError, trying_to
+from samestep.core.errors import DataError, UsageError, trying_to
 from samestep.core.order.order import Order
 from samestep.core.reduce.spec import spell
 from samestep.postmortem.ledger_reader import LedgerReader
@@ -72,11 +72,16 @@ def _flaw(history: History, entry: object) -> str:
 
 
 def check_checkpoints(
-    history: History, store: Checkpoints, *, complete: bool, private: bool = False
+    history: History,
+    store: Checkpoints,
+    *,
+    later: Callable[[], History] | None,
+    private: bool = False,
 ) -> str:
     """Checks each checkpoint file against the digest that the ledger names.
 
-    `complete` says that the store holds all that the job has, so that an absent file is a lost one.
+    Give `later` if the store holds all that the job has. It reads the ledger again. An absent file
+    is a lost one unless the job has released it by then, so it does not matter if the job runs.
     `private` says that no other ledger can have added to the store, so that a checkpoint of a step
     beyond the ledger's end means that the ledger has lost steps.
     """
@@ -92,10 +97,17 @@ def check_checkpoints(
                 sound.append(step)
     found = f"every file of steps [{spell(sound)}] has the digest that the ledger names"
     found = found if sound else "no file was found"
-    absent = [f"{what}, of step {at}," for at, what in _promised(history) if at not in sound]
-    if absent and complete:
-        raise DataError(f"{' and '.join(absent)} is missing; {found}")
-    return "; ".join([found, *(f"{each} is not here" for each in absent)])
+    absent = {what: at for at, what in _promised(history) if at not in sound}
+    if absent and later:
+        kept = later().retention.kept
+        if lost := [f"{what}, of step {at}," for what, at in absent.items() if at in kept]:
+            raise DataError(f"{' and '.join(lost)} is missing; {found}")
+    told = "; ".join(
+        [found, *(f"{what}, of step {at}, is not here" for what, at in absent.items())]
+    )
+    if absent and not sound:
+        raise UsageError(told)
+    return told
 
 
 def _promised(history: History) -> Iterator[tuple[int, str]]:

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from samestep.core.entries import Commit, Settings, Start
+from samestep.core.entries import Settings, Start
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.protocol.leader.commits import differing_keys
 
@@ -14,39 +14,50 @@ class Comparison(msgspec.Struct):
     step: int | None = None  # None if they agree on every step that both have.
     # Whether their states differ on entering that step, as far as both jobs checked them.
     state_differs: bool = False
+    # The last step before any difference on entering which their states are known to agree.
+    states_agree_at: int | None = None
     keys: list[str] = []
     differences: dict[str, tuple[str, str]] = {}
 
 
 def compare(a: LedgerReader, b: LedgerReader) -> Comparison:
     cursors = a.history.cursor, b.history.cursor
-    for step in range(min(cursors)):
-        ours, theirs = a.commit(step), b.commit(step)
-        state_differs = _states_differ(ours, theirs)
-        if state_differs or ours.digest != theirs.digest:
-            keys = differing_keys(ours, a.keys(step), theirs, b.keys(step))
-            facts = _facts(a, step), _facts(b, step)
+    agreed_at = None
+    for step in range(min(cursors) + 1):  # A checkpoint has the state that follows the last step.
+        same_state, keys, same_results = _same_state(a, b, step), [], True
+        if step < min(cursors):
+            ours, theirs = a.commit(step), b.commit(step)
+            same_results = ours.digest == theirs.digest
+            keys = [] if same_results else differing_keys(ours, a.keys(step), theirs, b.keys(step))
+        agreed_at = step if same_state else agreed_at
+        if same_state is False or not same_results:
+            facts = [_facts(each, step, results=step < min(cursors)) for each in (a, b)]
             pairs = {name: (facts[0][name], facts[1].get(name, "none")) for name in facts[0]}
             differences = {name: pair for name, pair in pairs.items() if pair[0] != pair[1]}
-            return Comparison(cursors, step, state_differs, keys, differences)
-    return Comparison(cursors)
+            return Comparison(cursors, step, same_state is False, agreed_at, keys, differences)
+    return Comparison(cursors, states_agree_at=agreed_at)
 
 
-def _states_differ(ours: Commit, theirs: Commit) -> bool:
-    if ours.state and theirs.state:
-        return ours.state.digest != theirs.state.digest
-    samples = ours.state_sample, theirs.state_sample  # Version 0.2 recorded these instead.
-    return all(samples) and samples[0] != samples[1]
+def _same_state(a: LedgerReader, b: LedgerReader, step: int) -> bool | None:
+    """Whether the jobs entered the step with one state. None if the ledgers do not show that."""
+    ours, theirs = a.state(step), b.state(step)
+    if ours and theirs:
+        # A release that was not `tidy` may have another digest for the same state.
+        return ours.digest == theirs.digest or (False if ours.tidy == theirs.tidy else None)
+    if step >= min(a.history.cursor, b.history.cursor):
+        return None
+    samples = a.commit(step).state_sample, b.commit(step).state_sample  # Version 0.2 had these.
+    return False if all(samples) and samples[0] != samples[1] else None
 
 
-def _facts(ledger: LedgerReader, step: int) -> dict[str, str]:
+def _facts(ledger: LedgerReader, step: int, *, results: bool) -> dict[str, str]:
     """The step's scalar results, and everything in the ledger that could explain a difference."""
     start = ledger.in_force(Start, step)
-    facts = {f"result {key}": value for key, value in ledger.scalars(step).items()} | {
+    scalars = ledger.scalars(step) if results else {}
+    facts = {f"result {key}": value for key, value in scalars.items()} | {
         **{name: getattr(start.settings, name) for name in Settings.__struct_fields__},
         "manifest": [phase for phase in start.phases if phase.step <= step][-1].manifest,
-        "slots": ledger.slots(step),
-        "skipped": ledger.history.skips(step),
+        **({"slots": ledger.slots(step), "skipped": ledger.history.skips(step)} if results else {}),
         "command": " ".join(start.command),
         **{f"file {name}": f"{digest:016x}" for name, digest in start.code.items()},
         **start.environment,

@@ -40,7 +40,9 @@ class _Encoded(Sequence[Entry]):
 
 
 class LedgerReader:
-    def __init__(self, ledger: Sequence[Entry]) -> None:
+    def __init__(self, ledger: Sequence[Entry], *, last_run: bool = False) -> None:
+        """With `last_run`, the steps to come are as planned by the last run, failed or not."""
+        self._last_run = last_run
         self.entries, self.history = ledger, History()
         self._turns: list[tuple[int, Entry]] = []  # Each `Start` and `View`, by its first commit.
         for index, entry in enumerate(ledger):
@@ -53,14 +55,15 @@ class LedgerReader:
         return cls(_Encoded(list(payloads)))
 
     @classmethod
-    def read(cls, folder: Path) -> "LedgerReader":
-        return cls.decode(RunFiles(folder).payloads())
+    def read(cls, folder: Path, *, last_run: bool = False) -> "LedgerReader":
+        return cls(_Encoded(list(RunFiles(folder).payloads())), last_run=last_run)
 
     @property
     def start(self) -> Start:
-        if self.history.start is None:
+        start = self.history.last_recorded if self._last_run else self.history.start
+        if start is None:
             raise UsageError("this job never got as far as `samestep.join`, so it has no steps")
-        return self.history.start
+        return start
 
     def commit(self, step: int) -> Commit:
         if not 0 <= step < self.history.cursor:

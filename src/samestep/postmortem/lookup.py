@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from samestep.core.entries import View
+from samestep.core.entries import Start, View
 from samestep.core.errors import UsageError
 from samestep.core.order.order import Order
 from samestep.core.order.steps import cut_holding
@@ -43,6 +43,8 @@ def _step(ledger: LedgerReader, order: Order, step: int) -> Facts:
     facts: Facts = {"step": step, "epoch": order.epoch(step), "state": _fate(ledger, step)}
     # The next step has no commit, but it is shown because it may be the one that keeps crashing.
     if step == ledger.history.cursor < ledger.start.limit:
+        if ledger.start != ledger.history.start:
+            facts["plan"] = "that of the last run, which failed before it committed a step"
         return facts | {"slots": ledger.slots(step)}
     commit, view = ledger.commit(step), ledger.in_force(View, step)
     return facts | {
@@ -80,7 +82,9 @@ def _uses(ledger: LedgerReader, order: Order, record_id: int, epoch: int | None)
             rank = None
             if (fate := _fate(ledger, step)) == "committed":
                 world_size = ledger.in_force(View, step).world_size
-                rank = int(cut_holding(ledger.slots(step), world_size, np.array(slot)))
+                # With `balance`, workers claim slots as they go, and the ledger is not told.
+                if world_size == 1 or not ledger.in_force(Start, step).balance:
+                    rank = int(cut_holding(ledger.slots(step), world_size, np.array(slot)))
             yield {"epoch": each, "step": step, "slot": slot, "rank": rank, "state": fate}
 
 

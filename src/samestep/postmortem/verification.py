@@ -13,6 +13,7 @@ from samestep.core.reduce.spec import runs
 from samestep.postmortem.audit import check_chain, check_checkpoints, check_coverage
 from samestep.postmortem.copies import Copies
 from samestep.postmortem.ledger_reader import LedgerReader
+from samestep.protocol.history import History
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.run_files import RunFiles
 from samestep.system.paths import Location
@@ -45,15 +46,11 @@ def verify_job(
     target: Target, checkpoint_dir: Location | None, manifests: list[Path], timeout_s: float
 ) -> Verification:
     """A check that fails, or that cannot be made, is part of the result and raises nothing."""
-    home, copies = target.folder, Copies()
+    home = target.folder
     # This is asked before anything is read, since the job may end in the meantime.
     moving = home is None or home.live
-    if home is None:
-        copies.add_coordinators(target.addresses, target.secret, timeout_s)
-    else:
-        copies.add_folders(_ledgers(home))
-    if shared := checkpoint_dir or (home and home.shared()):
-        copies.add_archive(shared)
+    shared = checkpoint_dir or (home.shared() if home else None)
+    copies = _read_copies(target, shared, timeout_s)
     if not copies.sound and not copies.damaged:
         raise UsageError(
             f"{home and home.given} holds no run: give the --dir or the --checkpoint-dir of a job"
@@ -63,12 +60,17 @@ def verify_job(
 
     def checkpoints() -> str:
         if checkpoint_dir is not None:
-            return check_checkpoints(history, Checkpoints([checkpoint_dir]), complete=not moving)
+            return check_checkpoints(history, Checkpoints([checkpoint_dir]), later=later)
         if home is None:
             raise UsageError("they are on the job's machines; give --checkpoint-dir if it has one")
-        complete = not moving and (shared is not None or home.secret_file.exists())
-        private = complete and shared is None
-        return check_checkpoints(history, home.checkpoints(), complete=complete, private=private)
+        if shared is None and not home.secret_file.exists():  # Other hosts have files too.
+            return check_checkpoints(history, home.checkpoints(), later=None)
+        private = not moving and shared is None
+        return check_checkpoints(history, home.checkpoints(), later=later, private=private)
+
+    def later() -> History:
+        newest = _read_copies(target, shared, timeout_s).longest()
+        return LedgerReader.decode(newest).history
 
     checks = {
         "copies": _outcome(copies.check_agreement),
@@ -88,6 +90,17 @@ def verify_job(
         forks=[ForkSummary(fork.parent, fork.step, fork.skips) for fork in history.forks],
         skipped_steps=_skipped(history.forks, history.cursor),
     )
+
+
+def _read_copies(target: Target, shared: Location | None, timeout_s: float) -> Copies:
+    copies = Copies()
+    if target.folder is None:
+        copies.add_coordinators(target.addresses, target.secret, timeout_s)
+    else:
+        copies.add_folders(_ledgers(target.folder))
+    if shared:
+        copies.add_archive(shared)
+    return copies
 
 
 def _ledgers(home: RunFiles) -> list[Path]:

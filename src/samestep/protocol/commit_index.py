@@ -1,11 +1,25 @@
 """Where each step's commit is in the ledger, and its keys. It is a part of the `History`."""
 
 from bisect import bisect_right
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from samestep.core.entries import Commit, Entry
 
 _LOOK_BACK = 1024  # Steps. No more commits than this are read to find one step's keys.
+
+
+def distinct(names: Sequence[str]) -> tuple[str, ...]:
+    """Numbers each name that repeats an earlier one, as key `k` of group `g` does the key `g/k`."""
+    given, found = set(names), dict[str, None]()
+    if len(given) == len(names):
+        return tuple(names)
+    for name in names:
+        own, number = name, 1
+        while own in found or (number > 1 and own in given):
+            number += 1
+            own = f"{name} ({number})"
+        found[own] = None
+    return tuple(found)
 
 
 class CommitIndex:
@@ -21,7 +35,7 @@ class CommitIndex:
         if not self._streaks or self.index_of(step) != index:
             self._streaks.append((step, index))
         if keys is not None:
-            self.keys, self._keys_since = keys, step
+            self.keys, self._keys_since = distinct(keys), step
         elif step - self._keys_since == _LOOK_BACK:
             self._lasting_keys.append(self._keys_since)
 
@@ -42,5 +56,5 @@ class CommitIndex:
             commit = read(self.index_of(each))
             assert isinstance(commit, Commit)
             if commit.keys is not None:
-                return commit.keys
+                return distinct(commit.keys)
         return ()

@@ -15,6 +15,7 @@ from samestep.core.entries import (
     digest_of,
 )
 from samestep.core.reduce.spec import label
+from samestep.protocol.commit_index import distinct
 from samestep.protocol.history import History
 from samestep.protocol.tally import Tally
 
@@ -31,7 +32,7 @@ def make_commit(
         for each in outcomes
     ]
     scalars = [(i, each.scalar) for i, each in enumerate(outcomes) if each.scalar is not None]
-    keys = tuple(label(each.spec.name) for each in outcomes)
+    keys = distinct([label(each.spec.name) for each in outcomes])
     digest = digest_of(digests)
     return Commit(
         tally.step,
