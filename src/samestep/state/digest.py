@@ -53,7 +53,8 @@ def survey(values: dict[Any, Any]) -> StateDigests:
         named = dict(own[:_MAX_NAMES_PER_KEY])
         rest = f"{outline}{named.get(name)}{own[_MAX_NAMES_PER_KEY:]}"
         found |= named | {name: _digest(rest.encode())}
-        arrays.update(label for label, array in flattener.arrays.items() if array.size > 1)
+        large = {label for label, array in flattener.arrays.items() if array.size > 1}
+        arrays |= large - flattener.opaque
         with_nans = [label for label, (_, has_nan) in scans.items() if has_nan]
         nans += ([name] * flattener.has_plain_nan + with_nans)[:_MAX_NANS_PER_KEY]
         characters += len(outline)

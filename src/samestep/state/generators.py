@@ -1,6 +1,7 @@
 """The state of a random generator as plain values, and back."""
 
 import random
+import secrets
 from typing import Any
 
 import numpy as np
@@ -10,6 +11,23 @@ from samestep.state.tensors import imported_torch
 
 _BIT_GENERATORS = ("PCG64", "PCG64DXSM", "MT19937", "Philox", "SFC64")
 _TORCH_KINDS = {"cpu": "torch", "cuda": "cuda"}  # By the generator's type of device.
+
+
+class _FromSystem(int):
+    """The seed of a NumPy generator that was given none. It differs by rank, and is not saved."""
+
+
+def _system_entropy(bits: int) -> int:
+    return _FromSystem(secrets.randbits(bits))
+
+
+def mark_system_entropy() -> None:
+    """Call at `join`, from when each rank makes its own generators, and gets none from rank 0.
+
+    NumPy makes an unseeded generator and then sets its state, as in `jumped()`. Its draws are then
+    the same on every rank, although the seed that it remembers is not.
+    """
+    vars(np.random.bit_generator)["randbits"] = _system_entropy
 
 
 def kind_of(value: Any) -> str | None:
@@ -33,6 +51,8 @@ def get_state(generator: Any) -> Any:
         case "torch" | "cuda":
             return generator.get_state().numpy()
     seeds = generator.bit_generator.seed_seq  # They decide which generators `spawn` makes.
+    if seeds and isinstance(seeds.state["entropy"], _FromSystem):
+        return generator.bit_generator.state, seeds.state | {"entropy": None}
     return generator.bit_generator.state, seeds and seeds.state
 
 
@@ -55,5 +75,7 @@ def with_state(kind: str, state: Any, current: Any) -> Any:
         classes = {name: getattr(np.random, name) for name in _BIT_GENERATORS}
         generator = generator or np.random.Generator(classes[kind]())
         source: Any = generator.bit_generator
+        if seeds and seeds["entropy"] is None:
+            seeds = seeds | {"entropy": _system_entropy(128)}
         source.__setstate__((bits, seeds and np.random.SeedSequence(**seeds)))
     return generator

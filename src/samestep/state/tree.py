@@ -10,6 +10,7 @@ import struct
 from collections import Counter, OrderedDict, defaultdict, deque
 from functools import cache, partial
 from types import BuiltinFunctionType, FunctionType, MethodType
+from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -88,6 +89,7 @@ class Flattener:
         self.containers: dict[str, Any] = {}  # Mutable containers outside any object.
         # For each array in an object, the innermost such object's name.
         self.owners: dict[str, str] = {}
+        self.opaque: set[str] = set()  # Those of `arrays` that are no arrays to the program.
         self.has_plain_nan = False  # Whether a number outside the arrays is NaN.
         self._objects: list[str] = []
 
@@ -114,7 +116,9 @@ class Flattener:
         if kind is complex:
             return ["complex", struct.pack("<dd", value.real, value.imag).hex()]
         if kind in (bytes, bytearray):
-            return [kind.__name__, *self._store(np.frombuffer(value, np.uint8), name)]
+            node = [kind.__name__, *self._store(np.frombuffer(value, np.uint8), name)]
+            self.opaque.add(node[1])
+            return node
         if is_stateful(value):
             self.code.setdefault(name, value)
             self._objects.append(name)
@@ -129,7 +133,10 @@ class Flattener:
             stored = [self._store(array_of(x, name), f"{name}.{key}") for key, x in parts.items()]
             return ["sparse", stored, list(value.shape), value.is_coalesced()]
         if (generator := generators.kind_of(value)) is not None:
-            return ["generator", generator, self.flatten(generators.get_state(value), name)]
+            before = len(self.arrays)
+            node = ["generator", generator, self.flatten(generators.get_state(value), name)]
+            self.opaque.update(islice(reversed(self.arrays), len(self.arrays) - before))
+            return node
         return self._flatten_container(value, name)
 
     def _flatten_container(self, value: Any, name: str) -> Node:

@@ -19,6 +19,7 @@ from samestep.core.messages.workers import Admit, Go, Left, Unhurried
 from samestep.core.order.order import Order
 from samestep.core.reduce.work import Work
 from samestep.data.feed import Feed
+from samestep.state.generators import mark_system_entropy
 from samestep.state.state import State
 from samestep.worker.body.run import BodyRun
 from samestep.worker.body.stand_in import OutOfReach, StandIn
@@ -61,6 +62,7 @@ class Loop:
         self._preparers: Preparers | None = None
         self._resumed_at, session.waited_s = time.perf_counter(), 0.0
         evaluator.reached(admit.step, in_pass=False)
+        mark_system_entropy()
 
     def steps(
         self, body: Body, collect: Callable[[Any, BodyRun], Value], preparers: Preparers | None

@@ -1,14 +1,20 @@
 """Random numbers depend only on the seed, step and slot, so any rerun draws the same ones."""
 
 import random
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+import sys
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from importlib.machinery import ModuleSpec
+from types import ModuleType
+from typing import Any
 
 import numpy as np
 import xxhash
 
 from samestep.device import cuda
 from samestep.state.tensors import imported_torch
+
+_latest: int | None = None  # The seed from which the global generators have come to their state.
 
 
 def part_seed(seed: int, step: int, slot: int) -> int:
@@ -26,28 +32,81 @@ def loop_seed(seed: int, step: int) -> int:
 
 
 def seed_generators(value: int) -> None:
-    """Seed Python's, NumPy's and, if the program has imported it, torch's global generators."""
+    """Seeds Python's, NumPy's and torch's global generators, the last as soon as it is imported."""
+    global _latest
+    _latest = value
     # All three are Mersenne Twisters. Each is seeded from different bits of the value, or they
     # would draw the same numbers.
     random.seed(value)
     np.random.seed((value >> 31) & 0xFFFF_FFFF)
-    if (torch := imported_torch()) is not None:
-        # torch.manual_seed also visits every kind of accelerator, at 100 times the cost.
-        torch.default_generator.manual_seed(value)
-        cuda.seed(value)
+    _seed_torch()
+
+
+class SavedGenerators:
+    """The state of the global generators at the time when this was made."""
+
+    def __init__(self) -> None:
+        self._seed, torch = _latest, imported_torch()
+        self._python, self._numpy = random.getstate(), np.random.get_state()
+        generators = [torch.default_generator, *cuda.generators()] if torch else []
+        self._torch = [(each, each.get_state()) for each in generators]
+
+    def restore(self) -> None:
+        global _latest
+        _latest = self._seed
+        random.setstate(self._python)
+        np.random.set_state(self._numpy)
+        _seed_torch()  # Those of its generators that have come since then were not drawn from.
+        for generator, state in self._torch:
+            generator.set_state(state)
 
 
 @contextmanager
 def generators_kept() -> Iterator[None]:
     """Restores the global random generators afterwards, as if nothing had been seeded or drawn."""
-    with ExitStack() as stack:
-        stack.callback(random.setstate, random.getstate())
-        stack.callback(np.random.set_state, np.random.get_state())
-        if (torch := imported_torch()) is not None:
-            stack.callback(torch.set_rng_state, torch.get_rng_state())
-        for generator in cuda.generators():
-            stack.callback(generator.set_state, generator.get_state())
+    saved = SavedGenerators()
+    try:
         yield
+    finally:
+        saved.restore()
+
+
+def _seed_torch() -> None:
+    if (torch := imported_torch()) is None:
+        if _LateTorch not in sys.meta_path:
+            sys.meta_path.insert(0, _LateTorch)
+    elif _latest is not None:
+        # torch.manual_seed also visits every kind of accelerator, at 100 times the cost.
+        torch.default_generator.manual_seed(_latest)
+        cuda.seed(_latest)
+
+
+class _LateTorch:
+    """Leaves the generators, after an import of torch, as if that had come before `join`."""
+
+    @classmethod
+    def find_spec(
+        cls, name: str, path: Sequence[str] | None, target: ModuleType | None = None
+    ) -> ModuleSpec | None:
+        if name != "torch":
+            return None
+        specs = (each.find_spec(name, path, target) for each in sys.meta_path if each is not cls)
+        if (spec := next(filter(None, specs), None)) is None or spec.loader is None:
+            return spec
+        loader: Any = spec.loader
+        run = loader.exec_module
+
+        def exec_module(module: ModuleType) -> None:
+            del loader.exec_module
+            python, numpy = random.getstate(), np.random.get_state()
+            run(module)
+            random.setstate(python)
+            np.random.set_state(numpy)
+            cuda.make_deterministic()
+            _seed_torch()
+
+        loader.exec_module = exec_module
+        return spec
 
 
 def _hash(label: bytes) -> int:
