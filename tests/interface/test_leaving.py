@@ -283,3 +283,24 @@ def test_a_break_while_a_stop_is_asked_for_is_that_stop(shell, ranks):
     run(shell, code=75)
     run(shell)
     assert saved(shell) == (12, 12)
+
+
+@slow
+def test_a_refused_resume_that_breaks_changes_nothing(shell):
+    write(shell, EXPORTS)
+    run(shell, "--until", 7, code=75)
+    run(shell, arguments=[6], code=4)
+    assert (status(shell)["state"], (shell.folder / "exported").exists()) == ("stopped", False)
+    run(shell)
+    assert saved(shell) == (12, 12)
+
+
+@slow
+def test_a_second_loop_after_a_break_does_not_end_the_job(shell):
+    second = "for _ in job.map_reduce(gradient): pass"
+    loop = "for step, _ in job.map_reduce(gradient):\n    if update(step) == 6: {}\n"
+    write(shell, "job = join()\n" + loop.format("break") + second)
+    assert "a job has one loop" in run(shell, code=2).err
+    write(shell, "job = join()\n" + loop.format("pass"))
+    run(shell)
+    assert saved(shell) == (12, 12)

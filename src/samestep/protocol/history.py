@@ -55,6 +55,10 @@ def edited_files(first: Start, second: Start) -> list[str]:
     return [name for name, digest in first.code.items() if second.code.get(name, digest) != digest]
 
 
+def is_edit(first: Start, second: Start) -> bool:
+    return first.command != second.command or bool(edited_files(first, second))
+
+
 def unlike_settings(first: Start, second: Start) -> list[tuple[str, object, object]]:
     """Each setting in which two programs differ, with its two values."""
     both = zip(astuple(first.settings), astuple(second.settings), strict=True)
@@ -88,7 +92,8 @@ class History:
         self.refuted = False  # The job halted as not reproducible, and has committed nothing since.
         self.run_s = 0.0  # About how long the steps since the last fork took.
         self.metrics: dict[str, float] = {}  # The latest value of each name.
-        self.broke_at: int | None = None
+        self.broke_at: int | None = None  # A run that does not finish the job takes this back.
+        self.left_at: int | None = None  # The same, but it is kept until the next commit.
         self.finished = False
         self.halt: Halt | None = None  # How the job stands. It is set until the job is resumed.
         self.last_halt: Halt | None = None  # How the last run ended, even if it was refused.
@@ -105,6 +110,8 @@ class History:
         self._proven: Start | None = None
         self._clean_halt: Halt | None = None
         self._finished_at: int | None = None
+        # Whether the state at the `break` has been compared, and whether the program then ended.
+        self._break_compared = self._break_final = False
         self._change_refuted = False  # Like `refuted`, but of any program other than `_proven`.
         self._served: set[int] = set()  # The agents of every view since the last halt.
 
@@ -171,7 +178,7 @@ class History:
                 busy_us = timing.read_us + timing.compute_us
                 self.run_s += (busy_us + timing.reduce_us + timing.commit_us) / 1e6
                 self._note_state(entry.step, entry.state)
-                self.trial, self.finished = None, False
+                self.trial, self.finished, self.left_at = None, False, None
                 self._note_progress()
                 if not self.skips(entry.step):
                     self.last_run = entry.step
@@ -199,9 +206,11 @@ class History:
                     self.checkpoints.clear()  # Nothing yet depends on the old initial state.
                     self.checks.last, self.retention = None, Retention()
             case Start():
+                if self.start and is_edit(self.start, entry) and not self._break_compared:
+                    self._take_break_back()
                 if old := self._proven or self.start:
                     self.edited &= self._proven is None
-                    self.edited |= old.command != entry.command or bool(edited_files(old, entry))
+                    self.edited |= is_edit(old, entry)
                 if self.start and (self.edited or plan_of(self.start) != plan_of(entry)):
                     self.trial = None  # Its step is not committed, and may now come out otherwise.
                 self.refuted |= self._change_refuted and entry != self._proven
@@ -224,15 +233,19 @@ class History:
                 self._note_metrics(entry.commit)
                 self._note_state(entry.commit.step, entry.commit.state)
             case Break():
-                self.broke_at = entry.step
-                self._note_progress()
+                self.broke_at = self.left_at = entry.step
             case Evaluation():
                 self.evaluations.setdefault(entry.step, {})[entry.key] = index
             case Finish():
+                if entry.step == self.left_at:
+                    self.broke_at, self._break_compared = entry.step, True
                 self.finished, self._finished_at = True, entry.step
                 self._note_progress()
                 self._release_checkpoints(index)
             case Halt():
+                self._break_final |= self._break_compared and entry.code is Exit.FINISHED
+                if not self._break_compared or entry.code is Exit.USAGE:  # As for a second loop.
+                    self._take_break_back()
                 self.halt, self.last_halt, self.resize = entry, entry, None
                 self.trial = None
                 if entry.code in (Exit.FINISHED, Exit.STOPPED):
@@ -254,6 +267,7 @@ class History:
                 self._clean_halt = self._finished_at = None
                 self.job = forked_job_id(self.job, entry)
                 self.finished, self.broke_at, self.trial = False, None, None
+                self.left_at, self._break_compared, self._break_final = None, False, False
                 self.checks.nans, self.checks.unsaved, self.run_s = [], [], 0.0
 
     def names_of(self, step: int) -> tuple[str, ...]:
@@ -273,6 +287,12 @@ class History:
             pinned=(0, self.origin, *self.named.values()),
             reach=(provable, *(nan.sound for nan in self.checks.nans)),
         )
+
+    def _take_break_back(self) -> None:
+        """The next run repeats the last pass, and ends the job only if it leaves its loop too."""
+        if self.broke_at is not None and not self._break_final:
+            self.broke_at, self._break_compared = None, False
+            self.finished &= self.limit == self.cursor
 
     def _note_progress(self) -> None:
         self.start = self._proven = self.last_recorded

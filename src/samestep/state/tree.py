@@ -9,8 +9,8 @@ import math
 import struct
 from collections import Counter, OrderedDict, defaultdict, deque
 from functools import cache, partial
-from types import BuiltinFunctionType, FunctionType, MethodType
 from itertools import islice
+from types import BuiltinFunctionType, FunctionType, MethodType
 from typing import Any
 
 import numpy as np
