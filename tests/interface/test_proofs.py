@@ -288,13 +288,15 @@ DRIFT = "if (n, job.rank) == (10, 1): state['large'][-1] = 1\n"
 
 
 @slow
-def test_drift_in_a_large_state_is_found_within_64_steps(shell):
+@pytest.mark.parametrize(("workers", "step"), [(3, 64), (2, 11)])
+def test_drift_in_a_large_state_is_found_within_64_steps(shell, workers, step):
     write(shell, before=LARGE, loop=DRIFT, steps=200)
-    assert "step 64: the state's key 'large' differs" in run(shell, code=4).err
+    error = run(shell, workers=workers, code=4).err
+    assert f"step {step}: the state's key 'large' differs" in error
 
 
 @slow
-@pytest.mark.parametrize(("workers", "recover"), [(2, "origin"), (4, "latest")])
+@pytest.mark.parametrize(("workers", "recover"), [(2, "origin"), (2, "latest"), (4, "latest")])
 def test_drift_is_not_lost_by_a_copy(shell, workers, recover):
     write(shell, before=LARGE, loop=DRIFT + "if (n, job.rank) == (12, 0): die_once()", steps=40)
     error = run(shell, "--recover", recover, workers=workers, code=4).err

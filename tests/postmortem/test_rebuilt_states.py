@@ -1,14 +1,17 @@
 """A state that a replay rebuilds between two recorded ones counts only once it is compared."""
 
 import signal
+from functools import partial
 
 import pytest
 
 import samestep
-from tests.interface.small_jobs import run, status, write
+from tests.interface import small_jobs
+from tests.interface.small_jobs import status, write
 
 pytestmark = pytest.mark.slow
 
+run = partial(small_jobs.run, workers=3)  # Two workers would record every state.
 LARGE = "state['large'], state['average'] = np.zeros(3 << 20), 0.0"  # Recorded every 32 steps.
 
 

@@ -2,17 +2,24 @@
 
 import csv
 import io
+import json
 import signal
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from samestep.core.entries import Commit, StateCheck
+from samestep.client import Target
+from samestep.core import entries
+from samestep.core.entries import Checkpoint, Commit, Policy, StateCheck, View
 from samestep.postmortem.comparison import compare
 from samestep.postmortem.ledger_reader import LedgerReader
+from samestep.postmortem.verification import verify_job
 from samestep.protocol.commit_index import distinct
+from samestep.storage.archive import Archive
+from samestep.storage.checkpoints import Checkpoints
 from tests.interface.small_jobs import run, write
-from tests.postmortem.test_verify import story
+from tests.postmortem.test_verify import store, story
 
 slow = pytest.mark.slow
 
@@ -112,3 +119,49 @@ def test_verify_fails_an_interrupted_launch_that_has_lost_its_checkpoints(shell,
         path.unlink()
     found = shell.run("verify", "--dir", "run", "--json", code=1).json
     assert found["checks"]["checkpoints"]["result"] == "failed"
+
+
+@slow
+@pytest.mark.parametrize("state", ["state", "None"])
+def test_forks_list_the_metrics_that_their_parents_list(shell, state):
+    def rows(folder, steps):
+        return shell.run("steps", "--dir", folder, "--csv", "--to", steps - 1).out
+
+    write(shell, loop="if not step.replayed: step.metrics['pid'] = os.getpid()")
+    rewrite(shell, "state=state", f"state={state}")
+    if state == "None":
+        rewrite(shell, 'state["w"] += total["g"] / 4', "")
+    run(shell, workers=1)
+    shell.run("fork", "run", "--at", 5, "--dir", "b")
+    run(shell, workers=1, folder="b")
+    shell.run("fork", "b", "--at", 9, "--dir", "c")
+    assert rows("b", 5) == rows("run", 5) and rows("c", 9) == rows("b", 9)
+    assert len(rows("c", 9).splitlines()) == 1 + 9
+
+
+def test_a_secret_in_a_hosts_folder_does_not_make_it_the_whole_job(tmp_path):
+    store(tmp_path / "coordinator-0", story())
+    (tmp_path / "secret").touch()
+    hosts = [f"host{number}:29400" for number in range(3)]
+    (tmp_path / "run.json").write_text(json.dumps({"coordinators": hosts}))
+    assert verify_job(Target.of_run(tmp_path), None, [], 1).ok
+
+
+def test_a_checkpoint_that_is_released_while_verify_reads_is_not_lost(tmp_path, monkeypatch):
+    told = [replace(x, policy=Policy(1)) if isinstance(x, View) else x for x in story()]
+
+    def save(step):
+        digest = Checkpoints([tmp_path]).save(step, np.zeros(8, np.uint8), job=1)
+        told.append(Checkpoint(step, digest, 0.0, names=("best",)))
+        Archive(tmp_path).create([entries.encode(each) for each in told])
+
+    def go_on_and_list(self):
+        monkeypatch.undo()
+        for step in 18, 19, 20:
+            save(step)
+        next(tmp_path.glob("step-000000017-*")).unlink()
+        return self.paths()
+
+    save(17)
+    monkeypatch.setattr(Checkpoints, "paths", go_on_and_list)
+    assert verify_job(Target.of_run(tmp_path), None, [], 1).ok

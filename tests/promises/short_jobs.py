@@ -209,9 +209,7 @@ def is_lone_survivor(plan, fired):
     others = ranks - {plan["odd rank"]}
     if plan.get("balance"):  # A follower, or a worker that is starting, is compared only later.
         return others <= set().union(*killed.values())
-    # States are compared at every step, or every 64 if they are large, and after the first fault.
-    last = turn + (DRIFT_STEPS - 1) * (plan["ballast"] * 4 > 1 << 20)
-    return next((killed[n] for n in range(turn, last + 1) if killed[n]), None) == others
+    return killed[turn] == others  # No other rank lived to report the state after that pass.
 
 
 def judge(folder, plan):

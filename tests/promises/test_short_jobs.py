@@ -97,11 +97,11 @@ def test_that_drift_stops_the_job_under_recover_origin_or_with_a_second_survivor
         ("before the update", 9, 8, True),
         ("function", 10, 8, True),
         ("before the update", 10, 8, False),
-        ("before the update", 72, 3_000_000, True),
-        ("before the update", 73, 3_000_000, False),
+        ("before the update", 9, 3_000_000, True),
+        ("before the update", 10, 3_000_000, False),
     ],
 )
-def test_a_drift_is_excused_only_until_the_next_comparison(point, step, ballast, alone):
+def test_a_drift_is_excused_only_in_the_very_pass_of_the_fault(point, step, ballast, alone):
     drift = plan("drift", 2, (point, step, "worker", 0)) | {"odd rank": 1, "ballast": ballast}
     assert is_lone_survivor(drift, [(0, 0)]) == alone
     assert not is_lone_survivor(drift, [])

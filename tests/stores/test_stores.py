@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from tests.interface.small_jobs import run, write
 from tests.stores.server import s3_server
 
 pytestmark = [
@@ -210,3 +211,10 @@ def test_a_corpus_that_is_written_again_at_one_url_is_not_read_from_the_cache(sh
         store.upload()
         done = shell.run("-c", read, f"{store.url}/data/web.json", program=[sys.executable])
         assert done.out == f"[b'{text}']\n"
+
+
+def test_a_replay_from_a_store_gets_the_checkpoint_at_which_it_starts(shell, store):
+    write(shell, before="state['unseeded'] = np.random.default_rng().random(2)")
+    url = f"{store.url}/job"
+    run(shell, "--checkpoint-dir", url, "--recover", "origin", "--keep-every", 4)
+    assert "steps, 0 to 9" in shell.run("replay", "--dir", url, "--step", 9).err

@@ -246,6 +246,7 @@ class Fork(Record, frozen=True, tag=8):
     step: int
     skips: tuple[tuple[int, int], ...]  # Half-open runs of steps.
     time: float
+    metrics: LateMetrics = {}  # Those of the parent's steps that no entry of the copy holds.
 
 
 class Evaluation(Record, frozen=True, tag=9):

@@ -5,15 +5,23 @@ has to replay its parent's steps: its program may differ, and its parent may be 
 """
 
 import time
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
 
-from samestep.core.entries import Checkpoint, Entry, Evaluation, Fork, Start
+from samestep.core.entries import Checkpoint, Entry, Evaluation, Fork, LateMetrics, Start
 from samestep.core.errors import UsageError
 from samestep.postmortem.ledger_reader import LedgerReader
-from samestep.postmortem.rerun import checked_at, refuse_parents_steps, rerun_to, write_history
+from samestep.postmortem.rerun import (
+    checked_at,
+    refuse_parents_steps,
+    rerun_to,
+    shared_entries,
+    write_history,
+)
+from samestep.postmortem.series import rows_of
 from samestep.protocol.history import History, forked_job_id
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim
@@ -40,10 +48,14 @@ def create_fork(
     if folder.exists() and any(folder.iterdir()):
         raise UsageError(f"{folder} is not empty: give the fork a new folder")
     refuse_parents_steps(ledger, at)
-    entry = Fork(str(files.location), at, skips, time.time())
+
+    def kept() -> Iterator[Entry]:
+        # From its first step on, the fork's program may evaluate something else.
+        steps = shared_entries(ledger.before(at))
+        return (each for each in steps if not (isinstance(each, Evaluation) and each.step >= at))
+
+    entry = Fork(str(files.location), at, skips, time.time(), _metrics_left_out(ledger, kept()))
     added: list[Entry] = [entry]
-    # From its first step on, the fork's program may evaluate something else.
-    kept = (e for e in ledger.before(at) if not (isinstance(e, Evaluation) and e.step >= at))
     job = forked_job_id(ledger.history.job, entry)
     if not ledger.start.settings.stateless:
         checkpoint = _copy_checkpoint(files, ledger.history, at, folder, job)
@@ -57,9 +69,20 @@ def create_fork(
                 _require_proof(ledger, at, history)
                 checkpoint = _copy_checkpoint(rebuilt, history, at, folder, job)
         assert checkpoint is not None
-        added.append(replace(checkpoint, names=ledger.history.names_of(at)))
-    write_history(folder, kept, added, f"forked from {files.location} at step {at}")
+        names, metrics = ledger.history.names_of(at), entry.metrics.get(at - 1, {})
+        added.append(replace(checkpoint, names=names, metrics=metrics, late_metrics={}))
+    write_history(folder, kept(), added, f"forked from {files.location} at step {at}")
     FolderClaim(folder).make(job)
+
+
+def _metrics_left_out(ledger: LedgerReader, kept: Iterable[Entry]) -> LateMetrics:
+    """A step's metrics travel in later entries, of which the fork takes only some."""
+    parents, missing = rows_of(ledger.entries), LateMetrics()
+    for step, row in rows_of(kept).items():
+        for name, value in parents[step].items():
+            if repr(row.get(name)) != repr(value):  # NaN does not equal itself.
+                missing.setdefault(step, {})[name] = value
+    return missing
 
 
 def _require_proof(ledger: LedgerReader, at: int, rebuilt: History) -> None:

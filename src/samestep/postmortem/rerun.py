@@ -35,6 +35,7 @@ from samestep.launcher.supervisor import RunResult
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.protocol.leader.recovery import latest_restore
 from samestep.storage.archive import Archive
+from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.run_files import RunFiles
 from samestep.system.stores import Url
 
@@ -44,15 +45,15 @@ _PATIENCE_S = 1e6  # In effect there is no deadline, since the program may be si
 _NEVER_S = 1e12
 
 
-def write_history(folder: Path, kept: Iterable[Entry], added: Iterable[Entry], why: str) -> None:
-    """Writes to `folder` the history of a stopped job that can be resumed.
+def shared_entries(ledger: Iterable[Entry]) -> Iterator[Entry]:
+    """Leaves out checkpoints, and the entries that end the loop or hold back a step's results."""
+    return (each for each in ledger if not isinstance(each, Checkpoint | Finish | Break | Trial))
 
-    Entries of `kept` that end the loop or hold back a step's results are left out. So are its
-    checkpoints: the new job has only those in `added`.
-    """
-    steps = (entry for entry in kept if not isinstance(entry, Checkpoint | Finish | Break | Trial))
+
+def write_history(folder: Path, kept: Iterable[Entry], added: Iterable[Entry], why: str) -> None:
+    """Writes to `folder` the history of a stopped job that can be resumed."""
     halt = Halt(Exit.STOPPED, why, (), time.time())
-    Archive(folder).create(list(map(entries.encode, chain(steps, added, [halt]))))
+    Archive(folder).create(list(map(entries.encode, chain(kept, added, [halt]))))
 
 
 def refuse_parents_steps(ledger: LedgerReader, step: int) -> None:
@@ -101,10 +102,10 @@ def rerun_to(
     added += (each for each in later if isinstance(each, Evaluation) and each.step <= end)
     added += (each for each in later if isinstance(each, Break) and stop < each.step == end)
     threads = start.environment.get("threads", "")
+    store = files.checkpoints()
     with TemporaryDirectory(prefix="samestep-") as name:
         scratch = Path(name)
-        write_history(scratch, kept, added, "cut for a rerun")
-        _link_checkpoints(files, scratch, below=stop)
+        write_history(scratch, shared_entries(kept), added, "cut for a rerun")
         with chdir("." if script else start.directory):
             options = AgentOptions(
                 script or list(start.command),
@@ -117,7 +118,9 @@ def rerun_to(
                 until=stop,
                 replay_from=step,
             )
-            print(f"samestep: {_work(RunFiles(scratch), options, ledger, end)}", file=sys.stderr)
+            latest = latest_restore(RunFiles(scratch).history(), options.policy(1), ())
+            first = _link_checkpoints(store, scratch, below=stop, latest=latest)
+            print(f"samestep: {_work(ledger, range(first, end), options.workers)}", file=sys.stderr)
             result = run_job(options, scratch, machines=1, spares=0, coordinators=1)
         if result.code is Exit.FINISHED:
             RunResult(Exit.FAILED, f"the rerun never reached step {stop}: {result.reason}").exit()
@@ -128,21 +131,19 @@ def rerun_to(
         yield done
 
 
-def _work(scratch: RunFiles, options: AgentOptions, ledger: LedgerReader, end: int) -> str:
+def _work(ledger: LedgerReader, steps: range, workers: int) -> str:
     """How much the rerun will compute, judging by the time that those steps took."""
-    latest = latest_restore(scratch.history(), options.policy(1), ())
-    first = max((at for at, _ in scratch.checkpoints().paths() if at <= latest), default=0)
-    commits = [ledger.commit(step) for step in range(first, end)]
+    commits = [ledger.commit(step) for step in steps]
     if not commits:
         return "starting the program to rebuild its first state"
     then = ledger.in_force(View, commits[-1].step).world_size
-    slower = math.ceil(commits[-1].slots / options.workers) / math.ceil(commits[-1].slots / then)
+    slower = math.ceil(commits[-1].slots / workers) / math.ceil(commits[-1].slots / then)
     timings = [commit.timing for commit in commits]
     time_us = sum((each.read_us + each.compute_us) * slower + each.reduce_us for each in timings)
     lasts = timedelta(seconds=math.ceil(time_us / 1e6))
     return (
-        f"replaying {len(commits):,} of the job's steps, {first:,} to {commits[-1].step:,}, which "
-        f"takes about {lasts} with --workers {options.workers}"
+        f"replaying {len(commits):,} of the job's steps, {steps[0]:,} to {steps[-1]:,}, which "
+        f"takes about {lasts} with --workers {workers}"
     )
 
 
@@ -154,16 +155,20 @@ def _cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
-def _link_checkpoints(files: RunFiles, scratch: Path, *, below: int) -> None:
-    """Links the checkpoints of steps before `below` into `scratch`.
+def _link_checkpoints(store: Checkpoints, scratch: Path, *, below: int, latest: int) -> int:
+    """Links the checkpoints before `below` into `scratch`. Returns the step to start from.
 
-    All copies of a checkpoint have the same file name, so only one can be linked. It is one whose
-    digest is right. One in an object store is downloaded, and no older one is then needed.
+    That is the newest up to `latest`. All copies of a checkpoint have the same file name, so only
+    one can be linked. It is one whose digest is right. One in an object store is downloaded, so
+    none is taken after the one that is needed.
     """
-    store = files.checkpoints()
-    for step, digest in sorted(store.paths(), reverse=True):
-        if step < below and (path := store.sound_copy(step, digest)):
+    files = sorted((each for each in store.paths() if each[0] < below), reverse=True)
+    linked = []
+    for step, digest in sorted(files, key=lambda each: each[0] > latest):
+        if path := store.sound_copy(step, digest):
+            linked.append(step)
             if isinstance(path, Url):
                 (scratch / path.name).write_bytes(path.read_bytes())
-                return
+                break
             (scratch / path.name).symlink_to(path)
+    return max((step for step in linked if step <= latest), default=0)

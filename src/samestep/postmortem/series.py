@@ -3,7 +3,8 @@
 from collections import defaultdict
 from collections.abc import Iterable
 
-from samestep.core.entries import Checkpoint, Commit, Entry, Trial
+from samestep.core.entries import Checkpoint, Commit, Entry, Fork, Trial
+from samestep.protocol.commit_index import distinct
 from samestep.protocol.tally import largest
 
 Rows = dict[int, dict[str, int | float]]
@@ -17,12 +18,15 @@ def rows_of(ledger: Iterable[Entry]) -> Rows:
         # The pass before a trial counts as done, so a replay may leave its metrics out.
         entry = each.commit if isinstance(each, Trial) else each
         if isinstance(each, Commit):
-            keys = keys if each.keys is None else each.keys
+            keys = keys if each.keys is None else distinct(each.keys)
             rows[each.step] = {keys[place]: value for place, value in each.scalars.items()}
         if isinstance(entry, Commit | Checkpoint) and entry.step - 1 in rows:
             rows[entry.step - 1] |= entry.metrics
             for step in entry.late_metrics.keys() & rows.keys():
                 rows[step] |= largest(rows[step], entry.late_metrics[step])
+        if isinstance(entry, Fork):
+            for step, metrics in entry.metrics.items():
+                rows[step] |= metrics
     return rows
 
 

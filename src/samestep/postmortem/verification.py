@@ -63,7 +63,7 @@ def verify_job(
             return check_checkpoints(history, Checkpoints([checkpoint_dir]), later=later)
         if home is None:
             raise UsageError("they are on the job's machines; give --checkpoint-dir if it has one")
-        if shared is None and not home.secret_file.exists():  # Other hosts have files too.
+        if shared is None and not _holds_whole_job(home):  # Other hosts have files too.
             return check_checkpoints(history, home.checkpoints(), later=None)
         private = not moving and shared is None
         return check_checkpoints(history, home.checkpoints(), later=later, private=private)
@@ -103,12 +103,15 @@ def _read_copies(target: Target, shared: Location | None, timeout_s: float) -> C
     return copies
 
 
-def _ledgers(home: RunFiles) -> list[Path]:
-    """The coordinators' folders, including those that should exist and do not.
+def _holds_whole_job(home: RunFiles) -> bool:
+    """Whether `samestep run` made the folder. A host of `launch` may keep a `secret` there too."""
+    is_local = all(each.startswith("127.0.0.1:") for each in home.note().coordinators)
+    return is_local and home.secret_file.exists()
 
-    A folder with a secret was made by `samestep run`, which keeps all its coordinators in it.
-    """
-    expected = len(home.note().coordinators) if home.secret_file.exists() else 0
+
+def _ledgers(home: RunFiles) -> list[Path]:
+    """The coordinators' folders, including those that should exist and do not."""
+    expected = len(home.note().coordinators) if _holds_whole_job(home) else 0
     return sorted({*home.ledgers(), *(home.path / f"coordinator-{n}" for n in range(expected))})
 
 

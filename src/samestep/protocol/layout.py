@@ -45,6 +45,12 @@ def checkpoint_writers(view: View) -> tuple[Machine, ...]:
     return view.machines[:CHECKPOINT_COPIES]
 
 
+def may_leave_one(view: View) -> bool:
+    """Whether the loss of one worker or machine can leave a state with none to be compared with."""
+    sizes = [machine.workers for machine in view.machines]
+    return sum(sizes) - 1 in (1, max(sizes))
+
+
 def ranks_by_place(view: View) -> list[range]:
     ends = accumulate(machine.workers for machine in view.machines)
     return [range(end - each.workers, end) for each, end in zip(view.machines, ends, strict=True)]
@@ -80,7 +86,7 @@ class MachineLayout:
         self.zones = tuple(machine.zone for machine in view.machines)
         self.seats = [at for at, each in enumerate(view.machines) if each.id not in following]
         self.place = self.seats.index(place)
-        self.world_size = view.world_size
+        self.world_size, self.may_leave_one = view.world_size, may_leave_one(view)
         ranks = ranks_by_place(view)
         self.ranks = ranks[place]
         if counts is None:

@@ -18,7 +18,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
-from samestep.protocol.layout import among_contributors, checkpoint_writers
+from samestep.protocol.layout import checkpoint_writers
 from samestep.protocol.retention import File
 
 
@@ -28,9 +28,9 @@ class CheckpointSchedule:
         self.essential = False  # The job cannot go on, or end, without it.
         self._history = history
         self._draft: Checkpoint | None = None  # What the ranks' votes have said of it.
-        self._following: tuple[int, ...] = ()  # Who followed at its step, and so does not write.
+        self._confirmed = False  # Whether that state is known to be the job's.
+        self._asked: View | None = None  # The view of that step, with only its contributors.
         self._written: Checkpoint | None = None  # The entry, until the history has it.
-        self._confirmed = 0  # The latest step up to which this view's states are the job's.
         self._tried_at = 0.0
         self._synced_at: float | None = None  # When the first copy was synced.
 
@@ -43,7 +43,8 @@ class CheckpointSchedule:
     def begin(self, step: int, date: float, *, essential: bool) -> None:
         self.step, self.essential, self._tried_at = step, essential, date
         self._draft = None if step else Checkpoint(0, 0, date)
-        self._following, self._synced_at, self._written = (), None, None
+        self._asked = self._synced_at = self._written = None
+        self._confirmed = not step
 
     def insist(
         self,
@@ -70,18 +71,22 @@ class CheckpointSchedule:
             self.begin(step, date, essential=True)
 
     def cancel(self) -> None:
-        """The view has ended. An unfinished checkpoint is due again at once."""
-        if self.step is not None:
+        """The view has ended. An unfinished checkpoint is due again at once.
+
+        But one that lacks only its writers' answers goes on, since views may be short.
+        """
+        is_sure = self._confirmed and not self.essential
+        if self.step is not None and not (is_sure and self.step < self._history.cursor):
             self.step, self._tried_at = None, 0.0
-        self._written, self._confirmed = None, 0
+        self._written = None
 
-    def agreed(self, draft: Checkpoint, following: tuple[int, ...]) -> None:
+    def agreed(self, draft: Checkpoint, contributors: View, *, confirmed: bool) -> None:
         """Call when every rank has voted on the step, which lets its checkpoint count."""
-        self._draft, self._following = draft, following
+        self._draft, self._asked, self._confirmed = draft, contributors, confirmed
 
-    def confirm(self, step: int) -> Checkpoint | None:
-        """The state at this step is the job's. Returns the entry that has waited for that."""
-        self._confirmed = step
+    def confirm(self) -> Checkpoint | None:
+        """The states so far are the job's. Returns the entry that has waited for that."""
+        self._confirmed |= self._draft is not None
         return self._written
 
     def learned(self, entry: Entry) -> None:
@@ -108,9 +113,10 @@ class CheckpointSchedule:
         """The entry to append, once each writer has answered or is late. Raises `MustHalt`."""
         if self.step is None or (draft := self._draft) is None:
             return None
-        writers = checkpoint_writers(among_contributors(view, self._following))
+        asked, members = self._asked or view, {each.id for each in view.machines}
+        writers = [each for each in checkpoint_writers(asked) if each.id in members]
         reports = [heartbeats[each.id].saved for each in writers if each.id in heartbeats]
-        answers = [r for r in reports if r and (r.view, r.step) == (view.number, self.step)]
+        answers = [r for r in reports if r and (r.view, r.step) == (asked.number, self.step)]
         digests = Counter(answer.digest for answer in answers if not answer.error)
         if len(answers) < len(writers):
             if not digests:
@@ -121,13 +127,14 @@ class CheckpointSchedule:
                 # the job.
                 return None
         step, self.step = self.step, None
-        if not digests and self.essential:
+        if answers and not digests and self.essential:
             raise MustHalt(
                 Exit.FAILED,
                 f"no machine could save the checkpoint of step {step}: {answers[0].error}. "
                 "Every commit is safe. Make room, and run the same command again.",
             )
         if not digests:
+            self._tried_at = self._tried_at if writers else 0.0
             return None
         old = self._history.checkpoints.get(step) or draft
         self._written = replace(
@@ -139,4 +146,4 @@ class CheckpointSchedule:
             names=tuple(sorted({*draft.names, *self._history.names_of(step)})),
             lasting=draft.lasting or old.lasting,
         )
-        return self._written if step <= self._confirmed else None
+        return self._written if self._confirmed else None

@@ -9,6 +9,7 @@ from samestep.core.entries import Checkpoint, Entry, Finish, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 from samestep.protocol.halt import MustHalt
+from samestep.protocol.layout import among_contributors
 from samestep.protocol.leader import proofs
 from samestep.protocol.leader.commits import (
     make_commit,
@@ -39,9 +40,9 @@ def close_step(
     if mismatch := state_mismatch(history, term.recorded_state(step), tally):
         raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
     stopping.require_proof(step)
-    if settles(term, step) and (checkpoint := term.checkpoint_schedule.confirm(step)):
+    if settles(term, step) and (checkpoint := term.checkpoint_schedule.confirm()):
         return checkpoint
-    if _must_save_first(term, tally):
+    if _must_save_first(term, view, tally):
         return None
     if directive.action is Action.CLOSE:
         if stopping.saved is None and step == history.limit != policy.until:
@@ -70,7 +71,7 @@ def close_step(
     return proofs.trial_of(commit, history, disputed=disputed, self_test=self_test) or commit
 
 
-def _must_save_first(term: Term, tally: Tally) -> bool:
+def _must_save_first(term: Term, view: View, tally: Tally) -> bool:
     """Whether a checkpoint of this step has yet to be written, and no fault may skip it."""
     step, schedule = term.directive.step, term.checkpoint_schedule
     names, lasting = tally.findings.names or (), term.roster.policy.keeps(step)
@@ -89,7 +90,8 @@ def _must_save_first(term: Term, tally: Tally) -> bool:
     if schedule.step != step:
         return False
     draft = Checkpoint(step, 0, 0.0, state_check(tally, term.history), names, lasting, *metrics)
-    schedule.agreed(draft, term.directive.following)
+    contributors = among_contributors(view, term.directive.following)
+    schedule.agreed(draft, contributors, confirmed=settles(term, step))
     if not term.directive.save:
         term.tell_all(replace(term.directive, save=True))
     return schedule.essential

@@ -40,7 +40,7 @@ class CoverReview:
         agents = [machine.id for machine in cover.contributors]
         if len(agents) < 2 or not cover.is_on(step) or self._left:
             return None
-        work = cover.work(step) + _CHECKPOINT_STEPS * self._saves
+        work = cover.work(step) + _CHECKPOINT_STEPS * (term.checkpoint_schedule.step is not None)
         if not (overdue_s := lateness.overdue_s(now - self._opened_at, work=work)):
             return None
         if self._poll is not None:
@@ -60,7 +60,7 @@ class CoverReview:
 
     @property
     def _saves(self) -> bool:
-        return self._term.checkpoint_schedule.step is not None
+        return self._term.directive.save
 
     @property
     def _left(self) -> bool:

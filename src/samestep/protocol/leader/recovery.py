@@ -8,6 +8,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
+from samestep.protocol.layout import may_leave_one
 from samestep.protocol.leader.proofs import least_trust
 
 _MAX_DONORS = 16
@@ -136,6 +137,8 @@ def plan_recovery(
     answers = [heartbeats[each.id] for each in machines]
     last = latest_restore(history, policy, answers)
     live, holders = _live_state(history, machines, heartbeats, policy)
+    if _is_uncompared(history, live, heartbeats):  # It is kept only if there is no other state.
+        live = -1 if newest_checkpoint(history, heartbeats, 0, last) else live
     stateless = history.start is not None and history.start.settings.stateless
     if found := newest_checkpoint(
         history, heartbeats, max(live + 1, last if stateless else 0), last
@@ -168,6 +171,20 @@ def plan_recovery(
             "they cannot be replayed here. Bring a checkpoint back, or fork again.",
         )
     return plan(0, StateSource.FRESH, initial.digest if initial else None, [machines[0]])
+
+
+def _is_uncompared(history: History, live: int, heartbeats: Mapping[int, Heartbeat]) -> bool:
+    """Whether several faults have left one worker, whose state has not been compared for a while.
+
+    If one fault can do that, states are compared at every step. With `balance`, one worker may go
+    on alone in any case.
+    """
+    view, balances = history.view, history.start and history.start.balance
+    if view is None or balances or view.world_size == 1 or may_leave_one(view):
+        return False
+    members = (heartbeats[each.id] for each in view.machines if each.id in heartbeats)
+    survivors = sum(each.trust.count(Trust.TRUSTED) for each in members)
+    return survivors == 1 and live > history.checks.step + 1
 
 
 def _live_state(

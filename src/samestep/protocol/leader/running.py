@@ -86,6 +86,7 @@ class Running:
             if term.directive.action is Action.RUN and not self._tally.holds_each_once(slots):
                 return EndOfView(f"a slot of step {self._tally.step} was not computed exactly once")
             self._tally.checked &= not self._cover.owes_passes
+            self._resizing &= self._tally.checked or not self._narrows
             testing = term.directive.step == self._self_test_step and not term.stop_requested
             closed = close_step(
                 term,
@@ -148,6 +149,11 @@ class Running:
     @property
     def _all_voted(self) -> bool:
         return len(self._tally.machines) == len(self._view.machines) - len(self._cover.following)
+
+    @property
+    def _narrows(self) -> bool:
+        """Whether a resize is to leave one machine, whose state must first meet the others'."""
+        return self._term.wanted_machines == 1 < len(self._view.machines)
 
     def _saves_replay(self, step: int, date: float) -> bool:
         """Whether a long replay is due for a checkpoint, from which a resume could go on."""
@@ -250,7 +256,7 @@ class Running:
         recorded, witnessed = term.recorded(step), proofs.needs_witness(history, self._view, step)
         # A replay lets the program skip parts of a pass that has run before. It must not if that
         # pass evaluated or left the loop, since later steps may depend on what it decided.
-        decisive = step + 1 in history.evaluations or step + 1 == history.broke_at
+        decisive = step + 1 in history.evaluations or step + 1 == history.left_at
         # But in `samestep replay` no pass is the job's own, and none may write over its files.
         rerun = policy.replay_from is not None
         cover, routing = self._cover, term.routing_choice.routing
@@ -267,6 +273,7 @@ class Running:
             routing=replace(routing, trial=None) if cover.following else routing,
             check=policy.keeps(step)
             or self._nears_stop
+            or self._narrows
             or term.recorded_state(step) is not None
             or (term.balances and cover.must_check(step)),
             pass_done=rerun or (step < history.checks.step and not decisive),

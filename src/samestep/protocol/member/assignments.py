@@ -78,7 +78,7 @@ class Assignments:
         world_size = layout.world_size
         # The leader cannot know at which step a worker that has followed alone will enter.
         enters = any(x.trust is Trust.UPDATE_UNTESTED and not x.absent for x in workers)
-        check = directive.check or enters
+        check = directive.check or enters or layout.may_leave_one
         self._lingers, must_check = directive.lingers, claims and fresh and check
         due: list[tuple[Worker, Assignment]] = []
         kept: list[tuple[Worker, Assignment]] = []
