@@ -20,14 +20,15 @@ busy 32-core AMD EPYC. The last two rows are measured, and the others follow fro
 The median save took 2 ms and the longest 22 ms, with the disk's share on a thread.
 
 A file's name ends with the digest of all entries up to its last, and each coordinator can work
-those digests out. So a failover lists the folder and reads nothing from it. The price is that a
-hung shared disk holds up a new leader. Going on without it could fork the job's history silently.
+those digests out. So a failover lists the folder and reads nothing from it. A new leader waits for that
+listing only if no member of the job is alive, since going on without it could fork the history.
 
 While a halt is being copied, the coordinator acts as if it had no leader. Holding back only the
 farewells is not enough: `launch` learns of the halt from `status`, and then ends the coordinators.
 
 The first version had `--dir` remember `--checkpoint-dir` at the start. One mistyped folder was
-then refused, remembered, and refused on every later run. It is now kept once a leader accepts it.
+then refused, remembered, and refused on every later run. It is now kept once a leader accepts it, or
+[on trial](bugs/stopped-take-up-forgets-folder.md) in a `--dir` that holds nothing yet.
 
 ## Volumes
 

@@ -5,20 +5,27 @@ import statistics
 import tempfile
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 from samestep.coordinator.archivist import Archivist
+from samestep.protocol.consensus.lineage import settled_digests
 
 ENTRY, ENTRIES_PER_SAVE, SAVES = bytes(130), 300, 400
 
 
 async def main(folder):
-    archivist = Archivist(folder, lambda start, stop: [(at, ENTRY) for at in range(start, stop)])
+    digests = settled_digests([ENTRY] * (ENTRIES_PER_SAVE * SAVES + 1))
+    ledger = SimpleNamespace(
+        learned=0,
+        digest_of_first=digests.__getitem__,
+        read_range=lambda start, stop: [(at, ENTRY) for at in range(start, stop)],
+    )
+    archivist = Archivist(folder, ledger, job=lambda: 1)
     sizes, times_ms, written, rewritten, most_files = {}, [], 0, 0, 0
     for _ in range(SAVES):
-        for _ in range(ENTRIES_PER_SAVE):
-            archivist.add(ENTRY)
+        ledger.learned += ENTRIES_PER_SAVE
         began = time.perf_counter()
-        await archivist.save()
+        await archivist.save(ledger.learned)
         times_ms.append((time.perf_counter() - began) * 1e3)
         old, sizes = sizes, {path: path.stat().st_size for path in folder.glob("history/*")}
         written += sum(size for path, size in sizes.items() if path not in old)

@@ -17,7 +17,7 @@ from samestep.storage import claims
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
-from samestep.storage.shared_folder import occupy_shared
+from samestep.storage.tenancy import Tenancy
 from samestep.system.event_loop import run
 
 STATE = State({"w": np.arange(100)}).snapshot(lambda size: np.empty(size, np.uint8))
@@ -100,7 +100,7 @@ def test_a_shared_folder_needs_no_locks(tmp_path, monkeypatch):
         raise OSError(38, "Function not implemented")
 
     monkeypatch.setattr(fcntl, "lockf", unsupported)
-    occupy_shared(tmp_path, ["a:1"])
+    Tenancy(tmp_path, ["a:1"]).hold()
     assert save(tmp_path / "agent", tmp_path, 1, 5) == [5]
 
 

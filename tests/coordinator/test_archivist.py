@@ -1,29 +1,19 @@
 """The shared copy of a long ledger is written in volumes, which bounds a coordinator's memory."""
 
-import asyncio
-
 import pytest
 
-from samestep.coordinator.archivist import _VOLUME, Archivist
+from samestep.coordinator.archivist import _VOLUME
 from samestep.core.errors import UsageError
 from samestep.storage.archive import Archive
+from tests.coordinator.learned import Keeper
 
 LEDGER = [b"entry %d" % index for index in range(3 * _VOLUME + 700)]
 
 
 def saved(folder, ledger, *stops):
-    archivist = Archivist(
-        folder, lambda start, stop: list(enumerate(ledger[start:stop], start)), job=lambda: 1
-    )
-
-    async def main():
-        for stop in stops:
-            for payload in ledger[archivist.learned : stop]:
-                archivist.add(payload)
-            await archivist.save()
-        return await archivist.missing()
-
-    return asyncio.run(main())
+    keeper = Keeper(folder, ledger)
+    keeper.save(*stops)
+    return keeper.missing()
 
 
 @pytest.mark.parametrize("stride", [333, _VOLUME, 2 * _VOLUME + 1])
@@ -33,7 +23,7 @@ def test_each_full_volume_is_one_file(tmp_path, stride):
     sizes = [segment.stop - segment.start for segment in archive.segments()]
     assert sizes[:3] == [_VOLUME] * 3 and sum(sizes[3:]) == 700
     assert archive.read() == LEDGER
-    assert saved(tmp_path, LEDGER, 1000) == LEDGER[1000:]
+    assert Keeper(tmp_path, LEDGER[:1000]).missing() == LEDGER[1000:]
     with pytest.raises(UsageError, match="diverged"):
         saved(tmp_path, [*LEDGER[:-1], b"another"], len(LEDGER))
 
@@ -46,3 +36,18 @@ def test_a_forks_long_file_is_continued_or_repaired(tmp_path, damaged):
         next(archive.path.iterdir()).write_bytes(b"rot")
     saved(tmp_path, LEDGER, 2 * _VOLUME + 9, len(LEDGER))
     assert archive.read() == LEDGER
+
+
+def test_a_reader_keeps_up_with_a_leader_that_merges_the_last_files(tmp_path, monkeypatch):
+    keeper, load, loads = Keeper(tmp_path, LEDGER), Archive._load, []
+    keeper.save(2 * _VOLUME, 2 * _VOLUME + 1)
+
+    def slowly(archive, segment):
+        loads.append(segment.start)
+        if segment.start < 2 * _VOLUME:
+            keeper.save(keeper.learned + 100)
+        return load(archive, segment)
+
+    monkeypatch.setattr(Archive, "_load", slowly)
+    assert Archive(tmp_path).read() == LEDGER[: keeper.learned]
+    assert loads.count(0) == 1

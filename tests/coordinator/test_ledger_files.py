@@ -9,7 +9,7 @@ import pytest
 from replicas import free_addresses
 from xxhash import xxh3_128_digest
 
-from samestep.core.errors import DataError
+from samestep.core.errors import DataError, UsageError
 from samestep.protocol.consensus import Block, Outline, Position, Write
 from samestep.storage.ledger import DATABASE, Ledger, most_advanced_log, read_log
 from samestep.storage.rollback_guard import RollbackGuard, note_path, remove_note
@@ -97,14 +97,22 @@ def test_a_later_format_is_refused_and_left_alone(tmp_path):
 def test_the_most_advanced_log_is_the_sound_one_with_the_highest_term(tmp_path):
     long, late, corrupt = (
         fill(tmp_path / "long", 1),
-        fill(tmp_path / "late?#%", 2, [b"x"]),
+        fill(tmp_path / "late?#%", 2, PAYLOADS[:-1]),
         fill(tmp_path / "corrupt", 3),
     )
     execute(corrupt, "DELETE FROM entries WHERE number = 9")
     best = most_advanced_log([long, tmp_path / "absent", corrupt, late])
-    assert (best.folder, list(best.payloads)) == (late, [b"x"])
+    assert (best.folder, list(best.payloads)) == (late, PAYLOADS[:-1])
     with pytest.raises(DataError, match="entry 9"):
         most_advanced_log([corrupt, tmp_path / "absent"])
+
+
+def test_the_terms_of_other_coordinators_decide_nothing(tmp_path):
+    old, moved = fill(tmp_path / "old", 7, PAYLOADS[:50]), fill(tmp_path / "moved", 1)
+    assert most_advanced_log([old, moved]).folder == moved
+    diverged = fill(tmp_path / "diverged", 1, [*PAYLOADS[:50], b"another", b"step"])
+    with pytest.raises(UsageError, match="have diverged"):
+        most_advanced_log([old, moved, diverged])
 
 
 @pytest.fixture
@@ -115,13 +123,13 @@ def addresses():
         remove_note(address)
 
 
-def vouches(address, folder, name="id", promised=5, position=(4, 10)):
+def vouches(address, folder, name="id", promised=5, position=(4, 10), company="abc"):
     """Starts with this disk, and leaves a note if it is the default one."""
     database_id = xxh3_128_digest(f"{name}{folder}".encode())
     with closing(
-        RollbackGuard(address, folder, database_id, promised, Position(*position))
+        RollbackGuard(address, company, folder, database_id, promised, Position(*position))
     ) as guard:
-        if (name, promised, position) == ("id", 5, (4, 10)):
+        if (name, promised, position, company) == ("id", 5, (4, 10), "abc"):
             guard.write(promised, Position(*position))
         return guard.vouches
 
@@ -132,6 +140,7 @@ def vouches(address, folder, name="id", promised=5, position=(4, 10)):
         ({}, True),
         ({"promised": 6, "position": (6, 3)}, True),
         ({"name": "other"}, False),
+        ({"company": "aef"}, False),
         ({"promised": 4}, False),
         ({"position": (4, 9)}, False),
         ({"position": (3, 99)}, False),

@@ -5,12 +5,10 @@ import functools
 import shutil
 import sqlite3
 import threading
-import time
 
 import pytest
 from replicas import Served, free_addresses, until
 
-from samestep.coordinator.origin import Origin
 from samestep.core.errors import UsageError
 from samestep.storage.ledger import DATABASE, most_advanced_log, read_log
 from samestep.storage.rollback_guard import note_path, remove_note
@@ -158,24 +156,6 @@ async def test_an_empty_coordinator_copies_a_long_log_and_then_votes(cluster):
     assert await cluster.commit(b"after") == [*log, b"after"]
 
 
-@pytest.mark.parametrize("cluster", [1], indirect=True)
-@on_a_loop
-async def test_closing_waits_for_the_origin_to_be_stored(cluster, monkeypatch):
-    store, began = Origin.store, threading.Event()
-
-    def slowly(origin):
-        began.set()
-        time.sleep(0.3)
-        store(origin)
-
-    monkeypatch.setattr(Origin, "store", slowly)
-    cluster.start()
-    await cluster.commit(b"a")
-    await until(began.is_set)
-    cluster.stop()
-    assert (cluster.folders[0] / "samestep.origin").read_text()
-
-
 @on_a_loop
 async def test_only_a_leader_with_a_majority_is_confirmed(cluster):
     cluster.start()
@@ -262,10 +242,10 @@ async def test_the_ledgers_of_two_jobs_are_never_merged(cluster):
     async def run_job(*payloads):
         cluster.start()
         await cluster.commit(*payloads)
-        await until(lambda: all((each / "samestep.origin").exists() for each in cluster.folders))
+        await until(lambda: all(read_log(x).position.length == 2 for x in cluster.folders))
         cluster.stop()
 
-    await run_job(b"another job")
+    await run_job(b"another", b"job")
     foreign = cluster.folders[0].rename(cluster.folders[0].with_name("foreign"))
     for folder in cluster.folders[1:]:
         shutil.rmtree(folder)

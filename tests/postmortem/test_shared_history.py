@@ -1,14 +1,13 @@
-import asyncio
 import shutil
 import signal
 
 import pytest
 
 import samestep
-from samestep.coordinator.archivist import Archivist
 from samestep.core.errors import DataError, UsageError
 from samestep.storage.archive import Archive
 from samestep.storage.claims import FolderClaim
+from tests.coordinator.learned import Keeper
 
 slow = pytest.mark.slow
 
@@ -17,48 +16,42 @@ def payloads(count, salt=""):
     return [f"{salt}{number}".encode() for number in range(count)]
 
 
-def archivist(folder, ledger):
-    made = Archivist(
-        folder, lambda start, stop: list(enumerate(ledger[start:stop], start)), job=lambda: 1
-    )
-    for payload in ledger:
-        made.add(payload)
-    return made
-
-
 def test_the_copy_grows_in_few_files_and_a_deposed_leader_cannot_shorten_it(tmp_path):
-    for count in [*range(1, 65), 10]:
-        asyncio.run(archivist(tmp_path, payloads(count)).save())
+    for count in range(1, 65):
+        Keeper(tmp_path, payloads(count)).save()
         assert len(Archive(tmp_path).segments()) <= 6
+    with pytest.raises(UsageError):
+        Keeper(tmp_path, payloads(10)).save()
     assert Archive(tmp_path).read() == payloads(64)
-    assert asyncio.run(archivist(tmp_path, payloads(10)).missing()) == payloads(64)[10:]
+    assert Keeper(tmp_path, payloads(10)).missing() == payloads(64)[10:]
 
 
 @pytest.mark.parametrize("count", [5, 20, 30])
 def test_another_history_is_neither_taken_up_nor_overwritten(tmp_path, count):
     Archive(tmp_path).create(payloads(20))
-    other = archivist(tmp_path, payloads(count, "other"))
-    with pytest.raises(UsageError, match="diverged"):
-        asyncio.run(other.missing())
-    asyncio.run(other.save())
+    other = Keeper(tmp_path, payloads(count, "other"))
+    for attempt in other.missing, other.save:
+        with pytest.raises(UsageError, match="diverged"):
+            attempt()
     assert Archive(tmp_path).read() == payloads(20)
 
 
 def test_no_history_is_written_to_a_folder_that_another_job_has_claimed(tmp_path):
     FolderClaim(tmp_path).make(2)
-    asyncio.run(archivist(tmp_path, payloads(5)).save())
+    with pytest.raises(UsageError, match="belongs to another job"):
+        Keeper(tmp_path, payloads(5)).save()
     assert list(tmp_path.iterdir()) == [FolderClaim(tmp_path).path]
 
 
 @pytest.mark.parametrize("damage", [lambda old: old[:-3], lambda old: old[:-1] + b"!", None])
 def test_a_damaged_copy_is_refused_by_new_machines_and_repaired_by_old_ones(tmp_path, damage):
     for count in 20, 21:
-        asyncio.run(archivist(tmp_path, payloads(count)).save())
+        Keeper(tmp_path, payloads(count)).save()
     path = min((tmp_path / "history").iterdir())
     path.write_bytes(damage(path.read_bytes())) if damage else path.unlink()
-    with pytest.raises(UsageError, match=r"is damaged|lacks entries 0 to 19"):
-        asyncio.run(archivist(tmp_path, []).missing())
-    asyncio.run(archivist(tmp_path, payloads(21)).save())
+    with pytest.raises(DataError, match=r"is damaged|lacks entries 0 to 19"):
+        Keeper(tmp_path, []).missing()
+    Keeper(tmp_path, payloads(21)).save()
     assert Archive(tmp_path).read() == payloads(21)
 
 

@@ -1,8 +1,10 @@
 """Production consensus nodes on simulated disks, and a referee who sees all of them."""
 
+from itertools import takewhile
 from random import Random
 
 from samestep.protocol.consensus import TICK_S, Node, Outline, Write
+from samestep.protocol.consensus.lineage import settled_digests
 from samestep.protocol.consensus.replication import LogLeader
 
 from .world import Process, require
@@ -37,6 +39,10 @@ class Host:
     def holds(self, index, payload):
         outline = self.head.outline
         return index < outline.length and self.rows[outline.term_at(index)[0], index] == payload
+
+    def payloads(self):
+        outline = self.head.outline
+        return [self.rows[outline.term_at(index)[0], index] for index in range(outline.length)]
 
     def back_up(self):
         self.backups.append((self.database_id, self.head, dict(self.rows)))
@@ -77,9 +83,16 @@ class Coordinator(Process):
             host=self,
             listener=self,
             random=Random(self.world.random.getrandbits(64)),
+            settled=self.settled(),
         )
         self._tick_s = TICK_S * self.world.random.uniform(0.9, 1.1)
         self.after(0, self._tick)
+
+    def settled(self):
+        """The real rule needs a leader that appends one entry at a time, and some here do not."""
+        pairs = zip(self.host.payloads(), self.ledger.reported, strict=False)
+        common = [held for held, _ in takewhile(lambda pair: pair[0] == pair[1], pairs)]
+        return settled_digests([*common, b""])
 
     def receive(self, _sender, message):
         self.node.receive(message)

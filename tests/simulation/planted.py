@@ -5,8 +5,10 @@ import sys
 import textwrap
 from unittest.mock import patch
 
+from samestep.protocol.consensus import lineage
 from samestep.protocol.consensus.election import Candidate
-from samestep.protocol.consensus.log import Log
+from samestep.protocol.consensus.lineage import Lineage
+from samestep.protocol.consensus.log import Log, LogCopy
 from samestep.protocol.consensus.node import Node
 from samestep.protocol.consensus.replication import LogFollower, LogLeader
 from samestep.protocol.leader import closing
@@ -37,7 +39,11 @@ LEDGER_BUGS = {
     "no roster": (Node._admit, "self.boot in ballot.roster and", ""),
     "a term promised twice": (Node._on_prepare, "term > self", "term >= self"),
     "no confirm round": (Candidate._count, "self._promises.keys() - {self._peers.me}", "set()"),
-    "the longest log wins": (Candidate._copy_if_confirmed, ".position", ".length"),
+    "the longest log wins": (
+        Candidate._copy_if_confirmed,
+        "p.outline.position,",
+        "p.outline.position._replace(term=0),",
+    ),
     "no fence": (Node._admit, "and ballot.term >= self.log.promised", ""),
     "a vote before the copy ends": (LogFollower.take, "copy.held < self._opening", "False"),
     "an adopted entry is reported": (LogLeader.__init__, "| None = None", "= adopted.length"),
@@ -53,6 +59,17 @@ LEDGER_BUGS = {
     ),
     "acknowledged before the sync": (LogFollower._acknowledge, ".durable.outline", ".outline"),
     "a stale confirmation": (LogLeader.is_confirmed, "echoed >= probe", "True"),
+}
+
+MOVE_BUGS = {
+    "logs are not compared": (lineage._agree, "ours == theirs", "True"),
+    "a short log joins two others": (Lineage.hear, "> self._claimed", "< 0"),
+    "the highest term wins": (
+        Candidate._copy_if_confirmed,
+        "(p.outline.position, p.settled)",
+        "(p.outline.position, 0)",
+    ),
+    "a last entry is taken on trust": (LogCopy.__init__, "not log.voter and", "False and"),
 }
 
 JOB_BUGS = {

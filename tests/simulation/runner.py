@@ -2,11 +2,12 @@
 
 from functools import partial
 
-from . import consensus, job
+from . import consensus, job, moves
 from .world import Violation, World
 
 SCENARIOS = {
     "ledger": consensus.simulate,
+    "moves": moves.simulate,
     "job": job.simulate,
     "followers": partial(job.simulate, balance=True),
     "alone": partial(job.simulate, balance=True, alone=True),

@@ -9,13 +9,14 @@ from samestep.core.reduce import teams
 
 from . import scale
 from .job import Job
-from .planted import ALONE_BUGS, FOLLOWER_BUGS, JOB_BUGS, LEDGER_BUGS, plant
+from .planted import ALONE_BUGS, FOLLOWER_BUGS, JOB_BUGS, LEDGER_BUGS, MOVE_BUGS, plant
 from .runner import run_seed
 from .world import Violation, World
 
 _LEDGER_FAULTS = {"coordinator reboot", "disk rollback", "outage", "partition", "pause", "follow"}
 MUST_HAPPEN = {
     "ledger": {*_LEDGER_FAULTS, "slow disk", "confirmed"},
+    "moves": {"take-up", "old log met", "diverged", "partition"},
     "job": {
         *_LEDGER_FAULTS,
         *("agent crash", "worker crash", "eviction", "checkpoint rot", "new world size"),
@@ -46,6 +47,7 @@ _QUICKLY_FOUND = {
         pytest.param(scenario, first, marks=[pytest.mark.slow] * (first >= quick))
         for scenario, quick, seeds in [
             ("ledger", 1, 3000),
+            ("moves", 1, 900),
             ("job", 1, 3000),
             ("followers", 0, 900),
             ("alone", 0, 450),
@@ -78,6 +80,7 @@ def test_a_seed_replays_exactly(scenario, capsys):
         )
         for scenario, bugs in [
             ("ledger", LEDGER_BUGS),
+            ("moves", MOVE_BUGS),
             ("job", JOB_BUGS),
             ("followers", FOLLOWER_BUGS),
             ("alone", ALONE_BUGS),

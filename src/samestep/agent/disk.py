@@ -14,8 +14,7 @@ from typing import TypeVar
 
 from samestep.core.errors import DataError
 from samestep.storage.checkpoints import FOLDER, Checkpoints
-from samestep.storage.claims import FolderClaim
-from samestep.storage.shared_folder import claim_shared
+from samestep.storage.claims import FolderClaim, claim_shared
 from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
 from samestep.transport.memory import Bytes, allocate

@@ -20,7 +20,12 @@ Coordinators = Annotated[
 ]
 CheckpointDir = Annotated[
     Path | None,
-    Option(help="A shared folder or an object store's URL, in place of the machines' own disks."),
+    # With a parser of its own, typer does not look at the folder, whose disk may hang.
+    Option(
+        parser=Path,
+        metavar="PATH",
+        help="A shared folder or an object store's URL, in place of the machines' own disks.",
+    ),
 ]
 ManifestFile = Annotated[
     list[Path] | None,

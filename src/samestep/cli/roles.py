@@ -29,6 +29,9 @@ def coordinator(
     folder: Annotated[Path, Option("--dir", help="Where its ledger is kept: a local disk.")],
     secret_file: SecretFile = None,
     checkpoint_dir: CheckpointDir = None,
+    remembered: Annotated[
+        bool, Option("--remembered", hidden=True, help="An earlier run gave --checkpoint-dir.")
+    ] = False,
     verbose: Verbose = False,
 ) -> None:
     """Hold one copy of a job's ledger, and lead the job when elected."""
@@ -40,16 +43,14 @@ def coordinator(
     log_as(_name("coordinator", folder), verbose=verbose)
     # Each role is imported only when it is run, so that neither waits for the other's imports.
     from samestep.coordinator.main import serve
-    from samestep.storage.shared_folder import occupy_shared
 
-    if checkpoint_dir:
-        occupy_shared(locate(checkpoint_dir), addresses)
     serve(
         listen=listen,
         coordinators=addresses,
         folder=folder.absolute(),
         secret=secret,
         checkpoint_dir=checkpoint_dir and locate(checkpoint_dir),
+        remembered=remembered,
     )
 
 

@@ -8,13 +8,14 @@ history.
 
 import asyncio
 import logging
-from array import array
 from collections.abc import Callable
-from functools import reduce
+from functools import partial
+from typing import Protocol
 
 from samestep.core.errors import DataError, UsageError
-from samestep.storage.archive import Archive, Segment, extended
-from samestep.storage.shared_folder import claim_shared
+from samestep.storage.archive import Archive, Segment
+from samestep.storage.claims import claim_shared
+from samestep.system.event_loop import on_a_thread
 from samestep.system.paths import Location
 
 log = logging.getLogger(__name__)
@@ -22,58 +23,59 @@ _PAGE = 512
 _VOLUME = 16 * _PAGE
 
 
+class LearnedLog(Protocol):
+    @property
+    def learned(self) -> int: ...
+
+    def digest_of_first(self, count: int) -> int: ...
+
+    def read_range(self, start: int, stop: int) -> list[tuple[int, bytes]]: ...
+
+
 class Archivist:
+    """Its methods raise `UsageError` if the two have diverged, and `DataError` for a bad disk."""
+
     def __init__(
-        self,
-        checkpoint_dir: Location,
-        read_range: Callable[[int, int], list[tuple[int, bytes]]],
-        *,
-        job: Callable[[], int],
+        self, checkpoint_dir: Location, ledger: LearnedLog, *, job: Callable[[], int]
     ) -> None:
         """`job` gives the id of the ledger's job, which is 0 until it has a view."""
-        self.checkpoint_dir, self._job = checkpoint_dir, job
-        self._archive, self._read_range = Archive(checkpoint_dir), read_range
-        self.learned = self._digest = 0
+        self.checkpoint_dir, self._ledger, self._job = checkpoint_dir, ledger, job
+        self._archive = Archive(checkpoint_dir)
         self.saved = 0  # How many entries the copy is known to hold.
-        self._page_digests = array("Q", [0])  # The digests of the first 0, 1, 2, ... pages.
         self._turn = asyncio.Lock()
         self._audited = False
 
-    def add(self, payload: bytes) -> None:
-        self.learned, self._digest = self.learned + 1, extended(self._digest, payload)
-        if not self.learned % _PAGE:
-            self._page_digests.append(self._digest)
+    async def is_ahead(self) -> bool:
+        length = _length(await self._segments())
+        self.saved = 0 if length > self._ledger.learned else length
+        return length > self._ledger.learned
 
     async def missing(self) -> list[bytes]:
-        """The entries that only the copy has. Raises `UsageError` if this ledger may not lead."""
-        try:
-            if max((each.stop for each in await self._segments()), default=0) <= self.learned:
-                return []
-            copy = await asyncio.to_thread(self._archive.read)
-        except DataError as error:
-            raise UsageError(f"the job cannot continue from its shared folder: {error}") from None
-        if copy[: self.learned] != await self._own(0, self.learned):
+        """The entries that only the copy has."""
+        copy, learned = await on_a_thread(self._archive.read), self._ledger.learned
+        if copy[:learned] != await self._own(0, min(learned, len(copy))):
             raise self._diverged()
-        return copy[self.learned :]
+        return copy[learned:]
 
-    async def save(self) -> None:
-        """Returns once the copy has all that is learned, or the failure is logged."""
+    async def save(self, count: int) -> None:
+        """Returns once the copy has so many of the learned entries."""
         async with self._turn:
-            try:
-                await self._save()
-            except (DataError, UsageError) as error:
-                log.error("the shared copy of the ledger falls behind: %s", error)
+            if self._job():  # Otherwise there is nothing to continue elsewhere.
+                await self._save(count)
 
-    async def _save(self) -> None:
+    async def _save(self, count: int) -> None:
         segments = await self._segments()
-        start, stop = max((each.stop for each in segments), default=0), self.learned
-        if start > stop:
-            return  # A later leader wrote it.
-        if not self._job():
-            return  # No job has begun, so there is nothing to continue elsewhere.
-        await asyncio.to_thread(claim_shared, self.checkpoint_dir, self._job())
+        start, stop = _length(segments), max(_length(segments), count)
+        if start > self._ledger.learned:
+            raise self._diverged()  # If a later leader wrote it, this one can halt nothing.
         if not await self._sound():
             start = 0
+        if start < stop:
+            await on_a_thread(partial(claim_shared, self.checkpoint_dir, self._job()))
+            await self._write(segments, start, stop)
+        self._audited, self.saved = True, stop
+
+    async def _write(self, segments: list[Segment], start: int, stop: int) -> None:
         volume_start = start - start % _VOLUME
         if stop >= volume_start + _VOLUME:
             start = volume_start
@@ -85,13 +87,12 @@ class Archivist:
                 start = segment.start
         for first in range(start, stop, _VOLUME):
             last = min(first + _VOLUME, stop)
-            segment = Segment(first, last, await self._digest_of_first(last))
-            await asyncio.to_thread(self._archive.write, segment, await self._own(first, last))
+            segment = Segment(first, last, self._ledger.digest_of_first(last))
+            await on_a_thread(partial(self._archive.write, segment, await self._own(first, last)))
         # A fork begins with one file that may span several volumes. Writing a volume removes only
         # the files inside it, so that long file, which may be the damaged one, is removed here.
         long = [old for old in segments if old.start >= start and _spans_volumes(old)]
-        await asyncio.to_thread(self._archive.remove, long)
-        self._audited, self.saved = True, stop
+        await on_a_thread(partial(self._archive.remove, long))
 
     async def _sound(self) -> bool:
         """Whether the copy is undamaged.
@@ -100,29 +101,25 @@ class Archivist:
         """
         try:
             if not self._audited:
-                await asyncio.to_thread(self._archive.read, keep=False)
+                await on_a_thread(partial(self._archive.read, keep=False))
         except DataError as error:
             log.warning("%s; writing it again", error)
             return False
         return True
 
     async def _segments(self) -> list[Segment]:
-        segments = await asyncio.to_thread(self._archive.segments)
-        for segment in segments:
-            stop = segment.stop
-            if stop <= self.learned and segment.digest != await self._digest_of_first(stop):
+        segments, ledger = await on_a_thread(self._archive.segments), self._ledger
+        for _, stop, digest in segments:
+            if stop <= ledger.learned and digest != ledger.digest_of_first(stop):
                 raise self._diverged()
         return segments
-
-    async def _digest_of_first(self, count: int) -> int:
-        pages, rest = divmod(count, _PAGE)
-        return reduce(extended, await self._own(count - rest, count), self._page_digests[pages])
 
     async def _own(self, start: int, stop: int) -> list[bytes]:
         payloads: list[bytes] = []
         for at in range(start, stop, _PAGE):
             try:
-                payloads += (payload for _, payload in self._read_range(at, min(at + _PAGE, stop)))
+                page = self._ledger.read_range(at, min(at + _PAGE, stop))
+                payloads += (payload for _, payload in page)
             finally:
                 # If the read found the ledger corrupt, the lead is lost here, which cancels this
                 # task.
@@ -137,6 +134,10 @@ class Archivist:
             "it is another job's, or this job also ran elsewhere. Neither was changed. Give a new "
             "--dir to continue the shared history, or a new --checkpoint-dir to continue this one"
         )
+
+
+def _length(segments: list[Segment]) -> int:
+    return max((each.stop for each in segments), default=0)
 
 
 def _spans_volumes(segment: Segment) -> bool:

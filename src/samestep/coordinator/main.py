@@ -10,11 +10,14 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from samestep.coordinator.archivist import Archivist
+from msgspec.structs import replace
+
 from samestep.coordinator.replica import Replica
+from samestep.coordinator.shared_history import GOOD, SharedFolder, SharedHistory
 from samestep.coordinator.watchers import Watchers
 from samestep.core import entries
-from samestep.core.entries import Checkpoint, Entry, Evaluation, Halt, Resize, View
+from samestep.core.entries import Checkpoint, Entry, Evaluation, Finish, Halt, Resize, View
+from samestep.core.errors import Exit, UsageError
 from samestep.core.messages.agents import (
     Accepted,
     FromLeader,
@@ -52,6 +55,7 @@ _LINGER_S = 30.0
 # How long to wait for agents to leave after a halt. A live agent has left by then, while a dead
 # machine's link stays open for longer.
 _EXIT_ORDER_S = 5.0
+_REFUSAL_S = 5.0  # How long it tells every launcher that asks why it refuses, before it exits.
 _PAGE_ENTRIES = 512  # Few enough that commits and heartbeats pass between two pages.
 _READ_ENTRIES = 32
 _Inbound = Message | ToLeader | StatusRequest | PageRequest | StopRequest | ResizeRequest
@@ -64,12 +68,14 @@ def serve(
     folder: Path,
     secret: bytes,
     checkpoint_dir: Location | None,
+    remembered: bool,
 ) -> None:
     """Runs until SIGINT, or after SIGTERM until the last agent has left."""
 
     async def main() -> None:
         loop = asyncio.get_running_loop()
-        coordinator = Coordinator(loop, listen, coordinators, folder, secret, checkpoint_dir)
+        shared = SharedFolder(checkpoint_dir, coordinators, remembered=remembered)
+        coordinator = Coordinator(loop, listen, coordinators, folder, secret, shared)
         leave_at = float("inf")
 
         def leave(within_s: float) -> None:
@@ -102,7 +108,7 @@ class Coordinator:
         coordinators: list[str],
         folder: Path,
         secret: bytes,
-        checkpoint_dir: Location | None = None,
+        shared: SharedFolder | None = None,
     ) -> None:
         self.agents: dict[int, Link] = {}
         self.now = SteadyClock()
@@ -114,19 +120,18 @@ class Coordinator:
         self._evaluations = EvaluationScheduler(self, self._history)
         self._callers: dict[Link, int | str] = {}  # An agent's id, or a coordinator's address.
         self._resizers: list[Link] = []
-        self._watchers = Watchers(loop, address, lambda: self._leader)
+        self._watchers = Watchers(loop, address, lambda: self._leader, lambda: self._shared_name)
         self._last_sent: tuple[FromLeader | None, bytes] = None, b""
         self.replica = Replica(
             loop, me=address, coordinators=coordinators, folder=folder, secret=secret, listener=self
         )
         self._learned = 0
         self._halted_at = 0.0
-        self._archivist = checkpoint_dir and Archivist(
-            checkpoint_dir, self.replica.read_range, job=lambda: self._history.job
-        )
-        self._archive_tasks: set[asyncio.Task[None]] = (
-            set()
-        )  # They are cancelled when the lead is lost.
+        self._shared = shared or SharedFolder(None, coordinators, remembered=False)
+        self._copy: SharedHistory | None = None  # While it leads a job that has a shared folder.
+        self._tasks: set[asyncio.Task[None]] = set()  # They are cancelled when the lead is lost.
+        self._refusal = ""
+        self._is_outbidding = False
         self._server = Endpoint(loop, secret, _Inbound, self._receive, self._closed).listen(address)
 
     @property
@@ -151,6 +156,7 @@ class Coordinator:
     def close(self) -> None:
         self.follow()
         self.replica.close()
+        self._shared.close()
 
     # The replica's listener.
 
@@ -161,18 +167,17 @@ class Coordinator:
         if isinstance(entry, Halt):
             self._halted_at = self.now()
         self._evaluations.learned(index, entry)
-        if self._archivist:
-            self._archivist.add(payload)
+        self._shared.learned(index, entry)
         if self._leader is None:
             return
-        if self._archivist and isinstance(entry, Halt):
+        if self._copy and isinstance(entry, Halt):
             # Machines may be shut down as soon as they hear of the halt. So the leader is set
             # aside, and tells them nothing, until the halt is in the shared folder.
             leader, self._leader = self._leader, None
-            self._begin(self._share_halt(self._archivist, leader, entry))
+            self._begin(self._share_halt(self._copy, leader, entry))
             return
-        if self._archivist and isinstance(entry, Checkpoint) and len(self._archive_tasks) < 2:
-            self._begin(self._archivist.save())
+        if self._copy and isinstance(entry, Checkpoint | Finish):
+            self._copy.save_soon()
         self._leader.learned(entry)
         if isinstance(entry, View):
             log.info("view %d from step %d: %s", entry.number, entry.start, entry.reason)
@@ -181,16 +186,19 @@ class Coordinator:
 
     def lead(self, term: int) -> None:
         log.info("leading term %d", term)
-        if self._archivist:
-            self._begin(self._catch_up(self._archivist, term))
+        if self._shared.is_used(self._history):
+            self._copy = SharedHistory(self._shared, self._history, self.replica)
+            self._begin(self._copy.stay())
+            self._begin(self._keep(self._copy, term))
         else:
             self._become_leader(term)
 
     def follow(self) -> None:
-        self._leader = None
+        self._leader = self._copy = None
+        self._is_outbidding = False
         self._resizers.clear()
         self._evaluations.start_over()
-        for task in self._archive_tasks:
+        for task in self._tasks:
             task.cancel()
 
     def _become_leader(self, term: int) -> None:
@@ -200,34 +208,45 @@ class Coordinator:
 
     # The ledger's copy in the shared folder.
 
-    async def _catch_up(self, archivist: Archivist, term: int) -> None:
-        missing = await archivist.missing()
-        for at in range(0, len(missing), _PAGE_ENTRIES):
-            page = missing[at : at + _PAGE_ENTRIES]
-            goal = self._learned + len(page)
-            self.replica.append(page)
-            while self._learned < goal:
-                await asyncio.sleep(0.001)
-        # A fork always starts from the shared folder, which is its own, so it needs no warning.
-        if missing and archivist.checkpoint_dir not in (self._folder, *self._folder.parents):
-            log.warning("taking up the shared folder's history, at step %d", self._history.cursor)
-        if self._history.halt and not missing:
-            await archivist.save()  # The last leader may have died before it saved the halt.
-        self._become_leader(term)
+    @property
+    def _shared_name(self) -> str:
+        return (self._copy and self._copy.name) or "".join(self._history.shared_folders[-1:])
 
-    async def _share_halt(self, archivist: Archivist, leader: Leader, halt: Halt) -> None:
-        await archivist.save()
+    def _job_is_running(self) -> bool:
+        view = None if self._history.halt else self._history.view
+        return view is not None and any(machine.id in self.agents for machine in view.machines)
+
+    async def _keep(self, copy: SharedHistory, term: int) -> None:
+        try:
+            await copy.take_up(self.replica.append, self._job_is_running, self._folder)
+        except UsageError as error:
+            self._refusal = str(error)
+            await asyncio.sleep(_REFUSAL_S)
+            raise
+        self._refusal = ""
+        if self._history.halt:
+            await copy.share_halt(insist=False)  # The last leader may have died first.
+        self._become_leader(term)
+        await copy.follow(lambda why: self._leader.request_halt(why) if self._leader else None)
+
+    async def _halt_if_shared(self, copy: SharedHistory, halt: Halt) -> None:
+        if objection := await copy.objection(halt):
+            halt = replace(halt, code=objection.code, reason=objection.reason)
+        self.replica.append([entries.encode(replace(halt, time=self.date()))])
+
+    async def _share_halt(self, copy: SharedHistory, leader: Leader, halt: Halt) -> None:
+        await copy.share_halt(insist=halt.code in GOOD)
         self._leader = leader
         leader.learned(halt)
 
     def _begin(self, work: Coroutine[Any, Any, None]) -> None:
         def ended(task: asyncio.Task[None]) -> None:
-            self._archive_tasks.discard(task)
+            self._tasks.discard(task)
             if not task.cancelled():
                 task.result()  # An error ends the process.
 
         task = asyncio.create_task(work)
-        self._archive_tasks.add(task)
+        self._tasks.add(task)
         task.add_done_callback(ended)
 
     # The leader's port, and the evaluation scheduler's.
@@ -242,7 +261,21 @@ class Coordinator:
             link.flush()
 
     def append(self, entry: Entry) -> None:
-        self.replica.append([entries.encode(entry)])
+        if isinstance(entry, View):
+            entry = replace(entry, shared=self._shared_name)
+        if isinstance(entry, Halt) and entry.code is Exit.USAGE and not self._learned:
+            self.replica.confirm(partial(self._refuse_unrecorded, entry))
+        elif isinstance(entry, Halt) and entry.code in GOOD and self._copy:
+            self._begin(self._halt_if_shared(self._copy, entry))
+        else:
+            self.replica.append([entries.encode(entry)])
+
+    def _refuse_unrecorded(self, halt: Halt) -> None:
+        """An empty ledger stays empty, so that it can still take up any history."""
+        self._history.apply(0, halt)
+        self._halted_at = self.now()
+        if self._leader is not None:
+            self._leader.learned(halt)
 
     def record(self, entry: Evaluation) -> None:
         if self._leader is not None:
@@ -255,7 +288,7 @@ class Coordinator:
         return entries.decode(self.replica.read(index))
 
     def entries_everywhere(self) -> int:
-        return self._archivist.saved if self._archivist else self._learned
+        return self._copy.saved if self._copy else self._learned
 
     # The network.
 
@@ -269,17 +302,14 @@ class Coordinator:
             case Heartbeat():
                 self.agents[message.machine.id], self._callers[link] = link, message.machine.id
                 if leader is not None:
-                    leader.heartbeat(message)
+                    self._hear(leader, message)
                 elif self._takeover.hear(message, self.now()):
                     self.replica.challenge()
             case Ask():
                 if leader is not None:
                     self._evaluations.ask(message, self.now(), leader.term.roster.policy.deadline_s)
             case StatusRequest():
-                waiting_for = self.replica.waiting_for or ""
-                own = CoordinatorStatus(
-                    self._address, os.getpid(), str(self._folder), waiting_for=waiting_for
-                )
+                own = self._own_status()
                 link.send(Presence(message.serial, own))
                 self.replica.confirm(partial(self._watchers.add, link, message))
             case PageRequest(start):
@@ -295,6 +325,28 @@ class Coordinator:
             case _:
                 self._callers[link] = message.sender
                 self.replica.receive(message)
+
+    def _hear(self, leader: Leader, heartbeat: Heartbeat) -> None:
+        """An agent heeds no directive that is older than the last that it heard.
+
+        If a majority confirms this leader all the same, that one came from other coordinators,
+        whose history these have taken up. The terms must then go on from above it.
+        """
+        if heartbeat.heard <= (leader.term.directive.term, leader.term.directive.serial):
+            leader.heartbeat(heartbeat)
+        elif not self._is_outbidding:
+            self._is_outbidding = True
+            self.replica.confirm(partial(self.replica.outbid, heartbeat.heard[0]))
+
+    def _own_status(self) -> CoordinatorStatus:
+        trouble = self._copy.trouble if self._copy else ""
+        return CoordinatorStatus(
+            self._address,
+            os.getpid(),
+            str(self._folder),
+            waiting_for=self._refusal or self.replica.waiting_for or trouble,
+            refuses=bool(self._refusal) or self.replica.diverged,
+        )
 
     def _payloads_from(self, start: int) -> Iterator[bytes]:
         """Reads a few at a time, because evaluations can be large enough to fill a page early."""

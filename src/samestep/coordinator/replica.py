@@ -12,11 +12,8 @@ from pathlib import Path
 from queue import SimpleQueue
 from random import SystemRandom
 
-from msgspec.structs import replace
-
-from samestep.coordinator.origin import Origin
 from samestep.core.errors import DataError, UsageError
-from samestep.protocol.consensus import TICK_S, Listener, Message, Node, PeerStatus, Write
+from samestep.protocol.consensus import TICK_S, Listener, Message, Node, Write
 from samestep.storage.ledger import CorruptLedger, Ledger
 from samestep.storage.rollback_guard import RollbackGuard
 from samestep.system.polling import BusyPoll
@@ -50,9 +47,7 @@ class Replica:
         self._heard_at = loop.time()
         self._waited: tuple[str | None, int] = (None, 0)
         self._busy_poll = BusyPoll(loop)
-        self._start(learned=0)
-        self._origin = Origin(me, folder, empty=not self._disk.found.outline.length)
-        self._origin_writer = threading.Thread(target=self._origin.store, name="origin")
+        self._start(learned=[0])
         self._peer_links = {
             address: self._dial(address) for address in coordinators if address != me
         }
@@ -82,6 +77,17 @@ class Replica:
     def challenge(self) -> None:
         self._run(self._node.challenge)
 
+    def outbid(self, term: int) -> None:
+        self._run(self._node.outbid, term)
+
+    @property
+    def learned(self) -> int:
+        return self._node.learned
+
+    def digest_of_first(self, count: int) -> int:
+        """Of entries that have been learned."""
+        return self._node.lineage.digests[count]
+
     def stay_heard(self) -> None:
         """Call often during long work, since no tick can come before the loop's turn has ended.
 
@@ -93,8 +99,12 @@ class Replica:
 
     @property
     def waiting_for(self) -> str | None:
-        reason = self._node.waiting_for
-        return reason and (self._origin.problem or reason)
+        return self._node.waiting_for
+
+    @property
+    def diverged(self) -> bool:
+        """Whether it has no leader, and hears a peer whose ledger is of another history."""
+        return self.waiting_for is not None and self.waiting_for == self._node.lineage.conflict
 
     def receive(self, message: Message) -> None:
         peer = self._peer_links.get(message.sender)
@@ -102,13 +112,9 @@ class Replica:
         if peer and peer.link.closed and not self._closed:
             peer.close()
             self._peer_links[message.sender] = self._dial(message.sender)
-        if isinstance(message, PeerStatus):
-            self._origin.hear(message.sender, message.origin)
-        if not self._origin.is_stranger(message.sender):
-            self._run(self._node.receive, message)
+        self._run(self._node.receive, message)
 
     def peer_closed(self, address: str) -> None:
-        self._origin.forget(address)
         self._run(self._node.peer_closed, address)
 
     def close(self) -> None:
@@ -120,14 +126,10 @@ class Replica:
             for peer in self._peer_links.values():
                 peer.close()
             self._disk.close()
-            if self._origin_writer.is_alive():
-                self._origin_writer.join()
 
     # The node's host.
 
     def send(self, address: str, message: Message) -> None:
-        if isinstance(message, PeerStatus):
-            message = replace(message, origin=self._origin.own)
         peer = self._peer_links.get(address)
         if peer:
             peer.send(message)
@@ -135,7 +137,9 @@ class Replica:
     def soon(self, callback: Callable[[], None]) -> None:
         self._post(self._node, callback)
 
-    def _start(self, learned: int) -> None:
+    def _start(self, learned: Sequence[int]) -> None:
+        """`learned` has the digests of the first 0, 1, 2, ... entries that the listener has had."""
+
         def report(count: int, error: DataError | None) -> None:
             if error is None:
                 self._post(node, lambda: self._synced(count))
@@ -144,7 +148,7 @@ class Replica:
             else:
                 self._post(node, lambda: node.disk_stuck(str(error)))
 
-        self._disk = _Disk(self._me, self._folder, len(self._coordinators), report, self._busy_poll)
+        self._disk = _Disk(self._me, self._folder, self._coordinators, report, self._busy_poll)
         self._node = node = Node(
             me=self._me,
             coordinators=self._coordinators,
@@ -153,7 +157,8 @@ class Replica:
             host=self,
             listener=self._listener,
             random=SystemRandom(),
-            learned=learned,
+            settled=max(learned, self._disk.settled, key=len),
+            learned=len(learned) - 1,
         )
 
     def _synced(self, count: int) -> None:
@@ -164,12 +169,12 @@ class Replica:
     def _restart(self, node: Node, error: CorruptLedger) -> None:
         """Starts over with a new boot id, as a new process would, after finding the ledger corrupt.
 
-        Opening the ledger again sets the corrupt database aside.
+        Opening the ledger again sets the database aside, if it is indeed corrupt.
         """
         if node is self._node and not self._closed:
             node.disk_stuck(str(error))
             self._disk.close()
-            self._start(node.learned)
+            self._start(node.lineage.digests[: node.learned + 1])
 
     def _post(self, node: Node, callback: Callable[[], None]) -> None:
         """Runs the callback on the loop, unless its node is replaced first.
@@ -188,17 +193,10 @@ class Replica:
     def _dial(self, address: str) -> RedialingLink:
         return RedialingLink(self._loop, address, self._secret, Message, self.receive)
 
-    def _learn_origin(self) -> None:
-        for _, payload in self._node.read_range(0, 1):
-            self._origin.learn(payload)
-            self._origin_writer.start()
-
     def _tick(self) -> None:
         self._timer = self._loop.call_later(TICK_S, self._tick)
         self._heard_at = self._loop.time()
         self._run(self._node.tick)
-        if not self._origin.own:
-            self._run(self._learn_origin)
         reason = self.waiting_for
         ticks = self._waited[1] + 1 if reason == self._waited[0] else 0
         self._waited = reason, ticks
@@ -213,15 +211,16 @@ class _Disk:
         self,
         address: str,
         folder: Path,
-        coordinators: int,
+        coordinators: Sequence[str],
         report: Callable[[int, DataError | None], None],
         busy_poll: BusyPoll,
     ) -> None:
-        self._ledger = ledger = Ledger(folder, coordinators=coordinators)
+        self._ledger = ledger = Ledger(folder, coordinators=len(coordinators))
+        self.settled = ledger.settled
         position = ledger.outline.position
         try:
             self._guard = RollbackGuard(
-                address, folder, ledger.database_id, ledger.promised, position
+                address, coordinators, folder, ledger.database_id, ledger.promised, position
             )
         except OSError as error:
             ledger.close()

@@ -23,12 +23,16 @@ _LONGEST_REST_S = 0.5
 
 
 class Watchers:
-    """`leader()` gives the job's leader, while that is this coordinator."""
+    """`leader()` gives the job's leader, if that is this coordinator, and `shared()` its folder."""
 
     def __init__(
-        self, loop: AbstractEventLoop, address: str, leader: Callable[[], Leader | None]
+        self,
+        loop: AbstractEventLoop,
+        address: str,
+        leader: Callable[[], Leader | None],
+        shared: Callable[[], str] = str,
     ) -> None:
-        self._loop, self._address, self._leader = loop, address, leader
+        self._loop, self._address, self._leader, self._shared = loop, address, leader, shared
         self._waiting: dict[Link, StatusRequest] = {}
         self._rested_at = 0.0
 
@@ -45,7 +49,9 @@ class Watchers:
 
         @cache
         def status(with_workers: bool) -> Status:
-            encoded = msgspec.msgpack.encode(live(leader, with_workers=with_workers))
+            made = live(leader, with_workers=with_workers)
+            made.checkpoint_dir = self._shared()
+            encoded = msgspec.msgpack.encode(made)
             return cast(Status, msgspec.Raw(encoded))  # It goes into each report as it is.
 
         @cache

@@ -15,7 +15,7 @@ from samestep.launcher.hosts import await_own_name
 from samestep.launcher.logs import log_as
 from samestep.launcher.options import AgentOptions, check_coordinator_count
 from samestep.launcher.progress import Progress
-from samestep.launcher.renumber import renumber
+from samestep.launcher.renumber import leave_former_coordinators, renumber
 from samestep.launcher.run_folder import RunFolder
 from samestep.launcher.supervisor import RunResult, Supervisor
 from samestep.storage.run_files import Note
@@ -46,7 +46,8 @@ def run_one_machine(
     # job cannot change, does not depend on the number of hosts.
     host_of = [number % len(names) for number in range(coordinators)]
     home = RunFolder(folder)
-    options = replace(options, checkpoint_dir=home.choose_shared(options.checkpoint_dir))
+    shared, remembered = home.choose_shared(options.checkpoint_dir)
+    options = replace(options, checkpoint_dir=shared)
     commands = Commands(
         options=options,
         folder=home.path,
@@ -55,6 +56,7 @@ def run_one_machine(
         coordinators=[number for number, at in enumerate(host_of) if at == place],
         machines=len(names) - spares,
         host_number=place,
+        remembered=remembered,
     )
     supervisor = _OneMachine(commands, place)
     note = Note(
@@ -64,6 +66,7 @@ def run_one_machine(
     )
     if commands.coordinators:
         await_own_name(names[place])
+    leave_former_coordinators(home, names[place], commands.addresses, shared=shared is not None)
     renumber(home, names, place=place, coordinators=commands.coordinators)
     if commands.coordinators:
         home.publish(note)
@@ -114,7 +117,7 @@ class _OneMachine(Supervisor):
         return Progress.open() if self._place == 0 else Progress(silent=True)
 
     async def wind_down(self, end: RunResult) -> None:
-        if self.commands.coordinators and end.status is not None:
+        if self.commands.coordinators and (end.status is not None or end.code is Exit.USAGE):
             # The coordinators stay a little longer, since other machines may still ask them how the
             # job ended.
             await asyncio.sleep(3 * _POLL_S)

@@ -17,10 +17,12 @@ class Commands:
     machines: int
     agent_listen: str | None = None
     host_number: int = 0  # This machine's index in `--hosts`.
+    remembered: bool = False  # The --checkpoint-dir in `options` is from an earlier run.
     locks: Sequence[int] = ()  # Descriptors of folder locks, which every child holds open.
 
     def coordinator(self, place: int) -> list[str]:
         own = [f"--listen={self.addresses[place]}", *self._common(f"coordinator-{place}")]
+        own += ["--remembered"] if self.remembered else []
         return ["coordinator", *own, *self.options.flags("checkpoint_dir", "verbose")]
 
     def agent(self, number: int) -> list[str]:

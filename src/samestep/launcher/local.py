@@ -40,7 +40,8 @@ def run_job(
     before = len(home.note().coordinators)
     if before and coordinators not in (None, before):
         raise UsageError(f"{folder} has {before} coordinators, and their number cannot change")
-    options = replace(options, checkpoint_dir=home.choose_shared(options.checkpoint_dir))
+    shared, remembered = home.choose_shared(options.checkpoint_dir)
+    options = replace(options, checkpoint_dir=shared)
     fresh = not home.ledgers() and options.checkpoint_dir is None
     with ExitStack() as stack:
         usual = 3 if options.caller is None else 1
@@ -59,6 +60,7 @@ def run_job(
             coordinators=range(len(addresses)),
             machines=machines,
             agent_listen="127.0.0.1:0",
+            remembered=remembered,
             locks=[lock] if options.caller is None else [lock, options.caller],
         )
         if options.caller is not None:

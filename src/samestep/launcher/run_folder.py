@@ -5,11 +5,13 @@ Under `run`, the folder is locked for as long as any process of the job lives.
 """
 
 import secrets
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
-from samestep.core.errors import UsageError
+from samestep.core.errors import DataError, UsageError
+from samestep.storage.ledger import read_log
 from samestep.storage.run_files import Note, RunFiles
 from samestep.system.atomic import replacing
 from samestep.system.lock import lock_folder
@@ -28,31 +30,50 @@ class RunFolder(RunFiles):
         if not self.secret_file.exists():
             _write_private(self.secret_file, f"{secrets.token_hex(32)}\n".encode())
 
-    def choose_shared(self, given: Location | None) -> Location | None:
-        """The --checkpoint-dir in force: the one that was given, or else the one from before."""
+    def choose_shared(self, given: Location | None) -> tuple[Location | None, bool]:
+        """The --checkpoint-dir in force, and whether it is only remembered from an earlier run."""
         before, given = self.shared(), given and locate(given)
-        is_own = isinstance(given, Path) and given.resolve() == self.path.resolve()
-        if given is not None and before == self.path and not is_own:
+        if given is None:
+            if original := self.original():
+                raise UsageError(
+                    f"{self.path} is a copy of {original}, and would change that run's shared "
+                    f"folder. Copy {before} too, and name the copy with --checkpoint-dir"
+                )
+            return before, before is not None and str(before) == self.note().checkpoint_dir
+        if before == self.path and not (isinstance(given, Path) and self._is_at(given)):
             raise UsageError(
                 f"{self.path} holds the job's history and checkpoints, so it is the job's "
                 "--checkpoint-dir. Leave that option out, or move the folder and name it there"
             )
-        return given or before
+        return given, False
 
-    def remember_shared(self, shared: Location) -> None:
-        """Records the --checkpoint-dir for later runs.
+    def is_blank(self) -> bool:
+        """Whether it holds nothing of a job yet."""
+        with suppress(DataError):
+            lengths = (read_log(folder).position.length for folder in self.ledgers())
+            return self.note().checkpoint_dir is None and not any(lengths)
+        return False
 
-        Call this only once a leader has accepted the folder, so that a mistaken one is not kept.
-        """
+    def remember(self, shared: Location | None, *, elected: list[str] | None = None) -> None:
+        """Records the --checkpoint-dir for later runs, and coordinators that have a leader."""
         if isinstance(shared, Path) and shared.is_relative_to(self.path):
             shared = shared.relative_to(self.path)
         note = self.note()
-        note.checkpoint_dir = str(shared)
-        self.publish(note)
+        note.checkpoint_dir, note.home = (str(shared), str(self.path)) if shared else (None, None)
+        note.elected = elected or note.elected
+        self._write(note)
 
     def publish(self, note: Note) -> None:
-        """Writes `run.json`. If `note` names no checkpoint folder, the earlier one is kept."""
-        note.checkpoint_dir = note.checkpoint_dir or self.note().checkpoint_dir
+        """Says how to reach the coordinators. What is remembered of earlier runs is kept."""
+        old, former = self.note(), self.former_path()
+        note.checkpoint_dir, note.elected = old.checkpoint_dir, old.elected or old.coordinators
+        note.home = str(former) if former and old.checkpoint_dir else None
+        self._write(note)
+
+    def _is_at(self, path: Path) -> bool:
+        return path.resolve() == self.path.resolve()
+
+    def _write(self, note: Note) -> None:
         if note != self.note():
             _write_private(self._note, msgspec.json.encode(note))
 

@@ -14,7 +14,7 @@ import time
 from abc import ABC, abstractmethod
 from collections.abc import Collection
 from contextlib import closing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import NamedTuple, NoReturn
 
@@ -26,7 +26,9 @@ from samestep.launcher.commands import Commands
 from samestep.launcher.processes import Processes
 from samestep.launcher.progress import Progress
 from samestep.launcher.run_folder import RunFolder
+from samestep.storage.claims import FolderClaim
 from samestep.system.linux import too_many_files
+from samestep.system.paths import Location, locate, recordable
 from samestep.transport.access import read_secret
 
 log = logging.getLogger(__name__)
@@ -103,10 +105,18 @@ class Supervisor(ABC):
 
     def supervise(self) -> RunResult:
         """Returns when the job is over for this machine, and every process of it is gone."""
+        home, shared = RunFolder(self.commands.folder), self.commands.options.checkpoint_dir
+        # A mistaken folder must not be remembered, so that waits for a leader. But an empty ledger
+        # begins to take up the folder's history before that, and is of no use without it.
+        if on_trial := bool(shared and self._coordinators) and home.is_blank():
+            home.remember(shared)
         try:
-            return asyncio.run(self._supervise())
+            end = asyncio.run(self._supervise())
         except KeyboardInterrupt:
             return RunResult(Exit.INTERRUPTED, "interrupted; the same command resumes the job")
+        if on_trial and end.code is Exit.USAGE and not self._saw_leader:
+            home.remember(None)
+        return end
 
     @abstractmethod
     def ensure_agents(self, machines: int) -> None:
@@ -166,9 +176,9 @@ class Supervisor(ABC):
 
     async def _follow(self) -> None:
         """Polls the leader until the job halts. Meanwhile it replaces agents and shows progress."""
-        earlier = None if self._fresh else (await self._status()).last_halt
-        if self.commands.coordinators and (shared := self.commands.options.checkpoint_dir):
-            RunFolder(self.commands.folder).remember_shared(shared)
+        first = None if self._fresh else await self._status()
+        earlier = first and first.last_halt
+        self._settle_shared(first.checkpoint_dir if first else "")
         self.ensure_agents(self.commands.machines)
         while True:
             exited = [agent for agent in self.agents.values() if agent.unexplained is not None]
@@ -189,13 +199,31 @@ class Supervisor(ABC):
             self._progress.show(status)
             await self.pause()
 
+    def _settle_shared(self, leaders: str) -> None:
+        """Gives agents the leader's shared folder, unless this machine has one of its own."""
+        commands = self.commands
+        shared: Location | None = commands.options.checkpoint_dir
+        if leaders and shared is None:
+            shared = locate(leaders)
+        elif leaders and shared and commands.remembered and recordable(shared) != leaders:
+            with suppress(OSError):  # Machines may mount one folder at different paths.
+                shared = locate(leaders) if FolderClaim(locate(leaders)).owner() else shared
+        self.commands = replace(commands, options=replace(commands.options, checkpoint_dir=shared))
+        if shared or commands.coordinators:
+            elected = commands.addresses if commands.coordinators else None
+            RunFolder(commands.folder).remember(shared, elected=elected)
+
     async def _status(self) -> Status:
         patience_s = max(_PATIENCE_S, 3 * self.client.repeat_s)  # A later answer is dropped.
         while True:
             try:
                 return await self.client.status(patience_s, full=False)
             except NoLeader as error:
-                self._progress.wait(str(error))
+                refusals = [each.waiting_for for each in error.coordinators if each.refuses]
+                if refusals and not self._saw_leader:
+                    self.finish(RunResult(Exit.USAGE, refusals[0]))
+                else:
+                    self._progress.wait(str(error))
                 self.leaderless()
 
     def _note(self, status: Status) -> None:

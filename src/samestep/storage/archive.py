@@ -6,26 +6,23 @@ and a deposed leader that is still writing can spoil nothing.
 """
 
 import re
+from array import array
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import reduce
+from itertools import accumulate
 from typing import NamedTuple
 
 import msgspec
-from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import DataError, trying_to
+from samestep.protocol.consensus.lineage import extended
 from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
 
 FOLDER = "history"
 FORMAT_VERSION = 1
 _NAME = re.compile(r"entries-(\d+)-(\d+)-([0-9a-f]{16})\.v(\d+)")
-
-
-def extended(digest: int, payload: bytes) -> int:
-    """The digest of a history, from that of all but its last entry. An empty one has 0."""
-    return xxh3_64_intdigest(payload, digest)
 
 
 class Segment(NamedTuple):
@@ -61,14 +58,7 @@ class Archive:
 
         Without `keep` it only checks them, and holds one segment at a time.
         """
-        while True:
-            segments = self.segments()
-            try:
-                return [payload for payload in self._joined(segments) if keep]
-            except DataError:
-                # If the listing changed, a leader has merged files, so read again.
-                if segments == self.segments():
-                    raise
+        return [payload for payload in self._joined() if keep]
 
     def write(self, segment: Segment, payloads: Sequence[bytes]) -> None:
         """Durably adds a segment, and removes those that it covers."""
@@ -85,20 +75,29 @@ class Archive:
     def create(self, payloads: Sequence[bytes]) -> None:
         self.write(Segment(0, len(payloads), reduce(extended, payloads, 0)), payloads)
 
-    def _joined(self, segments: list[Segment]) -> Iterator[bytes]:
-        length = digest = 0
-        stops, digests = {segment.stop for segment in segments}, {0: 0}
-        for segment in segments:
-            if segment.start > length:
-                raise DataError(f"{self.path} lacks entries {length} to {segment.start - 1}")
-            if segment.stop > length:
-                for payload in self._load(segment)[length - segment.start :]:
-                    length, digest = length + 1, extended(digest, payload)
-                    if length in stops:
-                        digests[length] = digest
-                    yield payload
-            if digests.get(segment.stop) != segment.digest:
-                raise DataError(f"{self._file(segment)} is damaged, or belongs to another job")
+    def _joined(self) -> Iterator[bytes]:
+        """A leader merges the last files every second, so it goes on from a new listing."""
+        digests, segments = array("Q", [0]), self.segments()
+        while True:
+            try:
+                for segment in segments:
+                    yield from self._rest_of(segment, digests)
+                return
+            except DataError:
+                if segments == (segments := self.segments()):
+                    raise
+
+    def _rest_of(self, segment: Segment, digests: "array[int]") -> list[bytes]:
+        """Checks a segment, and extends `digests` by the entries that are new, if it is sound."""
+        length = len(digests) - 1
+        if segment.start > length:
+            raise DataError(f"{self.path} lacks entries {length} to {segment.start - 1}")
+        rest = self._load(segment)[length - segment.start :] if segment.stop > length else []
+        more = list(accumulate(rest, extended, initial=digests[min(length, segment.stop)]))
+        if more[-1] != segment.digest:
+            raise DataError(f"{self._file(segment)} is damaged, or belongs to another job")
+        digests.extend(more[1:])
+        return rest
 
     def _load(self, segment: Segment) -> list[bytes]:
         path = self._file(segment)

@@ -3,6 +3,7 @@
 import os
 import time
 
+from samestep.core.errors import UsageError, trying_to
 from samestep.system.atomic import sync_name, write_durably
 from samestep.system.paths import Location
 from samestep.system.stores import Url
@@ -13,8 +14,8 @@ _PATIENCE_S = 2.0  # How long a process that has made the file gets to write its
 class FolderClaim:
     """Every method may block, and may raise OSError."""
 
-    def __init__(self, folder: Location, kind: str = "job") -> None:
-        self.path = folder / f"samestep.{kind}"
+    def __init__(self, folder: Location) -> None:
+        self.path = folder / "samestep.job"
 
     def owner(self) -> int:
         """Zero if the folder is free."""
@@ -25,30 +26,45 @@ class FolderClaim:
 
     def make(self, owner: int) -> int:
         """Returns the folder's owner, which is not `owner` if another claim came first."""
-        content, give_up = b"%016x\n" % owner, time.monotonic() + _PATIENCE_S
-        while not (found := self.owner()):
-            if time.monotonic() > give_up:  # Whoever made the file died before writing it.
+        content, give_up = b"%016x\n" % owner, float("inf")
+        while True:
+            is_late = time.monotonic() > give_up
+            if found := self.owner():
+                return found
+            if is_late:  # Whoever made the file died before writing it.
                 write_durably(self.path, content)
-            elif not self._create(content):
+            elif not create_new(self.path, content):
+                give_up = min(give_up, time.monotonic() + _PATIENCE_S)
                 time.sleep(0.02)
-        return found
 
-    def _create(self, content: bytes) -> bool:
-        """Exclusive creation works on every shared file system, while hard links do not."""
-        try:
-            if isinstance(self.path, Url):
-                self.path.write(content, exclusive=True)
-                return True
-            self.path.parent.mkdir(parents=True, exist_ok=True)
-            file = self.path.open("xb", buffering=0)
-        except FileExistsError:
-            return False
-        try:
-            with file:
-                file.write(content)
-                os.fsync(file.fileno())
-        except OSError:
-            self.path.unlink()
-            raise
-        sync_name(self.path)
-        return True
+
+def claim_shared(folder: Location, job: int) -> None:
+    """Call before writing or deleting there. Raises `UsageError` if it is another job's."""
+    with trying_to(f"write to {folder}"):
+        owner = FolderClaim(folder).make(job)
+    if owner != job:
+        raise UsageError(
+            f"the shared folder {folder} belongs to another job ({owner:x}, and this is {job:x}). "
+            "Nothing in it was changed. Give each job a --checkpoint-dir of its own"
+        )
+
+
+def create_new(path: Location, content: bytes) -> bool:
+    """Returns False if the file exists. This works on every shared file system, unlike links."""
+    try:
+        if isinstance(path, Url):
+            path.write(content, exclusive=True)
+            return True
+        path.parent.mkdir(parents=True, exist_ok=True)
+        file = path.open("xb", buffering=0)
+    except FileExistsError:
+        return False
+    try:
+        with file:
+            file.write(content)
+            os.fsync(file.fileno())
+    except OSError:
+        path.unlink()
+        raise
+    sync_name(path)
+    return True

@@ -22,6 +22,7 @@ from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import DataError, UsageError, trying_to
 from samestep.protocol.consensus import Block, Outline, Position, Write
+from samestep.protocol.consensus.lineage import diverged, most_advanced, settled_digests
 from samestep.system.lock import lock_folder
 
 logger = logging.getLogger(__name__)
@@ -68,6 +69,7 @@ class Ledger:
     """One thread may `write` while another calls `read`."""
 
     outline: Outline
+    settled: Sequence[int]  # The `settled_digests` of the log that it was opened with.
     _head: _Head
     _writer: sqlite3.Connection
     _reader: sqlite3.Connection
@@ -156,7 +158,7 @@ class Ledger:
                 f"{coordinators}; a majority of another number might lack a commit, so resume "
                 f"with {head.coordinators}"
             )
-        _examine(database, self._path, outline)
+        self.settled = _examine(database, self._path, outline)
         # What a killed process wrote may be readable and yet not synced.
         database.execute("PRAGMA wal_checkpoint(PASSIVE)")
         os.fsync(self._lock)
@@ -222,26 +224,30 @@ def read_log(folder: Path) -> StoredLog:
 
 
 def most_advanced_log(folders: Iterable[Path]) -> StoredLog:
-    """The log that an election among these folders would adopt. Corrupt ones count as empty."""
+    """The log that an election among these folders would adopt. Corrupt ones count as empty.
+
+    Raises `UsageError` if they would hold no election, since they are of different histories.
+    """
     logs, errors = [], []
     for folder in folders:
         try:
-            logs.append(read_log(folder))
+            log = read_log(folder)
+            logs.append((log, settled_digests(log.payloads)))
         except CorruptLedger as error:
             errors.append(error)
-    for log in sorted(logs, key=lambda log: log.position, reverse=True):
-        if errors and not log.position.term:
-            break  # To answer that nothing was ever committed would hide the damage.
-        try:
-            for _ in log.payloads:
-                pass
-        except CorruptLedger as error:
-            errors.append(error)
-        else:
-            for skipped in errors:
-                logger.warning("%s; reading %s instead", skipped, log.folder)
-            return read_log(log.folder)
-    raise errors[0] if errors else DataError("there is no coordinator's folder to read")
+    # To answer that nothing was ever committed would hide the damage.
+    if errors and not any(log.position.term for log, _ in logs):
+        raise errors[0]
+    if not logs:
+        raise DataError("there is no coordinator's folder to read")
+    longest, digests = max(logs, key=lambda each: len(each[1]))
+    for log, settled in logs:
+        if digests[len(settled) - 1] != settled[-1]:
+            raise UsageError(diverged(log.folder, longest.folder))
+    best, _ = logs[most_advanced([(log.position, len(settled) - 1) for log, settled in logs])]
+    for skipped in errors:
+        logger.warning("%s; reading %s instead", skipped, best.folder)
+    return read_log(best.folder)
 
 
 @contextmanager
@@ -291,13 +297,12 @@ def _verdict(path: Path, error: DataError) -> DataError:
     return _unusable(path, "a read failed") if isinstance(error, CorruptLedger) else error
 
 
-def _examine(database: sqlite3.Connection, path: Path, outline: Outline) -> None:
-    """Checks the database's structure, every entry, and that it takes writes."""
+def _examine(database: sqlite3.Connection, path: Path, outline: Outline) -> Sequence[int]:
+    """Checks the structure, every entry, and that it takes writes. Returns `settled_digests`."""
     if (result := database.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
         raise CorruptLedger(f"{path} is corrupt ({result})")
     database.execute("UPDATE head SET value = value WHERE 0")
-    for _ in _read_all(database, path, outline):
-        pass
+    return settled_digests(_read_all(database, path, outline))
 
 
 def _unusable(path: Path, cause: object) -> DataError:

@@ -9,16 +9,18 @@ commit. So when in doubt, a note is deleted.
 import fcntl
 import os
 import struct
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from urllib.parse import quote
 
+from xxhash import xxh3_64_intdigest
+
 from samestep.core.errors import DataError
 from samestep.protocol.consensus import Position
 
-_VERSION = 1
-# Version, database id, promise and position: one small write, which no kill can tear.
-# The path of the ledger's folder follows it.
+# A digest of the coordinators' addresses, the database's id, the promise and the position: one
+# small write, which no kill can tear. The path of the ledger's folder follows it.
 _NOTE = struct.Struct("<Q16sQQQ")
 
 
@@ -43,20 +45,28 @@ def remove_note(address: str) -> None:
 
 class RollbackGuard:
     def __init__(
-        self, address: str, folder: Path, database_id: bytes, promised: int, position: Position
+        self,
+        address: str,
+        coordinators: Iterable[str],
+        folder: Path,
+        database_id: bytes,
+        promised: int,
+        position: Position,
     ) -> None:
         """Compares the note with what the disk holds.
 
-        Sets `vouches` if the disk is not behind it.
+        Sets `vouches` if the disk is not behind it. A note that was made among other coordinators
+        says nothing, since these may have gone on without this address.
         """
         self._database_id = database_id
+        self._company = xxh3_64_intdigest(",".join(sorted(coordinators)).encode())
         self._ledger_folder = os.fsencode(folder.resolve())
         path = note_path(address)
         self.vouches = False
         with suppress(FileNotFoundError, struct.error):
-            version, noted_id, noted_promise, *noted = _NOTE.unpack_from(path.read_bytes())
+            company, noted_id, noted_promise, *noted = _NOTE.unpack_from(path.read_bytes())
             self.vouches = (
-                (version, noted_id) == (_VERSION, database_id)
+                (company, noted_id) == (self._company, database_id)
                 and promised >= noted_promise
                 and position >= Position(*noted)
             )
@@ -69,7 +79,7 @@ class RollbackGuard:
         self._sweep(path)
 
     def write(self, promised: int, position: Position) -> None:
-        os.pwrite(self._file, _NOTE.pack(_VERSION, self._database_id, promised, *position), 0)
+        os.pwrite(self._file, _NOTE.pack(self._company, self._database_id, promised, *position), 0)
 
     def close(self) -> None:
         os.close(self._file)

@@ -10,7 +10,9 @@ The folder may instead be a single coordinator's, or a shared checkpoint folder.
 both a run's folder and its shared checkpoint folder.
 """
 
+import os
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -20,6 +22,7 @@ from samestep.core.errors import DataError, UsageError
 from samestep.protocol.history import History
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import FOLDER, Checkpoints
+from samestep.storage.claims import FolderClaim
 from samestep.storage.ledger import DATABASE, most_advanced_log
 from samestep.system.lock import is_locked
 from samestep.system.paths import Location, is_url, locate
@@ -34,6 +37,8 @@ class Note(msgspec.Struct):
     launched: bool = False  # `launch` sets this until the job ends, as no lock spans machines.
     checkpoint_dir: str | None = None  # Relative if it is inside, so that the two can move.
     version: int = 1
+    home: str | None = None  # Where this folder was when `checkpoint_dir` was noted.
+    elected: list[str] = []  # The coordinators of the last run that had a leader.
 
 
 class RunFiles:
@@ -68,7 +73,35 @@ class RunFiles:
         if Archive(self.location).segments():
             return self.location
         named = self.note().checkpoint_dir
-        return None if named is None else locate(named if is_url(named) else self.path / named)
+        if named is None:
+            return None
+        return locate(named) if is_url(named) else self._moved_along(named) or self.path / named
+
+    def original(self) -> Path | None:
+        """The folder of which this is a copy, if both name one shared folder. That is its own."""
+        former = self.former_path()
+        if former is None or (shared := self.shared()) is None:
+            return None
+        with suppress(OSError, DataError):
+            if not former.samefile(self.path) and RunFiles(former).shared() == shared:
+                return former
+        return None
+
+    def former_path(self) -> Path | None:
+        """Where this folder was when its job last ran. Earlier releases noted only the secret's."""
+        note = self.note()
+        if note.home:
+            return Path(note.home)
+        return Path(note.secret_file).parent if note.secret_file and not note.launched else None
+
+    def _moved_along(self, named: str) -> Path | None:
+        """The job's shared folder, if it was copied or moved together with this one."""
+        former = self.former_path()
+        if former in (None, self.path) or not os.path.isabs(named):
+            return None
+        beside = Path(os.path.normpath(self.path / os.path.relpath(named, former)))
+        jobs = {FolderClaim(agent).owner() for agent in self.path.glob("agent-*/")} - {0}
+        return beside if FolderClaim(beside).owner() in jobs else None
 
     def checkpoints(self) -> Checkpoints:
         own = [self.path / FOLDER, *sorted(self.path.glob(f"agent-*/{FOLDER}"))]
@@ -78,10 +111,10 @@ class RunFiles:
         """The entries of the ledger that an election among the coordinators here would adopt.
 
         The shared folder's copy wins if it continues that ledger, as it does when the job has
-        since gone on elsewhere.
+        since gone on elsewhere. But a copy of a run does not follow its original.
         """
         folders, shared = self.ledgers(), self.shared()
-        copied = Archive(shared).length() if shared else 0
+        copied = Archive(shared).length() if shared and not (folders and self.original()) else 0
         if not folders and not copied:
             raise UsageError(
                 f"{self.location} holds no run: give the --dir or the --checkpoint-dir of a job"

@@ -2,8 +2,10 @@
 
 import asyncio
 import gc
+import threading
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
+from concurrent.futures import Future
 from typing import Any, TypeVar
 
 Result = TypeVar("Result")
@@ -34,6 +36,21 @@ def run(main: Coroutine[Any, Any, Result]) -> Result:
 
     gc.freeze()  # A full collection of all the imported modules would show in the slowest steps.
     return asyncio.run(guarded())
+
+
+def on_a_thread(work: Callable[[], Result]) -> asyncio.Future[Result]:
+    """Unlike a pool's, this thread holds up neither other work nor the exit if a disk hangs."""
+    outcome: Future[Result] = Future()
+    outcome.set_running_or_notify_cancel()
+
+    def perform() -> None:
+        try:
+            outcome.set_result(work())
+        except Exception as error:
+            outcome.set_exception(error)
+
+    threading.Thread(target=perform, daemon=True).start()
+    return asyncio.wrap_future(outcome)
 
 
 class SteadyClock:

@@ -24,6 +24,12 @@ def locate(given: str | os.PathLike[str] | Url) -> Location:
     return Url(f"{scheme[1]}://{text[scheme.end() :].rstrip('/')}")
 
 
+def recordable(location: Location) -> str:
+    """The text to store of a location, which is without a URL's password."""
+    text = str(location)
+    return re.sub(r"(//[^/:]*):[^/]*@", r"\1@", text) if isinstance(location, Url) else text
+
+
 def refuse_url(path: Path) -> None:
     """Otherwise `s3://bucket` would be taken for a local folder that is named `s3:`."""
     if scheme := _SCHEME.match(str(path)):

@@ -19,6 +19,7 @@ class CoordinatorStatus(Struct):
     dir: str | None = None
     leader: bool = False
     waiting_for: str = ""
+    refuses: bool = False  # No wait will end that: a folder that it was given is the wrong one.
 
 
 class AgentStatus(Struct):
@@ -77,6 +78,7 @@ class Status(Struct, kw_only=True):
     named: dict[str, int] = {}  # The step of each checkpoint that the program has named.
     nans: dict[str, int] = {}  # Keys of the state that turned NaN, and when that was first seen.
     job: str = ""
+    checkpoint_dir: str = ""  # The shared folder.
     faults: list[Fault]
     last_halt: HaltInfo | None  # It may be an earlier run's. `state` says if the job is over.
     coordinators: list[CoordinatorStatus] = []

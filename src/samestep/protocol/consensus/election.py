@@ -5,6 +5,7 @@ whole set confirm them, and copies the set's most advanced log. Each stage repea
 every tick.
 """
 
+from samestep.protocol.consensus.lineage import Lineage, most_advanced
 from samestep.protocol.consensus.log import Log, LogCopy
 from samestep.protocol.consensus.messages import (
     Ballot,
@@ -20,12 +21,16 @@ from samestep.protocol.consensus.messages import (
 from samestep.protocol.consensus.peers import Peers
 
 
+def promise_of(me: str, ballot: Ballot, log: Log, lineage: Lineage) -> Promise:
+    return Promise(me, ballot, log.voter, log.outline, min(lineage.length, log.outline.length))
+
+
 class Candidate:
-    def __init__(self, log: Log, peers: Peers, boot: int, send: Send) -> None:
+    def __init__(self, log: Log, peers: Peers, lineage: Lineage, boot: int, send: Send) -> None:
         polled = peers.heard.values()
         term = 1 + max([log.promised, *(status.promised for status in polled)])
         self.ballot = Ballot(peers.me, term, (boot, *(status.boot for status in polled)))
-        self._log, self._peers, self._send = log, peers, send
+        self._log, self._peers, self._lineage, self._send = log, peers, lineage, send
         self._promises: dict[str, Promise] = {}
         self._unconfirmed: set[str] | None = None  # None until the set is complete.
         self._copy: LogCopy | None = None
@@ -66,7 +71,7 @@ class Candidate:
         if self._copy:
             self._copy.pull()
         elif not self._promises and log.durable.promised == self.ballot.term:
-            self._count(Promise(self._peers.me, self.ballot, log.voter, log.outline))
+            self._count(promise_of(self._peers.me, self.ballot, log, self._lineage))
             self.tick()
 
     def tick(self) -> None:
@@ -91,6 +96,7 @@ class Candidate:
 
     def _copy_if_confirmed(self) -> None:
         if not self._unconfirmed:
-            best = max(self._promises.values(), key=lambda promise: promise.outline.position)
+            promises = list(self._promises.values())
+            best = promises[most_advanced([(p.outline.position, p.settled) for p in promises])]
             self._copy = LogCopy(self._log, best.outline, self._peers.me, best.sender, self._send)
             self._copy.pull()

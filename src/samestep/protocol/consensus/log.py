@@ -117,9 +117,12 @@ class LogCopy:
     def __init__(self, log: Log, target: Outline, me: str, source: str, send: Send) -> None:
         staged, staged_length = log.staged
         self.target = target
-        self.held = max(
-            log.outline.shared_with(target), min(staged_length, staged.shared_with(target))
-        )
+        shared = log.outline.shared_with(target)
+        if not log.voter and source != me:
+            # Rule 8 has not compared the last entries, and other coordinators may have used a term
+            # of the same number.
+            shared = max(min(shared, log.outline.length - 1, target.length - 1), 0)
+        self.held = max(shared, min(staged_length, staged.shared_with(target)))
         self._log = log
         self._ask: Callable[[int, int], None] = lambda *name: send(source, Fetch(me, *name))
         self._wait_ticks = 0

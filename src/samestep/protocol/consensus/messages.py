@@ -1,7 +1,8 @@
 """What coordinators send each other. Any message may be lost, late or repeated.
 
 A term is won at most once, and its leader writes each index once. So (term, index) names the
-same entry everywhere, and two logs that share a term agree on all that comes before it.
+same entry everywhere, and two logs that share a term agree on all that comes before it. That holds
+for one set of coordinators, and `lineage` deals with the logs of others.
 """
 
 from bisect import bisect_right
@@ -44,10 +45,12 @@ class Outline(Struct, frozen=True, array_like=True):
 
     def shared_with(self, other: "Outline") -> int:
         """How many leading entries the two logs have in common."""
-        for at in reversed(range(min(len(self.openings), len(other.openings)))):
-            if self.openings[at] == other.openings[at]:
-                return min(self._stop(at), other._stop(at))
-        return 0
+        shared = 0
+        for at, (ours, theirs) in enumerate(zip(self.openings, other.openings, strict=False)):
+            if ours != theirs:
+                break
+            shared = min(self._stop(at), other._stop(at))
+        return shared
 
     def _stop(self, at: int) -> int:
         return self.openings[at + 1][1] if at + 1 < len(self.openings) else self.length
@@ -73,6 +76,14 @@ class Ballot(Struct, frozen=True, array_like=True):
     roster: tuple[int, ...]
 
 
+class Claim(Struct, frozen=True, array_like=True):
+    """What a coordinator shows of its settled entries (rule 8)."""
+
+    length: int
+    digests: dict[int, int]  # Of its first so many entries.
+    asks: tuple[int, ...]  # The counts at which it wants its peers' digests.
+
+
 class _Message(Struct, array_like=True, tag=lambda name: f"ledger.{name.lower()}"):
     sender: str
 
@@ -82,7 +93,7 @@ class PeerStatus(_Message):
 
     It never waits for the disk.
 
-    It only decides who campaigns and when, so a stale one costs time and nothing else.
+    But for its claim, it only decides who campaigns and when, so a stale one costs only time.
     """
 
     coordinators: tuple[str, ...]
@@ -92,7 +103,7 @@ class PeerStatus(_Message):
     position: Position
     leader: str | None  # Who leads or campaigns, as far as the sender can hear.
     hears: tuple[str, ...]
-    origin: int = 0  # The digest of the first entry. The node's host fills it in, and compares it.
+    claim: Claim
 
 
 class Prepare(_Message):
@@ -103,6 +114,7 @@ class Promise(_Message):
     ballot: Ballot
     voter: bool
     outline: Outline
+    settled: int  # How many of those entries are known to be committed.
 
 
 class Confirm(_Message):

@@ -7,11 +7,12 @@ listener is not told: appends wait for a moment and the job carries on.
 """
 
 from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from random import Random
 from typing import Protocol
 
-from samestep.protocol.consensus.election import Candidate
+from samestep.protocol.consensus.election import Candidate, promise_of
+from samestep.protocol.consensus.lineage import Lineage
 from samestep.protocol.consensus.log import Log, LogDisk, Write
 from samestep.protocol.consensus.messages import (
     Append,
@@ -65,8 +66,11 @@ class Node:
         host: Host,
         listener: Listener,
         random: Random,
+        settled: Sequence[int],
         learned: int = 0,
     ) -> None:
+        """`settled` has the digests of the first 0, 1, 2, ... entries that rule 8 is to compare."""
+        self.lineage = Lineage(me, settled)
         self.log = Log(disk, found)
         self.peers = Peers(me, coordinators)
         self.boot = random.getrandbits(63)
@@ -113,6 +117,11 @@ class Node:
             self._campaign()
             self._announce()
 
+    def outbid(self, term: int) -> None:
+        """Give up the lead, and let no later leader have a term as low as this one."""
+        self._resign()
+        self.log.promise(max(term, self.log.promised))
+
     def repeat_status(self) -> None:
         """Tell the peers that this coordinator lives. It changes nothing, so any time will do."""
         if not self._disk_trouble:
@@ -139,12 +148,18 @@ class Node:
             return None
         if leader:
             return f"cannot vote until it has copied the ledger from {leader}"
-        return self.peers.obstacle(self.log.voter)
+        return self.lineage.conflict or self.peers.obstacle(self.log.voter)
 
     # Events.
 
     def receive(self, message: Message) -> None:
         if self._disk_trouble:
+            return
+        if isinstance(message, PeerStatus):
+            self.lineage.hear(message)
+        if not self.lineage.admits(message.sender):
+            self.peers.forget(message.sender)
+            self._announce()  # The peer may be waiting for a digest.
             return
         role = self.role
         match message:
@@ -189,6 +204,7 @@ class Node:
         self._resign()
 
     def peer_closed(self, address: str) -> None:
+        self.lineage.forget(address)
         self.peers.forget(address)
         self._review()
 
@@ -197,6 +213,7 @@ class Node:
             self.role.tick()  # The followers have yet to hear that the last entry is reported.
 
     def tick(self) -> None:
+        self.lineage.tick()
         self.peers.tick()
         self._disk_wait_ticks += bool(self.log.unsynced)
         if self._disk_wait_ticks > _HUNG_DISK_TICKS and not self._disk_trouble:
@@ -226,7 +243,7 @@ class Node:
         if ballot.term > self.log.promised:
             self._resign()
             self.log.promise(ballot.term)
-            self._promise = Promise(self._me, ballot, self.log.voter, self.log.outline)
+            self._promise = promise_of(self._me, ballot, self.log, self.lineage)
         elif self._promise and self._promise.ballot == ballot:
             self._send_promise()
         else:
@@ -289,7 +306,7 @@ class Node:
         return sum((s.position, self._me) > (position, s.sender) for s in self.peers.free())
 
     def _campaign(self) -> None:
-        self.role = Candidate(self.log, self.peers, self.boot, self._host.send)
+        self.role = Candidate(self.log, self.peers, self.lineage, self.boot, self._host.send)
 
     def _start_over(self) -> None:
         if self.leading and self._could_win():
@@ -324,7 +341,7 @@ class Node:
         """Send a status if its news could start or stop an election, and once a tick."""
         log, peers = self.log, self.peers
         leader = self._me if isinstance(self.role, LogLeader | Candidate) else peers.leader()
-        news = (leader, tuple(peers.heard))
+        news = (leader, tuple(peers.heard), self.lineage.claim)
         if news != self._announced:
             self._announced = news
             state = (self.boot, log.promised, log.voter, log.outline.position)
@@ -343,6 +360,7 @@ class Node:
             return
         if self.learned < self._reported:
             for payload in self.log.read(self.learned, self._reported).payloads:
+                self.lineage.learn(self.learned, payload)
                 self.learned += 1
                 self._listener.learned(self.learned - 1, payload)
         if self.learned < self._reported:

@@ -1,0 +1,231 @@
+"""What a leader does for the job's shared folder, from its election until it loses the lead.
+
+It first takes up whatever only the folder has. From then on the folder follows the ledger within a
+second or two, and a stop or a finish is recorded as good only once the folder has every commit.
+Nothing is written there for a run that has taken the job no further.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+from samestep.coordinator.archivist import Archivist, LearnedLog
+from samestep.core import entries
+from samestep.core.entries import Break, Checkpoint, Commit, Entry, Finish, Halt, TakeUp, View
+from samestep.core.errors import DataError, Exit, UsageError, trying_to
+from samestep.core.messages.agents import ExitOrder
+from samestep.protocol.history import History
+from samestep.storage.claims import FolderClaim
+from samestep.storage.tenancy import RENEW_S, Tenancy
+from samestep.system.event_loop import on_a_thread
+from samestep.system.paths import Location, locate, recordable
+from samestep.system.patience import PATIENCE_S
+
+log = logging.getLogger(__name__)
+GOOD = Exit.FINISHED, Exit.STOPPED
+_SAVE_EVERY_S = 1.0
+_HALT_PATIENCE_S = 2 * PATIENCE_S
+_BRIEF_S = 5.0  # For a halt that promises nothing of the folder, or is an earlier leader's.
+_PAGE_ENTRIES = 512  # Few enough that commits and heartbeats pass between two pages.
+
+
+class SharedFolder:
+    """What every coordinator knows of the folder, whether or not it leads."""
+
+    def __init__(
+        self, given: Location | None, coordinators: Iterable[str], *, remembered: bool
+    ) -> None:
+        """With `remembered`, `given` is from an earlier run, and the ledger may name a later."""
+        self.wanted = 0  # How many of the ledger's entries belong in the folder.
+        self._given, self._remembered = given, remembered
+        self._coordinators = tuple(coordinators)
+        self._tenancies: dict[Location, Tenancy] = {}
+        self._agents: set[int] = set()  # Those of the run's last view.
+        self._has_progressed = False  # Whether this run has taken the job further.
+        if given is not None:
+            self.tenancy(given).lock_soon()
+
+    def learned(self, index: int, entry: Entry) -> None:
+        if isinstance(entry, View):
+            agents = {machine.id for machine in entry.machines}
+            self._has_progressed &= not agents.isdisjoint(self._agents)
+            self._agents = agents
+        self._has_progressed &= not isinstance(entry, TakeUp)
+        self._has_progressed |= isinstance(entry, Commit | Checkpoint | Finish | Break)
+        if self._has_progressed or (isinstance(entry, Halt) and entry.code in GOOD):
+            self.wanted = index + 1
+        self._has_progressed &= not isinstance(entry, Halt)
+
+    def is_used(self, history: History) -> bool:
+        return self._given is not None or bool(history.shared_folders)
+
+    def find(self, recorded: list[str], job: int) -> Location:
+        """Chooses between this coordinator's folder and the ledger's. It may block."""
+        given = self._given
+        if given is not None and not (self._remembered and recordable(given) in recorded[:-1]):
+            return given
+        named = locate(recorded[-1])
+        with trying_to(f"read {named}"):
+            if FolderClaim(named).owner() == job:
+                return named
+        if given is None:
+            raise DataError(
+                f"the job's shared folder is {named}, and this machine does not find the job "
+                "there. Mount it, or give --checkpoint-dir"
+            )
+        return given  # Machines may mount one folder at different paths.
+
+    def tenancy(self, folder: Location) -> Tenancy:
+        return self._tenancies.setdefault(folder, Tenancy(folder, self._coordinators))
+
+    def close(self) -> None:
+        for tenancy in self._tenancies.values():
+            tenancy.release()
+
+
+class SharedHistory:
+    def __init__(self, shared: SharedFolder, history: History, ledger: LearnedLog) -> None:
+        self.trouble = ""  # Why the folder is behind, if it is.
+        self._shared, self._history, self._ledger = shared, history, ledger
+        self._archivist: Archivist | None = None
+        self._due = asyncio.Event()
+
+    @property
+    def saved(self) -> int:
+        """How many entries the folder is known to hold."""
+        return self._archivist.saved if self._archivist else 0
+
+    @property
+    def name(self) -> str:
+        """The folder as the ledger is to name it. Empty until it has been found."""
+        return recordable(self._archivist.checkpoint_dir) if self._archivist else ""
+
+    def save_soon(self) -> None:
+        self._due.set()
+
+    async def take_up(
+        self, append: Callable[[list[bytes]], None], is_running: Callable[[], bool], own: Path
+    ) -> None:
+        """Appends the entries that only the folder has. Raises `UsageError` if it may not lead.
+
+        A job that `is_running` has all its entries, so it does not wait for a disk that hangs.
+        """
+        self.trouble = "waiting for the shared folder to answer"
+        looking = asyncio.ensure_future(self._look())
+        try:
+            while not (await asyncio.wait([looking], timeout=_SAVE_EVERY_S))[0]:
+                if is_running():
+                    return
+            if (archivist := looking.result()) is None:
+                return
+            missing = await archivist.missing()
+        except (DataError, UsageError) as error:
+            if is_running():
+                return  # If it lasts, `follow` meets it too.
+            if isinstance(error, UsageError):
+                raise
+            raise UsageError(f"the job cannot continue from its shared folder: {error}") from None
+        finally:
+            looking.cancel()
+            self.trouble = ""
+        is_whole = not missing or isinstance(entries.decode(missing[-1]), Halt)
+        pages = [missing[at : at + _PAGE_ENTRIES] for at in range(0, len(missing), _PAGE_ENTRIES)]
+        if not is_whole:
+            pages[-1].append(entries.encode(TakeUp()))
+        for page in pages:
+            goal = self._ledger.learned + len(page)
+            append(page)
+            while self._ledger.learned < goal:
+                await asyncio.sleep(0.001)
+        # A fork always starts from the shared folder, which is its own, so it needs no warning.
+        if missing and archivist.checkpoint_dir not in (own, *own.parents):
+            lack = "" if is_whole else ". That run did not stop, so its last seconds may be missing"
+            log.warning(
+                "taking up the shared folder's history, at step %d%s", self._history.cursor, lack
+            )
+
+    async def stay(self) -> None:
+        """Renews the job's hold on the folder, also while a long copy is under way."""
+        while True:
+            await asyncio.sleep(RENEW_S)
+            if self._archivist:
+                with suppress(DataError, UsageError):
+                    await on_a_thread(self._shared.tenancy(self._archivist.checkpoint_dir).hold)
+
+    async def follow(self, halt: Callable[[ExitOrder], None]) -> None:
+        """Keeps the folder up to date for ever, and calls `halt` if another run has taken it."""
+        while True:
+            self._due.clear()
+            if self._shared.wanted > self.saved:
+                try:
+                    await self._save(self._shared.wanted)
+                except UsageError as error:
+                    if not self._history.halt:
+                        halt(ExitOrder(Exit.USAGE, str(error)))
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_SAVE_EVERY_S):
+                    await self._due.wait()
+
+    async def objection(self, halt: Halt) -> ExitOrder | None:
+        """Saves every entry before a good halt. If that fails, returns the halt that is true."""
+        try:
+            if await self._insist(self._ledger.learned, _HALT_PATIENCE_S):
+                return None
+        except UsageError as error:
+            return ExitOrder(Exit.USAGE, str(error))
+        return ExitOrder(
+            Exit.FAILED,
+            f"the job has {halt.code.name.lower()} at step {self._history.cursor}, but the shared "
+            f"folder lacks its history: {self.trouble}. Every commit is safe in --dir, so keep "
+            "that. Mend the folder, and run the same command again",
+        )
+
+    async def share_halt(self, *, insist: bool) -> None:
+        """Tries to save the halt itself. Without it, the folder reads as that of a killed job."""
+        if self._shared.wanted > self.saved:
+            with suppress(UsageError):
+                await self._insist(self._shared.wanted, _HALT_PATIENCE_S if insist else _BRIEF_S)
+
+    async def _look(self) -> Archivist | None:
+        """The archivist, if the folder has more entries than the ledger."""
+        archivist = await self._find()
+        with suppress(DataError):  # Nothing is written until this succeeds.
+            await on_a_thread(self._shared.tenancy(archivist.checkpoint_dir).hold)
+        return archivist if await archivist.is_ahead() else None
+
+    async def _find(self) -> Archivist:
+        if self._archivist is None:
+            history = self._history
+            folder = await on_a_thread(
+                partial(self._shared.find, list(history.shared_folders), history.job)
+            )
+            found = Archivist(folder, self._ledger, job=lambda: history.job)
+            self._archivist = self._archivist or found
+        return self._archivist
+
+    async def _insist(self, count: int, patience_s: float) -> bool:
+        try:
+            async with asyncio.timeout(patience_s):
+                while not await self._save(count):
+                    await asyncio.sleep(_SAVE_EVERY_S / 4)
+        except TimeoutError:
+            self.trouble = self.trouble or f"it has not answered for {patience_s:.0f} s"
+            return False
+        return True
+
+    async def _save(self, count: int) -> bool:
+        """Raises `UsageError` if the folder is in use by another run, or holds another history."""
+        try:
+            archivist = await self._find()
+            await on_a_thread(self._shared.tenancy(archivist.checkpoint_dir).hold)
+            await archivist.save(count)
+        except DataError as error:
+            if not self.trouble:
+                log.error("the shared copy of the ledger falls behind: %s", error)
+            self.trouble = str(error)
+            return False
+        self.trouble = ""
+        return True

@@ -1,0 +1,172 @@
+"""A shared checkpoint folder serves one set of coordinators at a time.
+
+This keeps a second start from taking up the history of a job that is still running, and so becoming
+that job too. Where there are file locks, the coordinators hold one. Elsewhere, as in an object
+store, the leader keeps rewriting a lease, and a newcomer watches whether it changes. No clocks are
+compared. Should both fail, the two histories diverge, and the run that finds that out halts.
+"""
+
+import errno
+import fcntl
+import os
+import secrets
+import threading
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+from samestep.core.errors import DataError, UsageError, trying_to
+from samestep.storage.archive import Archive
+from samestep.storage.checkpoints import Checkpoints
+from samestep.storage.claims import FolderClaim, create_new
+from samestep.system.atomic import write_durably
+from samestep.system.paths import Location
+
+RENEW_S = 2.0
+_LEASE_S = 5 * RENEW_S  # A lease that stays unchanged for so long is a dead job's.
+_PATIENCE_S = 3.0  # A killed job takes a moment to release its lock.
+_LOCK, _LEASE = "samestep.lock", "samestep.lease"
+_NO_LOCKS = errno.ENOSYS, errno.ENOLCK, errno.ENOTSUP, errno.EINVAL
+
+
+class Tenancy:
+    """Any thread may call its methods."""
+
+    def __init__(self, folder: Location, coordinators: Iterable[str]) -> None:
+        self._folder, self._ours = folder, ",".join(sorted(coordinators)).encode()
+        self._turn = threading.Lock()
+        self._is_locked = self._was_free = False
+        self._renewed_at: float | None = None
+
+    def hold(self) -> None:
+        """Takes the folder, or renews the hold. Call it before each write. It may block.
+
+        Raises `UsageError` if the folder is in use, and `DataError` if it cannot be written to.
+        """
+        with self._turn, trying_to(f"write to {self._folder}"):
+            if not self._lock(_PATIENCE_S):
+                self._renew()
+
+    def lock_soon(self) -> None:
+        """Shares the leader's lock, if that can be had, so that a change of leader keeps it."""
+
+        def lock() -> None:
+            with self._turn, suppress(OSError, UsageError):
+                self._lock(0.0)
+
+        threading.Thread(target=lock, daemon=True).start()
+
+    def release(self) -> None:
+        """Spares the next start the wait for a lease. A lock goes with the process."""
+
+        def remove() -> None:
+            self._turn.acquire()  # For good, so that nothing renews it.
+            with suppress(OSError):
+                if self._is_ours(self._lease()):
+                    if self._was_free:
+                        self._free_if_unused()
+                    (self._folder / _LEASE).unlink()
+
+        if self._renewed_at is not None:
+            thread = threading.Thread(target=remove, daemon=True)
+            thread.start()
+            thread.join(_PATIENCE_S)
+
+    def _lock(self, patience_s: float) -> bool:
+        """Returns False if there are no locks."""
+        if self._is_locked or not isinstance(self._folder, Path):
+            return self._is_locked
+        self._folder.mkdir(parents=True, exist_ok=True)
+        lock = os.open(self._folder / _LOCK, os.O_RDWR | os.O_CREAT, 0o666)
+        give_up = time.monotonic() + patience_s
+        try:
+            while (theirs := self._enter(lock)) != self._ours:
+                fcntl.lockf(lock, fcntl.LOCK_UN)
+                if time.monotonic() > give_up:
+                    advice = f". If those machines are gone, delete {_LOCK} there"
+                    raise self._in_use(theirs, advice)
+                time.sleep(0.05)
+            self._is_locked = True
+        except OSError as error:
+            if error.errno not in _NO_LOCKS:
+                raise
+        finally:
+            if not self._is_locked:
+                os.close(lock)
+        return self._is_locked
+
+    def _enter(self, lock: int) -> bytes:
+        """Takes a shared lock, and returns the coordinators that are named in the lock's file.
+
+        The first process to take the lock writes its own coordinators there.
+        """
+        try:
+            fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except (BlockingIOError, PermissionError):
+            pass
+        else:
+            os.pwrite(lock, self._ours, 0)
+            os.ftruncate(lock, len(self._ours))
+            os.fsync(lock)
+            self._free_if_unused()
+        # Unlike `flock`, `lockf` turns an exclusive lock into a shared one without letting go.
+        fcntl.lockf(lock, fcntl.LOCK_SH)
+        return os.pread(lock, 4096, 0)
+
+    def _renew(self) -> None:
+        if self._renewed_at is not None and time.monotonic() < self._renewed_at + RENEW_S / 2:
+            return
+        path, is_new, has_lapsed = self._folder / _LEASE, False, False
+        while not self._is_ours(seen := self._lease()):
+            is_new = True
+            if seen is None:
+                create_new(path, self._new_lease())
+            elif has_lapsed := self._has_lapsed(seen):
+                write_durably(path, self._new_lease())
+                time.sleep(RENEW_S)  # Another newcomer may have written too. The last one wins.
+        if has_lapsed:
+            self._free_if_unused()
+        if is_new:
+            self._was_free = not FolderClaim(self._folder).owner()
+        else:
+            write_durably(path, self._new_lease())
+        self._renewed_at = time.monotonic()
+
+    def _has_lapsed(self, seen: bytes) -> bool:
+        """Watches another's lease. Returns False if it is given up meanwhile."""
+        give_up = time.monotonic() + _LEASE_S
+        while (now := self._lease()) == seen:
+            if time.monotonic() > give_up:
+                return True
+            time.sleep(RENEW_S / 8)
+        if now is None or self._is_ours(now):
+            return False
+        raise self._in_use(now.partition(b"\n")[0])
+
+    def _lease(self) -> bytes | None:
+        try:
+            return (self._folder / _LEASE).read_bytes()
+        except FileNotFoundError:
+            return None
+
+    def _new_lease(self) -> bytes:
+        return b"%s\n%s\n" % (self._ours, secrets.token_hex(8).encode())
+
+    def _is_ours(self, lease: bytes | None) -> bool:
+        return lease is not None and lease.startswith(self._ours + b"\n")
+
+    def _free_if_unused(self) -> None:
+        """Removes the claim of a job that ended before it stored anything to continue from."""
+        with suppress(DataError):
+            if Archive(self._folder).segments():
+                return
+            if not any(step for step, _ in Checkpoints([self._folder]).paths()):
+                FolderClaim(self._folder).path.unlink(missing_ok=True)
+
+    def _in_use(self, theirs: bytes, advice: str = "") -> UsageError:
+        return UsageError(
+            f"the shared folder {self._folder} is in use by a running job, whose coordinators are "
+            f"{theirs.decode(errors='replace')}. Stop it, or give this one a --checkpoint-dir of "
+            f"its own{advice}"
+        )

@@ -1,0 +1,54 @@
+"""Hosts on loopback addresses, named by letters. Each keeps its own `--dir` between starts."""
+
+import os
+import signal
+from contextlib import suppress
+
+from samestep.client import Target
+from samestep.storage.run_files import RunFiles
+
+
+class Hosts:
+    def __init__(self, shell, letters, *arguments):
+        self._shell, self.letters = shell, letters
+        shell.environment["SAMESTEP_SECRET"] = shell.secret
+        network = f"127.{1 + os.getpid() // 250 % 250}.{os.getpid() % 250}"  # Apart from others.
+        names = {letter: f"{network}.{ord(letter)}" for letter in letters}
+        hosts = "--hosts", ",".join(names.values())
+        self.commands = [
+            shell.start("launch", *hosts, "--host", name, "--dir", letter, *arguments)
+            for letter, name in names.items()
+        ]
+        self.target = Target(
+            None,
+            tuple(f"{names[letters[at % len(letters)]]}:{29610 + at}" for at in range(3)),
+            shell.secret.encode(),
+        )
+
+    def reach(self, step):
+        return self._shell.status_when(lambda now: now.committed_steps >= step, self.target)
+
+    def ends_with(self, code):
+        return "".join(command.ends_with(code).err for command in self.commands)
+
+    def kill(self):
+        kill_all(self._shell, *self.commands)
+
+
+def kill_all(shell, *commands):
+    """Kills a job outright. It must be the test's only one."""
+    for command in commands:
+        command.signal(signal.SIGKILL)
+        command.process.wait()
+    for pid in shell.processes():
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    shell.until(lambda: not shell.processes())
+
+
+def entries_in(folder):
+    return list(RunFiles(folder).payloads())
+
+
+def steps_in(folder):
+    return RunFiles(folder).history().cursor

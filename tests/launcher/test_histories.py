@@ -1,0 +1,119 @@
+"""Two different histories never pass for one, whichever hosts bring them together."""
+
+import os
+import shutil
+import signal
+
+import pytest
+
+from samestep.client import Target
+from tests.launcher.hosts import Hosts, entries_in, kill_all, steps_in
+
+pytestmark = pytest.mark.slow
+SHARED = "--checkpoint-dir", "shared"
+
+
+def ledgers(shell, letters):
+    return [entries_in(each) for x in letters for each in shell.folder.glob(f"{x}/coordinator-*")]
+
+
+def test_a_host_from_before_a_move_catches_up(shell):
+    for until in 3, 6:
+        Hosts(shell, "ABC", *SHARED, "--until", until, *shell.endless).ends_with(75)
+    moved = Hosts(shell, "DEF", *SHARED, *shell.endless)
+    confirmed = moved.reach(60).committed_steps
+    moved.kill()
+    newest = max(ledgers(shell, "EF"), key=len)[:-1]
+    Hosts(shell, "AEF", *SHARED, "--until", confirmed + 40, *shell.endless).ends_with(75)
+    assert all(each[: len(newest)] == newest for each in ledgers(shell, "AEF"))
+
+
+def test_a_host_that_went_further_than_the_shared_history_is_refused(shell):
+    Hosts(shell, "ABC", *SHARED, "--until", 5, *shell.endless).ends_with(75)
+    shutil.copytree(shell.folder / "shared", shell.folder / "earlier")
+    Hosts(shell, "ABC", *SHARED, "--until", 30, *shell.endless).ends_with(75)
+    earlier = "--checkpoint-dir", "earlier"
+    Hosts(shell, "DEF", *earlier, "--until", 15, *shell.endless).ends_with(75)
+    before = ledgers(shell, "AEF")
+    assert "have diverged" in Hosts(shell, "AEF", *earlier, *shell.endless).ends_with(2)
+    assert ledgers(shell, "AEF") == before
+    shutil.rmtree(shell.folder / "A")
+    Hosts(shell, "AEF", *earlier, "--until", 20, *shell.endless).ends_with(75)
+    shell.run("verify", "--dir", "A")
+
+
+def test_a_fork_holds_no_election_with_its_parent(shell):
+    for until in 3, 6:
+        Hosts(shell, "ABC", *SHARED, "--until", until, *shell.endless).ends_with(75)
+    shell.run("fork", "shared", "--at", 6, "--dir", "fork")
+    fork = "--checkpoint-dir", "fork"
+    Hosts(shell, "DEF", *fork, "--until", 15, *shell.endless).ends_with(75)
+    before = ledgers(shell, "AEF")
+    assert "different jobs" in Hosts(shell, "AEF", *fork, *shell.endless).ends_with(2)
+    assert ledgers(shell, "AEF") == before
+
+
+def run_without(shell, letters, number):
+    """Pauses one coordinator, goes on, and is killed. Returns how many steps were confirmed."""
+    job = Hosts(shell, letters, *shell.endless)
+    job.reach(3)
+    status = shell.status_when(lambda now: now.coordinators[number].pid, job.target)
+    os.kill(status.coordinators[number].pid, signal.SIGSTOP)
+    confirmed = job.reach(status.committed_steps + 40).committed_steps
+    job.kill()
+    return confirmed
+
+
+def test_a_host_that_gives_up_ledgers_keeps_its_best(shell):
+    confirmed = run_without(shell, "A", 0)
+    best = max(ledgers(shell, "A"), key=len)[:-1]
+    Hosts(shell, "ABC", "--until", confirmed + 20, *shell.endless).ends_with(75)
+    assert entries_in(shell.folder / "B")[: len(best)] == best
+    Hosts(shell, "A", "--until", confirmed + 30, *shell.endless).ends_with(75)
+    assert steps_in(shell.folder / "A") == confirmed + 30
+
+
+def test_the_host_with_most_ledgers_cannot_be_dropped_after_a_kill(shell):
+    confirmed = run_without(shell, "AB", 1)
+    assert "may lack commits" in Hosts(shell, "B", *shell.endless).ends_with(2)
+    Hosts(shell, "BA", "--until", confirmed + 20, *shell.endless).ends_with(75)
+    Hosts(shell, "A", "--until", confirmed + 30, *shell.endless).ends_with(75)
+
+
+def test_a_refusal_for_an_empty_ledger_leaves_it_empty(shell):
+    shell.run("run", "--dir", "run", *SHARED, "--until", 5, shell.script, code=75)
+    for folder in shell.folder.glob("run/coordinator-*"):
+        shutil.rmtree(folder)
+    (shell.folder / "shared").rename(shell.folder / "away")
+    assert "is empty" in shell.run("run", "--dir", "run", shell.script, code=2).err
+    shutil.rmtree(shell.folder / "shared")
+    (shell.folder / "away").rename(shell.folder / "shared")
+    assert f"total {shell.total}," in shell.run("run", "--dir", "run", shell.script).out
+
+
+def test_a_waiting_agent_follows_coordinators_that_took_up_the_history(shell):
+    shell.environment["SAMESTEP_SECRET"] = shell.secret
+    address = shell.address()
+    common = "--coordinators", address, *SHARED
+
+    def coordinator(folder):
+        return shell.start("coordinator", "--listen", address, *common, "--dir", folder)
+
+    def agent(folder, *options):
+        options = "--dir", folder, "--machines", 2, *options
+        return shell.start("agent", *common, *options, shell.script)
+
+    for until in 2, 4, 6:
+        old = coordinator("old")
+        for each in [agent(name, "--until", until) for name in "ab"]:
+            each.ends_with(75)
+        kill_all(shell, old)
+    old, waiting = coordinator("old"), agent("a")
+    target = Target(None, (address,), shell.secret.encode())
+    shell.status_when(lambda now: now.agents, target)
+    old.signal(signal.SIGKILL)
+    old.process.wait()
+    new = coordinator("new")
+    agent("b").ends_with(0)
+    waiting.ends_with(0)
+    kill_all(shell, new)

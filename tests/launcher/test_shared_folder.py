@@ -1,0 +1,226 @@
+"""The shared folder is part of the job: it is known, kept up to date, and held by one run."""
+
+import errno
+import os
+import shutil
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from samestep import load_state
+from samestep.core.errors import DataError, UsageError
+from samestep.storage import claims, tenancy
+from samestep.storage.archive import Archive
+from samestep.storage.claims import FolderClaim
+from samestep.storage.ledger import read_log
+from samestep.storage.run_files import RunFiles
+from samestep.storage.tenancy import Tenancy
+from tests.launcher.hosts import Hosts, kill_all, steps_in
+
+slow = pytest.mark.slow
+SHARED = "--checkpoint-dir", "shared"
+
+
+def run(name, *options):
+    return "run", "--dir", name, *options
+
+
+def contents(folder):
+    files = (path for path in folder.rglob("*") if path.is_file())
+    return {path: path.read_bytes() for path in files if path.name != "samestep.lock"}
+
+
+def held_at_the_gate(shell, *arguments, script=None):
+    """Starts a job, and returns once its ten steps before the gate are in the shared folder."""
+    command = shell.start(*arguments, script or shell.script, "--gate", "open")
+    shared = shell.folder / "shared"
+    shell.until(lambda: Archive(shared).length() and steps_in(shared) == 10)
+    return command
+
+
+@slow
+@pytest.mark.parametrize("ending", ["stopped", "finished"])
+def test_no_good_end_is_reported_until_the_folder_has_it(shell, ending):
+    options = run("run", *SHARED, *(("--until", 15) if ending == "stopped" else ()))
+    job, history = held_at_the_gate(shell, *options), shell.folder / "shared/history"
+    history.rename(shell.folder / "away")
+    history.touch()  # Checkpoints can still be written.
+    (shell.folder / "open").touch()
+    assert f"the job has {ending}" in job.ends_with(1).err
+    history.unlink()
+    (shell.folder / "away").rename(history)
+    shell.run(*options, shell.script, code=75 if ending == "stopped" else 0)
+    assert shell.run("status", "--dir", "shared", "--json").json["state"] == ending
+
+
+@slow
+def test_a_killed_jobs_commits_are_taken_up_at_its_world_size(shell):
+    script = shell.folder / "no_slots.py"
+    script.write_text(Path(shell.script).read_text().replace("slots=4, ", ""))
+    kill_all(shell, held_at_the_gate(shell, *run("run", *SHARED, "--workers", 2), script=script))
+    before = contents(shell.folder / "shared")
+    for _ in range(2):
+        refused = shell.run(*run("new", *SHARED, "--workers", 3), script, code=2)
+        assert "the job had 2 workers, and now has 3" in refused.err
+    assert contents(shell.folder / "shared") == before
+    shell.run(*run("new", "--workers", 3, "--min-machines", 1), script)
+    steps = [shell.run("show", "--dir", x, "--step", 9, "--json").json for x in ("run", "new")]
+    assert steps[0]["digest"] == steps[1]["digest"]
+
+
+@slow
+def test_a_host_that_was_never_given_the_folder_learns_it_from_the_ledger(shell):
+    Hosts(shell, "ABC", *SHARED, "--until", 5, shell.script).ends_with(75)
+    for note in shell.folder.glob("?/run.json"):
+        note.unlink()
+    Hosts(shell, "DBCE", "--until", 12, shell.script).ends_with(75)
+    assert steps_in(shell.folder / "shared") == 12
+    assert not list(shell.folder.glob("?/agent-*/checkpoints/*"))
+    assert RunFiles(shell.folder / "E").shared() == shell.folder / "shared"
+
+
+@slow
+def test_a_host_that_remembers_an_earlier_folder_uses_the_present_one(shell):
+    shell.run(*run("run", *SHARED, "--until", 5), shell.script, code=75)
+    note = (shell.folder / "run/run.json").read_bytes()
+    shutil.copytree(shell.folder / "shared", shell.folder / "later")
+    shell.run(*run("run", "--checkpoint-dir", "later", "--until", 10), shell.script, code=75)
+    (shell.folder / "run/run.json").write_bytes(note)
+    shell.run(*run("run"), shell.script)
+    assert [steps_in(shell.folder / name) for name in ("shared", "later")] == [5, 20]
+    assert load_state(shell.folder / "later")["total"] == shell.total
+
+
+@slow
+def test_a_folder_knows_the_shared_one_before_it_has_any_of_its_history(shell):
+    shell.run(*run("run", *SHARED, "--until", 5), shell.script, code=75)
+    (file,) = (shell.folder / "shared/history").glob("entries-000000000-*")
+    content = file.read_bytes()
+    file.unlink()
+    os.mkfifo(file)  # The take-up waits here.
+    job = shell.start(*run("new", *SHARED), shell.script)
+    shell.until(lambda: read_log(shell.folder / "new/coordinator-0").position.term)
+    kill_all(shell, job)
+    file.unlink()
+    file.write_bytes(content)
+    shell.run(*run("new"), shell.script)
+    assert steps_in(shell.folder / "shared") == 20
+
+
+@slow
+def test_a_folder_that_was_in_use_is_not_remembered(shell):
+    first = held_at_the_gate(shell, *run("run", *SHARED))
+    assert "is in use" in shell.run(*run("other", *SHARED), shell.script, code=2).err
+    assert RunFiles(shell.folder / "other").shared() is None
+    (shell.folder / "open").touch()
+    first.ends_with(0)
+
+
+@slow
+@pytest.mark.parametrize("mistake", [("--seed", 8), ("--crash",)])
+def test_a_run_that_gets_nowhere_writes_nothing(shell, mistake):
+    kill_all(shell, held_at_the_gate(shell, *run("run", *SHARED)))
+    before = contents(shell.folder / "shared")
+    for _ in range(2):
+        assert shell.start(*run("other", *SHARED), shell.script, *mistake).process.wait() in (1, 2)
+    assert contents(shell.folder / "shared") == before
+    shell.run(*run("run"), shell.script)
+
+
+@slow
+@pytest.mark.parametrize("copied", ["project", "project/run"])
+def test_a_copy_of_a_run_leaves_the_originals_folder_alone(shell, copied):
+    shell.run(*run("project/run", "--checkpoint-dir", "project/shared"), shell.script)
+    shutil.copytree(shell.folder / copied, shell.folder / copied.replace("project", "copy"))
+    before, longer = contents(shell.folder / "project"), (shell.script, "--steps", 30)
+    if copied == "project":
+        shell.run(*run("copy/run"), *longer)
+        assert steps_in(shell.folder / "copy/shared") == 30
+    else:
+        assert "is a copy of" in shell.run(*run("copy/run"), *longer, code=2).err
+    assert contents(shell.folder / "project") == before
+    (shell.folder / "project/run").rename(shell.folder / "moved")
+    shell.run(*run("moved"), *longer)
+    assert steps_in(shell.folder / "project/shared") == 30
+
+
+@slow
+def test_a_run_whose_history_went_on_elsewhere_halts(shell):
+    first = held_at_the_gate(shell, *run("run", *SHARED))
+    (shell.folder / "shared/samestep.lock").unlink()  # As if locks did not reach across machines.
+    shell.run(*run("second", *SHARED, "--keep-every", 5), shell.script)
+    history = contents(shell.folder / "shared/history")
+    (shell.folder / "open").touch()
+    assert "have diverged" in first.ends_with(2).err
+    assert contents(shell.folder / "shared/history") == history
+
+
+@slow
+def test_a_lock_that_could_not_be_taken_at_the_start_is_taken_later(shell):
+    lock = shell.folder / "shared/samestep.lock"
+    lock.mkdir(parents=True)
+    first = shell.start(*run("run", *SHARED), shell.script, "--gate", "open")
+    shell.status_when(lambda now: now.committed_steps == 10)
+    assert not Archive(lock.parent).length()
+    lock.rmdir()
+    shell.until(Archive(lock.parent).length)
+    assert "is in use" in shell.run(*run("second", *SHARED), shell.script, code=2).err
+    first.signal(signal.SIGTERM)
+    (shell.folder / "open").touch()
+    first.ends_with(75)
+
+
+@pytest.fixture
+def no_locks(monkeypatch):
+    def unsupported(*_):
+        raise OSError(errno.ENOSYS, "Function not implemented")
+
+    monkeypatch.setattr(tenancy.fcntl, "lockf", unsupported)
+    monkeypatch.setattr(tenancy, "RENEW_S", 0.02)
+
+
+def test_without_locks_a_lease_keeps_a_second_start_out(tmp_path, no_locks, monkeypatch):
+    first, second = Tenancy(tmp_path, ["a:1"]), Tenancy(tmp_path, ["b:1"])
+    first.hold()
+    with ThreadPoolExecutor() as pool:
+        attempt = pool.submit(second.hold)
+        while not attempt.done():
+            first.hold()
+            time.sleep(0.01)
+    with pytest.raises(UsageError, match="whose coordinators are a:1"):
+        attempt.result()
+    monkeypatch.setattr(tenancy, "_LEASE_S", 0.05)
+    second.hold()  # The first is dead.
+    first.release()
+    assert (tmp_path / "samestep.lease").read_text().startswith("b:1")
+    second.release()
+    assert not (tmp_path / "samestep.lease").exists()
+
+
+def test_a_full_disk_is_not_taken_for_one_without_locks(tmp_path, monkeypatch):
+    def full(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(tenancy.os, "pwrite", full)
+    with pytest.raises(DataError, match="No space"):
+        Tenancy(tmp_path, ["a:1"]).hold()
+
+
+def test_a_slow_look_at_a_claim_does_not_replace_it(tmp_path, monkeypatch):
+    owner, looks = FolderClaim.owner, threading.Event()
+
+    def slowly(claim):
+        found = owner(claim)
+        if not looks.is_set():
+            looks.set()
+            time.sleep(0.1)
+            claim.path.write_text("1")  # The other job's claim arrives meanwhile.
+        return found
+
+    monkeypatch.setattr(claims, "_PATIENCE_S", 0.05)
+    monkeypatch.setattr(FolderClaim, "owner", slowly)
+    assert FolderClaim(tmp_path).make(2) == 1
