@@ -59,3 +59,44 @@ def test_the_metrics_of_the_pass_before_a_trial_outlive_a_replay(shell):
     small_jobs.run(shell, "--self-test", "--recover", "origin")
     rows = csv.DictReader(io.StringIO(shell.run("steps", "--dir", "run", "--csv").out))
     assert [row["n"] for row in rows] == ["0.0", "1.0", "2.0", "3.0", "4.0"]
+
+
+NAMES_AS_A_FOLLOWER = """
+import glob
+notes = type("Notes", (), dict(samestep_scratch=True, behind=False))()
+
+def gradient(part):
+    time.sleep(0.01)
+    return dict(g=np.ones(2) * len(part.ids))
+
+def fall_behind():
+    notes.behind = once("behind")
+    ahead = len(glob.glob("passed-*")) + 10
+    while len(glob.glob("passed-*")) < ahead:
+        time.sleep(0.01)
+
+def joined(*arguments, join=samestep.join, **settings):
+    job = join(*arguments, **settings, balance=True)
+    if os.path.exists("died"):
+        fall_behind()
+    return job
+
+samestep.join = joined
+"""
+ONE_RANK_NAMES = """
+once(f"passed-{{n}}")
+if (n, job.rank) == (10, 1):
+    {fault}()
+if n > 10 and not os.path.exists("behind"):
+    time.sleep(0.2)
+if notes.behind and once("named"):
+    job.checkpoint("best")
+"""
+
+
+@pytest.mark.parametrize(("machines", "fault"), [(1, "die_once"), (2, "fall_behind")])
+def test_a_checkpoint_that_only_a_follower_asks_for_is_refused(shell, machines, fault):
+    loop = ONE_RANK_NAMES.format(fault=fault)
+    small_jobs.write(shell, before=NAMES_AS_A_FOLLOWER, loop=loop, steps=150)
+    stopped = small_jobs.run(shell, "--machines", machines, workers=2 // machines, code=2)
+    assert "the calls of `job.checkpoint` differ between rank 1 and other ranks" in stopped.err

@@ -1,5 +1,7 @@
 """The referee's account of the loop's passes. Each must end, run again, or be reported as lost."""
 
+from samestep.protocol.layout import ranks_by_place
+
 from .world import require
 
 
@@ -7,6 +9,7 @@ class Passes:
     def __init__(self):
         self.ended = set()  # Ranks and steps.
         self._due = {}  # For each of those, the view in which it last became due.
+        self._workers = {}  # And the agent's id and the local rank that began it.
         self._views = []
 
     def viewed(self, view):
@@ -19,15 +22,24 @@ class Passes:
 
     def began(self, worker, rank):
         self._due[rank, worker.step - 1] = worker.agent.member.context.view.number
+        self._workers[rank, worker.step - 1] = worker.agent.machine.id, worker.local_rank
 
     def end(self, worker, rank):
         self.ended.add((rank, worker.step - 1))
+
+    def _reports(self, view, rank, step):
+        """A view names the rank that the worker last had, which a shrink may have changed."""
+        before = self._views[view.number - 2]
+        agent, local_rank = self._workers.get((rank, step), (0, 0))
+        places = zip(before.machines, ranks_by_place(before), strict=True)
+        last = [ranks[local_rank] for machine, ranks in places if machine.id == agent]
+        return not {rank, *last}.isdisjoint(view.cut_short)
 
     def require_none_dropped(self):
         for (rank, step), since in self._due.items():
             accounted = (rank, step) in self.ended or any(
                 (view.start <= step and view.world_size <= rank)
-                or (view.start > step and rank in view.cut_short)
+                or (view.start > step and self._reports(view, rank, step))
                 or view.unproven
                 for view in self._views[since:]
             )

@@ -197,6 +197,8 @@ class Referee:
         self._last_votes[agent] = vote
         if vote.step < self.history.cursor:  # The ledger has the results to compare with.
             self._followed.difference_update(agent.member.context.local_workers.all)
+        if agent.member.context.attempt.layout.following:  # Those compare their passes with this.
+            require(vote.findings.layers, f"{agent.address} supplies a step, and missed its pass")
         is_back = agent.machine.id in agent.member.context.view.behind
         self._world.events["follower taken back"] += is_back
         self.following(x for x in agent.member.context.local_workers.all if x.absent and x.step)

@@ -78,10 +78,13 @@ def test_checkpoints_go_on_if_other_machines_contribute_by_the_end_of_a_write():
         agent.local_workers[0].pause(3)
     leader = leader_of(job)
     term = leader.term
-    assert world.run(3, lambda: len(term.directive.following) == 3 and term.directive.save)
-    step, view = term.directive.step, history.view
+    assert world.run(3, lambda: len(term.directive.following) == 3)
+    view = history.view
     leader.tick = lambda: None  # The three come back between two reviews.
-    assert world.run(6, lambda: not term.directive.following)
+    # No write begins while one follows, so none can end with other writers than it began with.
+    assert world.run(6, lambda: term.directive.save or not term.directive.following)
+    assert not term.directive.following
+    step = term.directive.step
     del leader.tick
     assert world.run(10, lambda: max(history.checkpoints) > step)
     assert step in history.checkpoints and history.view == view

@@ -181,3 +181,19 @@ def test_a_resize_waits_for_a_worker_that_follows_alone():
     assert alone.alive and not history.view.cut_short
     assert finishes(job)
     assert {(1, each) for each in range(first, 60)} <= job.referee.passes.ended
+
+
+@pytest.mark.parametrize("balance", [False, True])
+def test_a_shrink_keeps_a_machine_that_has_the_state(balance):
+    job = job_at(10, balance=balance)
+    world, history, first = job.world, job.referee.history, agent_at(job, 0)
+    first.die()
+    first.home.files.clear()
+    leader_of(job).leader.request_resize(1)
+    job.start_agents()
+    new = world.processes[first.address]
+    assert world.run(20, lambda: new.local_workers)
+    new.local_workers[0].pause(2)
+    assert world.run(60, lambda: len(history.view.machines) == 1)
+    assert history.view.source is StateSource.LIVE and history.view.start >= 10
+    assert finishes(job)

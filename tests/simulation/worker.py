@@ -4,7 +4,7 @@ from collections import deque
 
 import numpy as np
 
-from samestep.core.messages.agents import Action, Findings
+from samestep.core.messages.agents import Action, Findings, LayerSettings
 from samestep.core.messages.meeting import Meet, Met
 from samestep.core.messages.workers import (
     Admit,
@@ -225,7 +225,8 @@ class Worker(Process):
         busy_us = round(self.job.compute_s * self.agent.home.slowness * 1e6)
         state = {"weights": checksum(self.state)} if due else {}
         work = self._work_digests(task, held)
-        self._say(Done(go.run, Findings(state, (), self._names, work), 0, busy_us))
+        layers = {} if self._names is None else {"the loop": LayerSettings(frozenset(), {})}
+        self._say(Done(go.run, Findings(state, (), self._names, work, layers=layers), 0, busy_us))
 
     def _claims(self, go):
         """Yields its slots as it gets them, and None while it waits for more."""

@@ -192,6 +192,8 @@ class History:
                 self.view, self.step_in_view, self.halt = entry, entry.start, None
                 self.job = self.job or first_job_id(entry.machines, entry.time)
                 self.recent_views.append(entry)
+                if self.resize and entry.policy and entry.policy.machines != self.resize.base:
+                    self.resize = None  # Another `--machines` has replaced it.
                 if entry.shared:
                     earlier = (each for each in self.shared_folders if each != entry.shared)
                     self.shared_folders = [*earlier, entry.shared]

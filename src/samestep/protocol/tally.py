@@ -104,13 +104,7 @@ class Tally:
                 f"before step {self.step}: {key} differs {between('modes')}. If only some ranks "
                 "call eval(), call train() in the same pass of the loop.",
             )
-        layers = merge_layers(ours.layers, theirs.layers, self.step, lambda: between("layers"))
-        if None not in (ours.names, theirs.names) and ours.names != theirs.names:
-            raise MustHalt(
-                Exit.USAGE,
-                f"step {self.step - 1}: the calls of `job.checkpoint` differ {between('names')}. "
-                "Make the same calls on every rank, so that no fault can skip one.",
-            )
+        layers = compare_passes(ours, theirs, self.step, between)
         if key := _differing(ours.work, theirs.work):
             self.dispute = f"the same slots' key {key!r} differs {between('work')}"
         self._ranks = ranks | self._ranks
@@ -127,7 +121,24 @@ class Tally:
         )
 
 
-def merge_layers(ours: Layers, theirs: Layers, step: int, between: Callable[[], str]) -> Layers:
+def compare_passes(
+    ours: Findings, theirs: Findings, step: int, between: Callable[[str], str]
+) -> Layers:
+    """Raises `MustHalt` if two ranks' passes before `step` did other things that must be alike.
+
+    `between` says which ranks filled a field. Returns what both have done to the layers.
+    """
+    layers = _merge_layers(ours.layers, theirs.layers, step, lambda: between("layers"))
+    if None not in (ours.names, theirs.names) and ours.names != theirs.names:
+        raise MustHalt(
+            Exit.USAGE,
+            f"step {step - 1}: the calls of `job.checkpoint` differ {between('names')}. "
+            "Make the same calls on every rank, so that no fault can skip one.",
+        )
+    return layers
+
+
+def _merge_layers(ours: Layers, theirs: Layers, step: int, between: Callable[[], str]) -> Layers:
     """Raises `MustHalt` if ranks differ in a setting that one of them has just changed."""
     both = ours | theirs
     for who in ours.keys() & theirs.keys():

@@ -4,7 +4,7 @@ These messages belong to no attempt. They carry only what is committed, which is
 """
 
 from samestep.core.entries import Machine, Record
-from samestep.core.messages.agents import Layers
+from samestep.core.messages.agents import Findings
 from samestep.core.reduce.spec import Spec
 
 
@@ -46,7 +46,7 @@ class Piece(Record, frozen=True, tag=True):
     count: int
     label: Label
     offset: int
-    layers: Layers  # The parcel's, in its first piece.
+    voted: Findings | None  # The parcel's, in its first piece.
 
 
 OfFollowing = Fetch | FetchSoon | Gone | Piece

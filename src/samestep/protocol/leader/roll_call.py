@@ -123,7 +123,8 @@ class RollCall:
         if recovery.source is StateSource.LIVE and (ranks := self._passing_leavers(machines)):
             self.waiting_for = f"the loop's pass of rank {spell(ranks)}"
             return None
-        leavers = set(old) - set(machines) if resize and len(machines) < len(old) else ()
+        leavers = self._dismissed(machines, recovery) if resize else []
+        recovery = recovery._replace(donors=tuple(x for x in recovery.donors if x not in leavers))
         date = self._port.date()
         return View(
             self._directive.view + 1,
@@ -140,6 +141,17 @@ class RollCall:
             else (),
             behind=behind,
         )
+
+    def _dismissed(self, machines: tuple[Machine, ...], recovery: Recovery) -> list[Machine]:
+        """The members that a resize sends away for good. Others that are left out become spares.
+
+        Those are silent ones that the job still wants, and the only ones that have its state.
+        """
+        wanted = self._term.wanted_machines
+        surplus = len(self._members) - wanted if len(machines) >= wanted else 0
+        needed = recovery.donors if set(recovery.donors).isdisjoint(machines) else ()
+        free = (each for each in self._members.values() if each not in (*machines, *needed))
+        return sorted(free, key=self._roster.lost)[: max(surplus, 0)]
 
     def _plan_to_cover(
         self, machines: tuple[Machine, ...]

@@ -39,6 +39,7 @@ class Roster:
         self.may_shrink = False
         self.fixed_slots = False  # If so, the world size cannot change a bit.
         self.last_machines: Sequence[Machine] = ()  # The last view's, even after a halt.
+        self._last_asked = 0  # The `--machines` of that view's agents.
         self._slow_at: dict[int, float] = {}  # When each agent last gave its place to a spare.
         self._newcomers: set[int] = set()  # Agents that came after the last sign of a live worker.
         self._leaving: set[int] = set()
@@ -66,6 +67,7 @@ class Roster:
         The ledger's hold while any member lives. Otherwise new agents are resuming the job, and the
         options that most of them were started with win.
         """
+        self._last_asked = recorded.machines if recorded else 0
         asked = Counter(
             heartbeat.policy for heartbeat in self.heartbeats.values() if not heartbeat.enlisted
         )
@@ -222,7 +224,7 @@ class Roster:
         staying = {each.id for each in members if self._lives(each)} - left_out
         spares = [each for each in self.spares(members) if each.id not in left_out]
         goal = len(members) if staying and not resize else wanted
-        asked = not any(map(self._lives, members)) and self._asks_for_other_size(wanted)
+        asked = not any(map(self._lives, members)) and self._asks_for_other_size
         if not (members or asked or self._any_size) and self._are_unequal(spares):
             members = self.last_machines
         vacant = [each for each in members if each.id not in staying]
@@ -231,14 +233,27 @@ class Roster:
         others = [each for each in spares if each not in heirs.values()]
         places = seating.seat(places, others, max(goal - len(members), 0), self._is_sound)
         least = self.policy.min_machines or (1 if self.may_shrink and staying else wanted)
-        floor = min(wanted, least, len(members) if staying else wanted)
+        enough = len(members) if staying else self._enough_to_recover(members, wanted)
+        floor = min(wanted, least, enough)
         if len(places) < floor or (len(places) < goal and not staying and not self._quiet):
             sizes = spell({each.workers for each in vacant if each not in heirs})
             why = f", with --workers {sizes} so that no bit changes" if others and sizes else ""
+            why += f" (--min-machines {goal} allows other sizes)" * bool(why and not staying)
             return f"{goal - len(places)} more of {goal} machines{why}"
         if not members and not self._quiet and seating.may_improve(places):
             return "any further machines, to choose the spares among them"
-        return _aligned(_trimmed(places, goal, staying))
+        return _aligned(self._trimmed(places, goal, staying))
+
+    def _trimmed(self, machines: list[Machine], size: int, staying: set[int]) -> list[Machine]:
+        """Keeps `size` of the machines: first those that have the state, then a checkpoint."""
+
+        def lacks(machine: Machine) -> tuple[bool, bool, bool]:
+            heard = self.heartbeats.get(machine.id)
+            is_new = machine.id not in staying
+            return is_new, heard is None or heard.holds is None, not (heard and heard.files)
+
+        kept = set(sorted(machines, key=lacks)[:size])
+        return [machine for machine in machines if machine in kept]
 
     @property
     def _any_size(self) -> bool:
@@ -247,7 +262,17 @@ class Roster:
     def _are_unequal(self, spares: Sequence[Machine]) -> bool:
         return len({each.workers for each in (*self.last_machines, *spares)}) > 1
 
-    def _asks_for_other_size(self, wanted: int) -> bool:
+    def _enough_to_recover(self, members: Sequence[Machine], wanted: int) -> int:
+        """How many machines the job waits for when it has lost every member.
+
+        A request to grow can be met later, if only the same options have been given again.
+        """
+        if not members or self.policy.machines != self._last_asked:
+            return wanted
+        return min(len(members), self.policy.machines) if self.fixed_slots else len(members)
+
+    @property
+    def _asks_for_other_size(self) -> bool:
         """Whether the agents were started otherwise than those of the last view.
 
         Their `--machines` may show that, or the `--workers` of a folder that held ranks. So may
@@ -258,7 +283,8 @@ class Roster:
         changed = any(now.get(home, workers) != workers for home, workers in before.items())
         is_new = any(not each.was_spare for each in self.heartbeats.values())
         moved = is_new and set(now.values()).isdisjoint(before.values())
-        return wanted != len(self.last_machines) or changed or moved
+        other_count = self.policy.machines not in (len(self.last_machines), self._last_asked)
+        return other_count or changed or moved
 
     def _heirs(
         self, vacant: Sequence[Machine], spares: Sequence[Machine], *, asked: bool
@@ -300,12 +326,6 @@ class Roster:
 
     def _lives(self, machine: Machine) -> bool:
         return not self.lost(machine)
-
-
-def _trimmed(machines: list[Machine], size: int, staying: set[int]) -> list[Machine]:
-    """Keeps `size` of the machines, dropping newcomers before any machine that has the state."""
-    kept = set(sorted(machines, key=lambda machine: machine.id not in staying)[:size])
-    return [machine for machine in machines if machine in kept]
 
 
 def _aligned(machines: Iterable[Machine]) -> tuple[Machine, ...]:

@@ -115,6 +115,8 @@ class Directives:
             if last is not None:  # Otherwise it keeps those that it has started on invitation.
                 context.local_workers.dismiss()
             self._heartbeats.failure = None
+            if self._heartbeats.asks_to_stop:  # It had lost its place by the time that it asked.
+                self._heartbeats.request_stop()
         elif self._heartbeats.failure is None:
             ranks = ranks_by_place(view)[place]
             context.local_workers.arrange(view, ranks, step, continuous=continuous)

@@ -5,6 +5,7 @@ a steady rate, and also at once when something happens that the leader should ac
 """
 
 from samestep.core.entries import Machine, Policy
+from samestep.core.errors import Exit
 from samestep.core.messages.agents import (
     Activity,
     ExitOrder,
@@ -33,7 +34,7 @@ class Heartbeats:
         self._context, self._port = context, context.port
         self._unreachable: set[int] = set()
         self._saved: Saved | None = None
-        self._stop = self._was_idle = False
+        self.asks_to_stop = self._was_idle = False
         self._slow_disk = (
             False  # It stays set, or the leader could try slow disks in turn for ever.
         )
@@ -88,8 +89,12 @@ class Heartbeats:
         self.send()
 
     def request_stop(self) -> None:
-        self._stop = True
-        self.send()
+        """Asks the leader to stop the job. An agent that has no place in it just leaves."""
+        if self._context.place is None:
+            self._port.leave(ExitOrder(Exit.STOPPED, "stopped on request"))
+        else:
+            self.asks_to_stop = True
+            self.send()
 
     def forget_trouble(self) -> None:
         """Call on entering a new view."""
@@ -117,7 +122,7 @@ class Heartbeats:
             saved=self._saved,
             learned=self.learned,
             delays=borders.coded(self._port.data.delays(), context.view),
-            stop=self._stop,
+            stop=self.asks_to_stop,
             slow_disk=self._slow_disk,
             job=self._port.disk.job,
             was_spare=self._port.disk.spare,

@@ -14,8 +14,7 @@ the same code runs in a real agent and in the simulator.
 import numpy as np
 
 from samestep.core.entries import Machine, Policy
-from samestep.core.errors import Exit
-from samestep.core.messages.agents import ExitOrder, FromLeader
+from samestep.core.messages.agents import FromLeader
 from samestep.core.messages.peers import FromPeer
 from samestep.core.messages.workers import FromWorker
 from samestep.core.reduce.combine import Bytes
@@ -65,8 +64,4 @@ class Member:
         self.heartbeats.damaged(view, step)
 
     def request_stop(self) -> None:
-        """Asks the leader to stop the job. An agent that has no place in it just leaves."""
-        if self.context.place is None:
-            self.context.port.leave(ExitOrder(Exit.STOPPED, "stopped on request"))
-        else:
-            self.heartbeats.request_stop()
+        self.heartbeats.request_stop()

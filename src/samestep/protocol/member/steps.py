@@ -6,7 +6,7 @@ follows, a `Follower` takes the attempt's place.
 """
 
 from samestep.core.entries import Recover, StateSource, View
-from samestep.core.messages.agents import Action, Layers, ResultDigest
+from samestep.core.messages.agents import Action, Findings, ResultDigest
 from samestep.core.messages.workers import Committed
 from samestep.core.reduce.spec import Name
 from samestep.protocol.halt import MustHalt
@@ -60,7 +60,7 @@ class Steps:
             attempt.deliver(worker)
         assert attempt.vote is not None
         alone.keep(self._context, attempt.for_followers, attempt.vote)
-        self._move_on(done, attempt.for_followers, attempt.vote.findings.layers, voted=True)
+        self._move_on(done, attempt.for_followers, attempt.vote.findings, voted=True)
         if not replayed:
             local_workers.progressed(attempt.vote)
         self._heartbeats.followed = False
@@ -108,7 +108,7 @@ class Steps:
             workers = context.local_workers.present
             dones = [worker.run.done for worker in workers if worker.run and worker.run.done]
             context.local_workers.keep_metrics(context.step - 1, dones)
-            self._move_on(workers, parcel.items, parcel.layers, voted=False)
+            self._move_on(workers, parcel.items, parcel.voted, voted=False)
         else:
             if not follower.fetcher.asked_for_state:
                 self._begin_step(context.directive.step)
@@ -119,12 +119,12 @@ class Steps:
         self.advance()
 
     def _move_on(
-        self, workers: list[Worker], results: list[Item], layers: Layers, *, voted: bool
+        self, workers: list[Worker], results: list[Item], found: Findings, *, voted: bool
     ) -> None:
         context, step = self._context, self._context.step
         start = context.local_workers.start  # A new leader's first directive has no `counts`.
         if start and start.balance and context.view and context.view.machines[1:]:
-            self.supplier.keep(step, results, layers)
+            self.supplier.keep(step, results, found)
         for worker in workers:
             worker.commit(step, voted=voted)
         # Ending the attempt first frees the workers' buffers, which the next message gives back.

@@ -14,14 +14,14 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from samestep.core.entries import Start
-from samestep.core.messages.agents import Action, Layers, Trust
+from samestep.core.messages.agents import Action, Findings, Trust
 from samestep.core.messages.evaluation import Ask
 from samestep.core.messages.meeting import Meet
 from samestep.core.messages.workers import Crashing
 from samestep.protocol.leader.proofs import TRUST, Evidence, evidence_of
 from samestep.protocol.member.following.parcels import Item
 from samestep.protocol.member.worker_run import WorkerRun
-from samestep.protocol.tally import merge_layers
+from samestep.protocol.tally import compare_passes
 
 
 class Phase(Enum):
@@ -80,8 +80,7 @@ class Owed(NamedTuple):
     """A committed step that a worker has yet to apply. See `following.alone`."""
 
     results: list[Item]
-    known: Mapping[str, int]  # The digests of its slot 0, if they were taken.
-    layers: Layers  # From its vote.
+    voted: Findings  # Its `work` has the digests of slot 0, if they were taken.
 
 
 class Worker:
@@ -137,7 +136,7 @@ class Worker:
         """Moves on from the first step of its backlog."""
         assert self.step is not None
         self.run, self.late_run = self.late_run, None
-        self.weigh_proof(self.backlog.popleft().known)
+        self.weigh_proof(self.backlog.popleft().voted.work)
         self.commit(self.step, voted=False)
         self.alone = True
 
@@ -163,11 +162,11 @@ class Worker:
         if not self.exited:
             self.trust = TRUST[self.trust].get(evidence, self.trust)
 
-    def compare_layers(self, run: WorkerRun | None, voted: Layers) -> None:
+    def compare_pass(self, run: WorkerRun | None, voted: Findings) -> None:
         """Call when it has ended a run as a follower, which has no vote. Raises `MustHalt`."""
         assert run is not None and run.done is not None
-        own, step = run.done.findings.layers, run.assignment.step
-        merge_layers(own, voted, step, lambda: f"between rank {self.rank} and other ranks")
+        own, step = run.done.findings, run.assignment.step
+        compare_passes(own, voted, step, lambda _: f"between rank {self.rank} and other ranks")
 
     def weigh_proof(self, committed: Mapping[str, int]) -> None:
         """Call when it has ended a run as a follower, with slot 0's committed digests."""

@@ -31,7 +31,7 @@ def keep(context: Context, results: list[Item], vote: Vote) -> None:
     """Call when the current step is committed."""
     for worker in context.local_workers.all:
         if worker.absent and worker.step is not None:
-            worker.owe(Owed(with_key_list(results), vote.findings.work, vote.findings.layers))
+            worker.owe(Owed(with_key_list(results), vote.findings))
 
 
 def catch_up(context: Context, heartbeats: Heartbeats) -> None:
@@ -41,17 +41,18 @@ def catch_up(context: Context, heartbeats: Heartbeats) -> None:
         while worker.backlog and worker.step is not None and context.view is not None:
             if worker.left or worker.exited:
                 raise left_early(worker.step, [worker.rank])
-            results, known, layers = worker.backlog[0]
+            results, voted = worker.backlog[0]
             if (run := worker.late_run) is None:
                 slots, world_size = context.directive.slots, context.view.world_size
-                run = context.assignments.start_idle(worker, slots, world_size, proves=bool(known))
+                proves = bool(voted.work)
+                run = context.assignments.start_idle(worker, slots, world_size, proves=proves)
                 worker.set_late_run(run)
             if not deliver(port, worker, run, context.me.id, results):
                 local_workers.replace(worker)
                 heartbeats.abort(f"rank {worker.rank} waits for a result that no step had")
             if run.done is None:
                 break
-            worker.compare_layers(run, layers)
+            worker.compare_pass(run, voted)
             local_workers.keep_metrics(worker.step - 1, [run.done])
             worker.commit_alone()
             port.workers.send(worker.local_rank, Committed())

@@ -100,7 +100,7 @@ class Follower:
             self._report_if_caught_up()
         elif committed and all(worker.run and worker.run.done for worker in workers):
             for worker in workers:
-                worker.compare_layers(worker.run, parcel.layers)
+                worker.compare_pass(worker.run, parcel.voted)
                 worker.weigh_proof(known or {})
             return parcel
         return None

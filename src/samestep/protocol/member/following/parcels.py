@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from samestep.core.entries import Machine
-from samestep.core.messages.agents import Layers
+from samestep.core.messages.agents import Findings
 from samestep.core.messages.following import Label, Piece
 from samestep.core.reduce.arithmetic import checksum
 from samestep.core.reduce.combine import Bytes
@@ -26,11 +26,11 @@ class Parcel(NamedTuple):
     sender: int
     step: int
     items: list[Item]
-    layers: Layers  # With results, what machines that voted on the step had done to the layers.
+    voted: Findings  # With results, what a machine that voted on the step did in the pass before.
 
 
 def send(port: MemberPort, parcel: Parcel, machine: Machine) -> None:
-    sender, step, items, layers = parcel
+    sender, step, items, voted = parcel
 
     def describe() -> list[Label]:
         return [
@@ -40,7 +40,7 @@ def send(port: MemberPort, parcel: Parcel, machine: Machine) -> None:
     def described(labels: list[Label]) -> None:
         for index, (item, label) in enumerate(zip(items, labels, strict=True)):
             for offset in _offsets(label):
-                once = {} if index or offset else layers
+                once = None if index or offset else voted
                 piece = Piece(sender, step, index, len(items), label, offset, once)
                 port.network.to_peer(machine, piece, item.data[offset : offset + PIECE_BYTES])
 
@@ -66,7 +66,7 @@ class Inbox:
         def unpacked(items: list[Item] | None) -> None:
             self.unpacking -= 1
             if items is not None:
-                self._arrived(Parcel(piece.sender, piece.step, items, parcel.layers))
+                self._arrived(Parcel(piece.sender, piece.step, items, parcel.voted))
 
         self.unpacking += 1
         size = sum(label.size for label in parcel.labels.values())
@@ -79,12 +79,12 @@ class Inbox:
 class _Unfinished:
     def __init__(self) -> None:
         self.labels: dict[int, Label] = {}
-        self.layers: Layers = {}
+        self.voted = Findings()
         self.missing: set[tuple[int, int]] = set()
         self._payloads: dict[tuple[int, int], Bytes] = {}
 
     def add(self, piece: Piece, payload: Bytes) -> None:
-        self.layers |= piece.layers
+        self.voted = piece.voted or self.voted
         if piece.index not in self.labels:
             self.labels[piece.index] = piece.label
             self.missing.update((piece.index, offset) for offset in _offsets(piece.label))

@@ -10,7 +10,7 @@ from collections.abc import Collection
 import numpy as np
 
 from samestep.core.entries import Machine
-from samestep.core.messages.agents import Layers
+from samestep.core.messages.agents import Findings
 from samestep.core.messages.following import Fetch, Gone
 from samestep.core.messages.workers import Donate
 from samestep.core.reduce import packing
@@ -41,9 +41,10 @@ class Supplier:
         step = self._context.step if self._context.place is not None else 0
         self._kept = {at: results for at, results in self._kept.items() if at < step}
 
-    def keep(self, step: int, results: list[Item], layers: Layers) -> None:
+    def keep(self, step: int, results: list[Item], voted: Findings) -> None:
         """Call when this machine applies a committed step."""
-        self._kept[step] = Parcel(self._context.me.id, step, results, layers)
+        of_pass = Findings(names=voted.names, layers=voted.layers)
+        self._kept[step] = Parcel(self._context.me.id, step, results, of_pass)
         for machine in self._askers.pop(step, ()):
             self._send_results(step, machine)
         while self._kept and (oldest := next(iter(self._kept))) < self._context.directive.keep_from:
@@ -64,9 +65,8 @@ class Supplier:
     def donated(self, step: int, state: Bytes) -> None:
         for machine in self._askers.pop(None, ()):
             self.expected.discard(machine.id)
-            parcels.send(
-                self._port, Parcel(self._context.me.id, step, [Item(None, state)], {}), machine
-            )
+            parcel = Parcel(self._context.me.id, step, [Item(None, state)], Findings())
+            parcels.send(self._port, parcel, machine)
 
     def _ask_for_state(self) -> None:
         """The last trusted worker has the memory ready. The step goes on while the copy travels."""
