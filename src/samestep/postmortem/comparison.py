@@ -50,12 +50,18 @@ def _same_state(a: LedgerReader, b: LedgerReader, step: int) -> bool | None:
     return False if all(samples) and samples[0] != samples[1] else None
 
 
+def _has_blocks(start: Start) -> bool:
+    return any(in_blocks for phase in start.phases for _, _, in_blocks in phase.sources)
+
+
 def _facts(ledger: LedgerReader, step: int, *, results: bool) -> dict[str, str]:
     """The step's scalar results, and everything in the ledger that could explain a difference."""
     start = ledger.in_force(Start, step)
     scalars = ledger.scalars(step) if results else {}
     facts = {f"result {key}": value for key, value in scalars.items()} | {
         **{name: getattr(start.settings, name) for name in Settings.__struct_fields__},
+        # Only an order in blocks depends on the version.
+        "order_version": ledger.history.order_version if _has_blocks(start) else "any",
         "manifest": [phase for phase in start.phases if phase.step <= step][-1].manifest,
         **({"slots": ledger.slots(step), "skipped": ledger.history.skips(step)} if results else {}),
         "command": " ".join(start.command),

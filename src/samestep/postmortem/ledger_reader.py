@@ -130,14 +130,17 @@ class LedgerReader:
             return Phases([(each.step, _without_files(each)) for each in phases])
 
     def order(self, manifest: Manifest) -> Order:
-        settings = self.start.settings
-        if settings.order_version != ORDER_VERSION:
+        settings, version = self.start.settings, self.history.order_version
+        if version > ORDER_VERSION:
             raise DataError(
-                f"this job has order version {settings.order_version} and this samestep has "
+                f"this job has order version {version} and this samestep has "
                 f"{ORDER_VERSION}; use the release that ran it"
             )
         return Order(
-            manifest, seed=settings.seed, global_batch=settings.global_batch, slots=settings.slots
+            manifest,
+            seed=settings.seed,
+            global_batch=settings.global_batch,
+            slots=settings.slots,
         )
 
 

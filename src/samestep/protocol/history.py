@@ -31,7 +31,8 @@ from samestep.core.entries import (
     digest_of,
 )
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import ExitOrder
+from samestep.core.messages.agents import ExitOrder, Reading
+from samestep.core.order.order import ORDER_VERSION
 from samestep.protocol.commit_index import CommitIndex
 from samestep.protocol.data_plan import PLAN_SETTINGS, moves_the_past, plan_of, refusal
 from samestep.protocol.retention import Retention
@@ -132,6 +133,15 @@ class History:
             return self.broke_at
         return self.start.limit if self.start else None
 
+    @property
+    def order_version(self) -> int:
+        """A job keeps its first. A later `Start` only has the newest that its workers know."""
+        return self.first_start.settings.order_version if self.first_start else ORDER_VERSION
+
+    @property
+    def reading(self) -> Reading:
+        return Reading(self.order_version, tuple(run for fork in self.forks for run in fork.skips))
+
     def objection(self, start: Start) -> str:
         """Why the job may not go on with these arguments of `join`. Empty if it may.
 
@@ -142,10 +152,14 @@ class History:
             return ""
         forked = bool(self.forks) and self.forks[-1].step == self.cursor
         lowest = self.cursor if forked or plan_of(was) != plan_of(start) else was.limit
-        changed = [each for each in unlike_settings(was, start) if each[0] not in PLAN_SETTINGS]
+        free = (*PLAN_SETTINGS, "order_version")
+        changed = [each for each in unlike_settings(was, start) if each[0] not in free]
+        if start.settings.order_version < self.order_version:
+            changed.append(("order_version", self.order_version, start.settings.order_version))
         if start.limit != was.limit and start.limit < lowest:
             changed.append(("the limit in steps", was.limit, start.limit))
-        return moves_the_past(was, start, self.cursor) or (refusal(*changed[0]) if changed else "")
+        moved = moves_the_past(was, start, self.cursor)
+        return moved or (refusal(*changed[0]) if changed else "")
 
     def objection_to_size(self, view: View) -> str:
         """Why this view might run steps again, with other bits, that were once committed."""

@@ -13,6 +13,7 @@ from msgspec import field
 from samestep.core.entries import LateMetrics, Machine, Policy, Record, Start, Timing, View
 from samestep.core.errors import Exit
 from samestep.core.messages.evaluation import Answer, Ask, Grant
+from samestep.core.order.order import ORDER_VERSION
 from samestep.core.reduce.spec import Name, Spec
 from samestep.core.reduce.teams import Learned, Routing
 from samestep.core.reduce.tree import Spans
@@ -36,6 +37,13 @@ class Trust(IntEnum):
     DOUBTED = 2
     UPDATE_UNTESTED = 3
     TRUSTED = 4
+
+
+class Reading(Record, frozen=True):
+    """What only the ledger knows of the records that a worker is to read."""
+
+    order_version: int = ORDER_VERSION
+    skips: tuple[tuple[int, int], ...] = ()  # The start and stop of each run of skipped steps.
 
 
 class Directive(Record, frozen=True, tag=True):
@@ -71,6 +79,7 @@ class Directive(Record, frozen=True, tag=True):
     lingers: bool = False  # Workers stay in their loop over the parts, in case they must cover.
     keep_from: int = 0  # Followers may still need the results of the steps from this one on.
     hashes: bool = False  # Report the digests of slot 0, since a new worker is to repeat it.
+    reading: Reading = Reading()  # For new workers.
 
 
 class HeartbeatReply(Record, frozen=True, tag=True):

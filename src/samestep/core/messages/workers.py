@@ -6,7 +6,7 @@ abandoned run of the body sent can be ignored.
 
 from samestep.core.entries import Record, Start
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import Action, ExitOrder, Findings
+from samestep.core.messages.agents import Action, ExitOrder, Findings, Reading
 from samestep.core.messages.evaluation import Answer, Evaluated, Grant, Wanted
 from samestep.core.messages.meeting import Meet, Met
 from samestep.core.reduce.spec import Name, Spec
@@ -80,6 +80,7 @@ class Admit(Record, frozen=True, tag=True):
     world_size: int
     replayed: bool = False  # That step is committed already.
     tidy_from: int = 0  # See `StateChecks`.
+    reading: Reading = Reading()
 
 
 class Joined(Record, frozen=True, tag=True):

@@ -288,6 +288,7 @@ class Running:
             keep_from=cover.keep_from,
             hashes=self._hashes,
             tidy_from=history.checks.tidy_from,
+            reading=history.reading,
         )
 
     def _learn_from_step(self) -> None:

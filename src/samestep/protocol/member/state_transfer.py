@@ -223,6 +223,13 @@ class StateTransfer:
     def _admit(self, worker: Worker, state: Bytes | None) -> None:
         copied = self._view.source is StateSource.LIVE and self._step > 0
         worker.admit(self._step, Evidence.COPIED if copied else Evidence.RESUMED)
-        replayed, tidy_from = self._directive.replayed, self._directive.tidy_from
-        order = Admit(self._step, worker.rank, self._view.world_size, replayed, tidy_from)
+        directive = self._directive
+        order = Admit(
+            self._step,
+            worker.rank,
+            self._view.world_size,
+            directive.replayed,
+            directive.tidy_from,
+            directive.reading,
+        )
         self._port.workers.send(worker.local_rank, order, state)

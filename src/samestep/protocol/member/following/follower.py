@@ -70,6 +70,7 @@ class Follower:
                 worker.rank,
                 context.view.world_size,
                 tidy_from=context.directive.tidy_from,
+                reading=context.directive.reading,
             )
             self._port.workers.send(worker.local_rank, order, state.items[0].data)
         return state.step
