@@ -5,6 +5,7 @@ Under `run`, the folder is locked for as long as any process of the job lives.
 """
 
 import secrets
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -14,7 +15,7 @@ from samestep.core.errors import DataError, UsageError
 from samestep.storage.ledger import read_log
 from samestep.storage.run_files import Note, RunFiles
 from samestep.system.atomic import replacing
-from samestep.system.lock import lock_folder
+from samestep.system.lock import is_locked, lock_folder
 from samestep.system.paths import Location, locate
 
 _LOCK_PATIENCE_S = 3.0  # The processes of a run that was killed take a moment to exit.
@@ -23,8 +24,21 @@ _LOCK_PATIENCE_S = 3.0  # The processes of a run that was killed take a moment t
 class RunFolder(RunFiles):
     def lock(self) -> int:
         """Returns a descriptor that holds the lock. The run's processes inherit it."""
-        refusal = f"a job is already running in {self.path}: stop it first"
-        return lock_folder(self.path, refusal, patience_s=_LOCK_PATIENCE_S)
+        lock = lock_folder(self.path, self._refusal, patience_s=_LOCK_PATIENCE_S)
+        self.refuse_if_used(*self.ledgers(), *self.path.glob("agent-*"))  # As by `launch`.
+        return lock
+
+    def refuse_if_used(self, *folders: Path) -> None:
+        """Call before `publish`, which would otherwise hide a running job from its clients."""
+        give_up = time.monotonic() + _LOCK_PATIENCE_S
+        while any(map(is_locked, folders)):
+            if time.monotonic() > give_up:
+                raise UsageError(self._refusal)
+            time.sleep(0.05)
+
+    @property
+    def _refusal(self) -> str:
+        return f"a job is already running in {self.path}: stop it first"
 
     def make_secret(self) -> None:
         if not self.secret_file.exists():
