@@ -18,3 +18,6 @@ tests of comparisons in `tests/simulation/test_checkpoint_stories.py`. The outsi
 went from 64 steps to that one pass.
 
 **Cost.** A job of two workers hashes its state at every step.
+
+**The case's own check** cannot confirm this fix, and exits 2. It insists that the kill of step 8
+happens, but the job now stops for the drift at step 6, with exit 4, which is what it asks for.

@@ -1,5 +1,7 @@
 """What a job keeps when it is stopped and resumed with other options."""
 
+import signal
+
 import pytest
 
 import samestep
@@ -36,3 +38,21 @@ def test_a_refused_resume_prunes_nothing(shell):
     write(shell, loop="state['w'] += 1; time.sleep(1.5)", steps=30)
     run(shell, code=4)
     assert status(shell)["checkpoints"] == [*range(11)]
+
+
+def test_a_shared_folder_that_comes_later_gets_the_checkpoints_that_are_kept(shell):
+    write(shell, loop="if n == 2: job.checkpoint('best')", steps=30)
+    run(shell, "--keep-every", 5, "--until", 12, code=75)
+    run(shell, "--checkpoint-dir", "shared", "--until", 12, code=75)
+    assert [w(shell, which, "shared") for which in (0, "best", 5, 10, None)] == [0, 3, 5, 10, 12]
+
+
+def test_status_lists_no_checkpoint_once_every_file_is_gone(shell):
+    write(shell, loop="while n == 5: time.sleep(0.05)")
+    job = shell.start("run", "--dir", "run", "train.py")
+    shell.status_when(lambda now: now.committed_steps == 6 and now.checkpoints == [0])
+    for path in shell.folder.glob("run/agent-0/checkpoints/step-*"):
+        path.unlink()
+    assert shell.status_when(lambda now: not now.checkpoints).checkpoints_seen
+    job.signal(signal.SIGINT)
+    job.ends_with(130)

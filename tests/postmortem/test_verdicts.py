@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from samestep.client import Target
 from samestep.core import entries
-from samestep.core.entries import Checkpoint, Commit, Policy, StateCheck, View
+from samestep.core.entries import Checkpoint, Commit, Policy, Resize, StateCheck, View
 from samestep.postmortem.comparison import compare
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.verification import verify_job
@@ -165,3 +165,19 @@ def test_a_checkpoint_that_is_released_while_verify_reads_is_not_lost(tmp_path, 
     save(17)
     monkeypatch.setattr(Checkpoints, "paths", go_on_and_list)
     assert verify_job(Target.of_run(tmp_path), None, [], 1).ok
+
+
+def test_a_lost_leaders_last_entry_gives_way_to_the_shared_history(tmp_path):
+    told = story()
+    store(tmp_path / "coordinator-0", [*told[:8], Resize(2, 1)])
+    Archive(tmp_path / "shared").create([entries.encode(each) for each in told])
+    (tmp_path / "run.json").write_text(json.dumps({"checkpoint_dir": "shared"}))
+    assert LedgerReader.read(tmp_path).history.cursor == LedgerReader(told).history.cursor
+    assert verify_job(Target.of_run(tmp_path), None, [], 1).ok
+
+
+def test_a_checkpoint_whose_metric_is_nan_is_recorded_once(shell):
+    write(shell, loop="step.metrics['loss'] = float('nan')", steps=2)
+    run(shell, workers=1)
+    recorded = LedgerReader.read(shell.folder / "run").entries
+    assert [each.step for each in recorded if isinstance(each, Checkpoint)] == [0, 2]

@@ -22,6 +22,7 @@ from .consensus import small_blocks
 from .faults import Faults
 from .keeper import Keeper
 from .ledger import Ledger
+from .look_back import look_back
 from .referee import Referee
 from .roles import Agent, JobCoordinator
 from .world import require
@@ -342,6 +343,8 @@ def simulate(world, *, balance=False, alone=False):
         if job.referee.ending.code is Exit.FINISHED and random.random() < 0.2:
             job.extend(steps=3, machines=random.randint(1, len(job.homes)))
             run_to_the_end(job, kind)
+        elif job.referee.ending.code is Exit.FINISHED and random.random() < 0.3:
+            look_back(job, kind)
 
 
 def run_to_the_end(job, kind):

@@ -46,6 +46,7 @@ class Habits:
     names_at: int | None = None  # and asks for a checkpoint of this one. Both unless `replayed`.
     shares_update: bool = False  # A machine's workers each write a share of its one state.
     knows_rank: bool = False  # It computes other bits when it stands in for another rank.
+    strays_at: int | None = None  # An edit has changed the update that leads to this step.
     forgets: str = ""  # A restored worker's "compute" or "update" gives other bits.
 
 

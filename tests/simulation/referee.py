@@ -156,6 +156,9 @@ class Referee:
             return
         require(halt.code in self.excused or hopeless, f"the job halted: {halt.reason}")
 
+    def digest_of_state(self, step):
+        return checksum(self._states[step])
+
     def entered(self, worker):
         step, task = worker.step, worker.go.assignment
         require(step <= self.history.cursor, f"{worker.address} is past the cursor")

@@ -229,6 +229,9 @@ class Disk:
         require(self.home.job in (0, job), f"{self.home.address} entered another job's view")
         self.home.job, self.home.spare = job, spare
 
+    def share(self):
+        pass
+
     def files(self):
         return list(self.home.files)
 

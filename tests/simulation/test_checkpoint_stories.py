@@ -1,9 +1,11 @@
 """Checkpoints at the moments that random faults seldom hit. The keeper judges each deletion."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
-from samestep.core.entries import Policy
+from samestep.core.entries import Policy, StateSource
 from samestep.core.errors import Exit
 
 from .job import Job
@@ -62,32 +64,33 @@ def test_nothing_is_pruned_before_the_shared_history_has_released_it():
     assert job.world.events["checkpoint pruned"] > 3
 
 
-def test_checkpoints_go_on_if_other_machines_contribute_by_the_end_of_a_write():
-    job = new_job(workers=(1, 1, 1, 1), slots=8, steps=400, machine_timeout_s=5.0)
+def writing_slowly():
+    """A job with `balance`, whose four machines have just begun a write that takes 20 s."""
+    job = new_job(workers=(1, 1, 1, 1), slots=8, steps=1000, machine_timeout_s=5.0)
     job.start = replace(job.start, balance=True)
     world, history = job.world, job.referee.history
-    assert world.run(60, lambda: history.cursor == 10)
-    agents = {agent.machine: agent for agent in job.agents()}
-    *first, last = (agents[machine] for machine in history.view.machines)
-    save = last.disk.save
-    last.disk.save = lambda *arguments: last.after(6, save, *arguments)
+    assert world.run(60, lambda: history.cursor >= 20 and not leader_of(job).term.directive.save)
+    for agent in job.agents():
+        agent.disk.save = partial(agent.after, 20, agent.disk.save)
+    term = leader_of(job).term
+    assert world.run(5, lambda: term.directive.save)
+    step = term.directive.step
+    assert world.run(5, lambda: history.cursor > step + 3)
+    return job, step
+
+
+def test_checkpoints_go_on_if_other_machines_contribute_by_the_end_of_a_write():
+    job, step = writing_slowly()
+    world, history, term = job.world, job.referee.history, leader_of(job).term
+    first = [agent for agent in job.agents() if agent.machine in history.view.machines[:3]]
     for agent in first:
         agent.local_workers[0].crash()
     assert world.run(1, lambda: all(x.local_workers[0].alive for x in first))
     for agent in first:
-        agent.local_workers[0].pause(3)
-    leader = leader_of(job)
-    term = leader.term
-    assert world.run(3, lambda: len(term.directive.following) == 3)
-    view = history.view
-    leader.tick = lambda: None  # The three come back between two reviews.
-    # No write begins while one follows, so none can end with other writers than it began with.
-    assert world.run(6, lambda: term.directive.save or not term.directive.following)
-    assert not term.directive.following
-    step = term.directive.step
-    del leader.tick
-    assert world.run(10, lambda: max(history.checkpoints) > step)
-    assert step in history.checkpoints and history.view == view
+        agent.local_workers[0].pause(25)
+    assert world.run(21, lambda: step in history.checkpoints)
+    assert len(term.directive.following) == 3
+    assert world.run(40, lambda: max(history.checkpoints) > step)
 
 
 def replaying(*, cursor, step, **options):
@@ -136,3 +139,42 @@ def test_a_long_replay_saves_checkpoints_and_the_named_one_that_was_lost():
     job.agents()[0].local_workers[0].crash()
     assert world.run(20, lambda: history.view.number == 3)
     assert history.view.start > 21 and 21 in files(job)
+
+
+def test_a_slow_write_outlasts_the_view_that_covers_a_late_machine():
+    job, step = writing_slowly()
+    world, history = job.world, job.referee.history
+    job.agents()[0].local_workers[0].pause(3)
+    assert world.run(3, lambda: "cover" in history.view.reason)
+    assert world.run(20, lambda: step in history.checkpoints)
+
+
+def drifting(workers, **options):
+    """A job at step 20 whose states are not due for a comparison before step 64."""
+    job = new_job(workers=workers, checkpoint_every_s=300.0, steps=70, **options)
+    job.habits.period = 64
+    assert job.world.run(60, lambda: job.referee.history.cursor == 20)
+    return job
+
+
+@pytest.mark.parametrize("workers", [(2,), (1, 1), (2, 1)])
+def test_states_are_compared_at_every_step_if_one_fault_can_leave_one_worker(workers):
+    assert all(each.state for each in drifting(workers).referee.history.recent_commits)
+
+
+@pytest.mark.parametrize(("dead", "source"), [(1, StateSource.LIVE), (2, StateSource.CHECKPOINT)])
+def test_a_state_that_several_faults_have_left_uncompared_is_not_copied(dead, source):
+    job = drifting((3,))
+    (agent,), history = job.agents(), job.referee.history
+    for local_rank in range(dead):
+        agent.local_workers[local_rank].crash()
+    assert job.world.run(60, lambda: history.cursor == 21)
+    assert history.view.source is source
+
+
+def test_states_are_compared_before_a_resize_leaves_one_machine():
+    job = drifting((1, 1, 1), slots=4)
+    history = job.referee.history
+    leader_of(job).request_resize(1)
+    assert job.world.run(60, lambda: history.view.world_size == 1)
+    assert history.view.source is StateSource.LIVE and history.recent_commits[-1].state

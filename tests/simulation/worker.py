@@ -106,7 +106,8 @@ class Worker(Process):
                     require(self.go and not self._body, f"{self.address} was committed mid-step")
                     self.job.referee.applied(self, self._results)
                     self.state = program.updated(self.state, self._results, self.job.start.settings)
-                    if self._forgot and self.job.habits.forgets == "update":
+                    forgets = self._forgot and self.job.habits.forgets == "update"
+                    if forgets or self.step + 1 == self.job.habits.strays_at:
                         self.state = self.state + 1
                     fresh = not self.go.assignment.pass_done
                     self._rank = self.go.assignment.rank

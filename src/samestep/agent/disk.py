@@ -37,6 +37,7 @@ class BackgroundDisk:
         self._hidden: set[tuple[int, int]] = set()  # Files that are damaged or cannot be deleted.
         self._leaving: set[tuple[int, int]] = set()
         self._queued: list[Bytes] = []
+        self._shares = self._has_shared = False
         self._timer = loop.call_later(_LOOK_EVERY_S, self._look)
 
     def claim(self, job: int, *, spare: bool) -> None:
@@ -52,6 +53,11 @@ class BackgroundDisk:
         if not self.admitted or spare != self.spare:
             self.job, self.spare, self.admitted = job, spare, True
             self._do(work, lambda _: None)
+
+    def share(self) -> None:
+        if self._shared and self.admitted and not self._shares:
+            self._shares = True
+            self._do(self._share_own, lambda _: None)
 
     def files(self) -> Sequence[tuple[int, int]]:
         return sorted(self._files - self._hidden - self._leaving)
@@ -79,6 +85,7 @@ class BackgroundDisk:
                 return 0, "a later checkpoint displaced it"
             try:
                 self._make_claims()
+                self._share_own()
                 self._remove_abandoned_drafts(step)
                 digest = self._checkpoints.save(step, taken, job=self.job)
             except DataError as error:
@@ -109,6 +116,20 @@ class BackgroundDisk:
         with suppress(OSError):  # If this fails, so will the save, which reports the error.
             self._claim.make(self.job)
 
+    def _share_own(self) -> None:
+        """Copies what was saved before the job had its shared folder, whose history names it."""
+        if not self._shares or self._has_shared:
+            return
+        try:
+            for step, digest in self._checkpoints.only_in_later_folders(job=self.job):
+                if self._checkpoints.sound_copy(step, digest):
+                    self._make_claims()
+                    state = self._checkpoints.load(step, digest, allocate)
+                    self._checkpoints.save(step, state, job=self.job)
+            self._has_shared = True
+        except DataError as error:
+            log.warning("an earlier checkpoint is not yet in the shared folder: %s", error)
+
     def _remove_abandoned_drafts(self, step: int) -> None:
         """Deletes half-written files, except new ones of this step, which a peer may be writing."""
         for path, of_step in self._checkpoints.drafts().items():
@@ -120,7 +141,7 @@ class BackgroundDisk:
         def again(_: None) -> None:
             self._timer = self._loop.call_later(_LOOK_EVERY_S, self._look)
 
-        self._do(lambda: None, again)
+        self._do(self._share_own, again)
 
     def _do(self, work: Callable[[], Outcome], then: Callable[[Outcome], None]) -> None:
         def job() -> Outcome:

@@ -107,7 +107,9 @@ def _rows(status: Status) -> Iterator[tuple[str, str]]:
     yield "slow", ", ".join(f"{at} costs {cost_s * 1e3:,.0f} ms a step" for at, cost_s in slow)
     yield "following", ", ".join(status.following)
     yield "results", ", ".join(f"{key} {value:.6g}" for key, value in status.scalars.items())
-    yield "checkpoints", ", ".join(f"step {step}" for step in status.checkpoints[-5:])
+    saved = ", ".join(f"step {step}" for step in status.checkpoints[-5:])
+    unseen = saved and not status.checkpoints_seen
+    yield "checkpoints", f"{saved} (unchecked: no agent is running)" if unseen else saved
     yield "named", ", ".join(f"{name} at step {step}" for name, step in status.named.items())
     yield "NaN", ", ".join(f"{key} by step {step}" for key, step in status.nans.items())
     yield "faults", "\n".join(map(_fault, status.faults))

@@ -55,6 +55,7 @@ def recorded(history: History, files: Collection[tuple[int, int]] | None = None)
         scalars={history.commits.keys[place]: value for place, value in scalars.items()}
         | history.metrics,
         checkpoints=sorted(saved),
+        checkpoints_seen=files is not None,
         named={name: step for name, step in history.named.items() if step in saved},
         nans={nan.name: nan.step for nan in history.checks.nans},
         job=_hex(history.job) if history.job else "",
@@ -71,7 +72,7 @@ def live(leader: Leader, *, with_workers: bool) -> Status:
     history = leader.term.history
     files = {file for each in leader.term.roster.heartbeats.values() for file in each.files}
     status, heartbeats, directive = (
-        recorded(history, files or None),
+        recorded(history, files if leader.term.roster.heartbeats else None),
         leader.term.roster.heartbeats,
         leader.term.directive,
     )

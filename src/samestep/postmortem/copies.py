@@ -43,6 +43,10 @@ class Copies:
         archive = Archive(checkpoint_dir)
         try:
             if payloads := archive.read():
+                # It has only committed entries. A lost leader's last one may never have been.
+                for own in self.sound.values():
+                    if len(own) <= len(payloads) and own[-1:] != payloads[len(own) - 1 : len(own)]:
+                        del own[-1:]
                 self.sound[str(archive.path)] = payloads
         except DataError as error:
             self.damaged.append(str(error))

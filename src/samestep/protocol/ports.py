@@ -124,6 +124,9 @@ class Disk(Protocol):
     def claim(self, job: int, *, spare: bool) -> None:
         """Makes a free folder this job's. It is called on hearing of a view."""
 
+    def share(self) -> None:
+        """Copies this folder's checkpoints to the shared one, if any. Later saves wait."""
+
     def files(self) -> Sequence[tuple[int, int]]:
         """The step and digest of each checkpoint."""
 

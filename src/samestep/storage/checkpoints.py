@@ -78,11 +78,17 @@ class Checkpoints:
             problem = f"{path} is damaged"
         raise DataError(problem)
 
+    def only_in_later_folders(self, *, job: int) -> list[tuple[int, int]]:
+        """This job's checkpoints that the first folder lacks."""
+        first = Checkpoints(self._folders[:1]).paths()
+        matches = (_NAME.fullmatch(path.name) for path in Checkpoints(self._folders[1:])._listing())
+        return sorted({_key(each) for each in matches if each and _is_of(each, job)} - first.keys())
+
     def discard(self, files: Collection[tuple[int, int]], *, job: int) -> set[tuple[int, int]]:
         """Removes these checkpoints, unless they are another job's. Returns those that stay."""
         for path in self._listing():
             match = _NAME.fullmatch(path.name)
-            if match and _key(match) in files and match[3] in (None, f"{job:016x}"):
+            if match and _key(match) in files and _is_of(match, job):
                 with suppress(OSError):
                     path.unlink()
         return self.paths().keys() & files
@@ -96,6 +102,10 @@ class Checkpoints:
 
     def _listing(self) -> list[Location]:
         return [path for folder in self._folders for path in folder.glob("step-*")]
+
+
+def _is_of(name: re.Match[str], job: int) -> bool:
+    return name[3] in (None, f"{job:016x}")
 
 
 def _key(name: re.Match[str]) -> tuple[int, int]:

@@ -124,7 +124,8 @@ class RunFiles:
             return log.payloads
         assert shared is not None
         own, copy = list(log.payloads if log else ()), Archive(shared).read()
-        return copy if first_difference(own, copy) is None else own
+        # A leader that was lost may have one last entry that no majority ever had.
+        return copy if first_difference(own[:-1], copy) is None else own
 
     def history(self) -> History:
         history = History()

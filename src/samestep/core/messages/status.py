@@ -75,6 +75,8 @@ class Status(Struct, kw_only=True):
     teams: str = ""  # In which the machines add up large vectors, in words.
     scalars: dict[str, int | float]  # The last step's.
     checkpoints: list[int]
+    # If not, nobody could look at the files, and those are listed that the job has not deleted.
+    checkpoints_seen: bool = True
     named: dict[str, int] = {}  # The step of each checkpoint that the program has named.
     nans: dict[str, int] = {}  # Keys of the state that turned NaN, and when that was first seen.
     job: str = ""

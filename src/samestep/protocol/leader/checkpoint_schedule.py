@@ -90,7 +90,7 @@ class CheckpointSchedule:
         return self._written
 
     def learned(self, entry: Entry) -> None:
-        if entry == self._written:
+        if isinstance(entry, Checkpoint):
             self._written = None
 
     def unwanted(self, files: Iterable[File], step: int, entries: int) -> tuple[File, ...]:

@@ -68,6 +68,9 @@ class Directives:
         if context.view and (context.place is not None or directive.action is not Action.WAIT):
             self._port.disk.claim(context.view.job, spare=context.place is None)
         self._heartbeats.enlisted |= not new_view and directive.step > old.step
+        ends = directive.admit and directive.action in (Action.CLOSE, Action.FINISH)
+        if ends or (self._heartbeats.enlisted and not directive.replayed):
+            self._port.disk.share()  # The run can no longer be refused.
         for worker in local_workers.all:
             if worker.rank == directive.restart and worker.step is not None:
                 local_workers.replace(worker)
