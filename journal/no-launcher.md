@@ -36,9 +36,9 @@ itself, which under `samestep run` wins. We first thought that this could not be
 default, and meant to override it. But `torch.init_num_threads()` brings back a number that was set,
 and otherwise follows OpenMP, so both kinds of script get what they would under the launcher.
 
-Two differences are left. Work before `join` runs on all threads, which matters only if its bits
-depend on that, as a large QR factorization's may. And `PYTHONHASHSEED` cannot be set in a running
-process, so a script that depends on the order of a set of strings needs it given.
+That left two differences: work before `join` ran on all threads, and `PYTHONHASHSEED` cannot be set in
+a running process. Both gave other digests for ordinary scripts, so the interpreter is now
+[started again](bugs/19-plain-python-other-bits.md), and the above serves only where it cannot be.
 
 ## How the end is told
 

@@ -20,7 +20,7 @@ may lie outside it, and `__file__` would change under programs that find their f
 run nothing yet. But a program that writes a module and then imports it would get the copy left by
 its last run, silently. So a file is kept only once the program has really asked for it.
 
-**Keep each file as it was first read.** We chose this. The copies are lines in a memory file that
+**Keep each file as it was first read.** We chose this at first. The copies are lines in a memory file that
 `run` or `launch` makes and its agents and workers inherit. A folder on disk would have needed
 cleaning up after SIGKILL, and a rule for telling a restarted agent from a resumed job. Inheritance
 tells them apart for free. Workers append without a lock: the first line about a path wins, and each
@@ -46,7 +46,27 @@ rule stays, since missing a module gives a wrong model, and counting one too man
 Under it a `pip install --target` of torch would have been the program's own, so a folder that holds
 `.dist-info` records counts as installed, unless the script is in it.
 
+## Copies at the launch, after all
+
+A first read can come days after the launch: on a spare, or for an import inside a function. Four bugs
+came of that, three of them a wrong model with exit 0. So we now do read ahead by parsing, and had to answer the
+objection above.
+
+| Way to tell a module that the program made from one that its user edited | Why not, or why |
+| --- | --- |
+| Stop whenever a file differs from its copy | Safe, but the manual promises that files may be edited |
+| Watch what the program opens for writing | Kept, by an audit hook. It misses a tool that the program runs, such as `protoc` |
+| A change between a worker's start and its `join` is the program's | Kept too. If it was an edit, the digests differ from the job's, which stops it |
+| A change after the program has started a process, later than `join` | That could be either, so the job stops and names the file |
+
+Sending a spare the files was never an option, since an agent is sent no code. Sending it the ledger's names would cover
+folders that the program adds to `sys.path`, but an edit could still come first. Such a module stops the job by name.
+
+The same hook digests small text files that are read before `join`. Text, since settings are, and a
+program's own `torch.save` is written from C, unseen. Files that a library opens count only if they lie with the
+program, outside hidden folders, or a rotated credential would stop a job.
+
 ## What it misses
 
-Configuration files, variables, installed libraries, compiled extensions, and interpreters that the
+Binary and large files, variables, installed libraries, compiled extensions, and interpreters that the
 program spawns. The proof that a restored worker gives is what catches those.

@@ -2,7 +2,8 @@
 
 Every worker is now a plain fork of the template. The standbys and rehearsals below were both built
 and taken out again; [the last steps](#which-variables-a-library-sees) say why. The template
-later came to [load more](#a-real-program), for all workers alike.
+later came to [load more](#a-real-program), for all workers alike. That was taken out too, when it
+[changed what a script computed](bugs/18-template-imports-too-early.md).
 
 ## The problem
 

@@ -6,6 +6,8 @@ Names are imported on first use, so that the command line can start without the 
 from importlib import import_module
 from typing import TYPE_CHECKING
 
+from samestep.worker.start.restart import restart_if_script_joins
+
 if TYPE_CHECKING:
     from samestep.core.errors import DataError, JobFailed, SamestepError, UsageError
     from samestep.core.order.order import Order
@@ -51,3 +53,6 @@ def __getattr__(name: str) -> object:
             globals()[name] = found
             return found
     raise AttributeError(f"module 'samestep' has no attribute {name!r}")
+
+
+restart_if_script_joins()

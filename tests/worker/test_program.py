@@ -72,8 +72,8 @@ def test_a_replacement_runs_what_the_first_workers_did(shell, victim):
 def test_own_code_has_the_same_names_wherever_it_lies(shell):
     program = """
         import json, numpy, samestep, installed, parts.model
-        from samestep.worker.start.environment import own_code
-        print(json.dumps(own_code()))
+        from samestep.worker.start.environment import own_files
+        print(json.dumps(own_files().code))
     """
     write(shell, "libraries/installed.py", "")
     (shell.folder / "libraries/installed-1.0.dist-info").mkdir()
@@ -125,7 +125,7 @@ def test_a_script_in_a_package_may_import_it_and_its_neighbours_by_name(shell):
 def test_the_first_reader_wins_and_a_torn_line_spoils_nothing(tmp_path):
     log, path = new_log(), tmp_path / "a.py"
     first, second = Sources(log), Sources(log)
-    os.write(log, b'\n["a", "' + bytes(path) + b'", "cut sh')
+    os.write(log, b'\n["run", "a", "' + bytes(path) + b'", "cut sh')
     path.write_bytes(content := bytes(range(256)))
     assert first.read("a", str(path)) == content
     path.unlink()

@@ -57,6 +57,9 @@ class Start(Record, frozen=True, tag=1):
     values: dict[str, str] = {}  # The first plain values of the state, before any restore.
     balance: bool = False  # Whether slots may move from slow ranks to faster ones.
     later_phases: tuple[DataPhase, ...] = ()
+    inputs: dict[str, int] = {}  # Like `code`, for the small text files read before `join`.
+    # Those of both that have changed on the worker's machine since its launch. It is not recorded.
+    altered: tuple[str, ...] = ()
 
     @property
     def phases(self) -> tuple[DataPhase, ...]:

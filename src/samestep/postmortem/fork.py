@@ -92,7 +92,7 @@ def _require_proof(ledger: LedgerReader, at: int, rebuilt: History) -> None:
     was, now = ledger.in_force(Start, at - 1), rebuilt.start
     assert now is not None
     # The files may have other names by now. Version 0.2 did not record them.
-    edited = bool(was.code) and sorted(was.code.values()) != sorted(now.code.values())
+    edited = not set(was.code.values()) <= set(now.code.values())
     if edited or was.command[1:] != now.command[1:]:
         raise UsageError(
             f"the ledger has no state from step {at} on, so nothing can show that a changed "

@@ -8,6 +8,8 @@ differs, and the job must then reproduce its last steps, as every resumed job mu
 import shlex
 from collections.abc import Collection, Sequence
 
+from msgspec.structs import replace
+
 from samestep.core.entries import Machine, Start, StateSource
 from samestep.core.errors import Exit
 from samestep.protocol.data_plan import plan_of
@@ -45,8 +47,10 @@ class Agreement:
         require_same(first, f"the machine at {elsewhere.home}", start, f"the one at {machine.home}")
         if objection := self._history.objection(start):
             raise MustHalt(Exit.USAGE, objection)
+        if self._history.start is not None and self._history.begun:
+            _require_unaltered(self._history.start, start, machine)
         self._unheard.remove(machine.id)
-        self._starts[machine.id] = start
+        self._starts[machine.id] = replace(start, altered=())
 
     def to_record(self) -> Start | None:
         """The program to record, if the ledger lacks it. Call this once all members have agreed."""
@@ -77,12 +81,26 @@ def require_same(first: Start, one: str, second: Start, other: str) -> None:
         )
 
 
+def _require_unaltered(job: Start, own: Start, machine: Machine) -> None:
+    """An edit counts from the next launch. A spare may have read one that came after its own."""
+    then, now = job.code | job.inputs, own.code | own.inputs
+    for name in own.altered:
+        if name in then and then[name] != now.get(name, then[name]):
+            raise MustHalt(
+                Exit.USAGE,
+                f"{name} has changed since the machine at {machine.home} was launched, so that "
+                "would not run the job's program. Undo the change, or keep it, and run the same "
+                "command again",
+            )
+
+
 def changes(history: History) -> list[str]:
     """How the newest program differs from the one before, in words for the user."""
     was, now, first = history.previous_start, history.start, history.first_start
     if was is None or now is None or first is None:
         return []
-    found = [f"{name} has been edited" for name in edited_files(was, now)[:_MAX_NAMED]]
+    inputs = [name for name, digest in was.inputs.items() if now.inputs.get(name, digest) != digest]
+    found = [f"{name} has been edited" for name in (edited_files(was, now) + inputs)[:_MAX_NAMED]]
     if was.command != now.command:
         found.append(
             f"the arguments were `{shlex.join(was.command)}`, "

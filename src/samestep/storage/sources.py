@@ -1,15 +1,17 @@
-"""The program's source files as they were first read, in a memory file that processes inherit.
+"""What a launch knows of the program's files, in a memory file that its processes inherit.
 
 `run` or `launch` makes that file, or else the agent does. It is a log of JSON lines, to which any
-worker appends. The first line about a path wins, so no lock is needed. A worker loads this module
-before its program may set variables, so it imports only the standard library.
+worker appends. The first line of a kind about a path wins, so no lock is needed. A worker loads
+this module before its program may set variables, so it imports only the standard library.
 """
 
 import fcntl
 import json
 import os
+import time
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 from samestep.system.linux import memfd_create
 
@@ -19,6 +21,7 @@ VARIABLE = "SAMESTEP_SOURCES_FD"
 def new_log() -> int:
     descriptor = memfd_create("sources")
     fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+    _append(descriptor, "launch", "", "", time.time())
     return descriptor
 
 
@@ -27,33 +30,81 @@ def inherited_log() -> int:
     return int(os.environ.pop(VARIABLE, None) or new_log())
 
 
-class Sources:
-    def __init__(self, log: int) -> None:
-        self._log, self._offset = log, 0
-        self._content: dict[str, bytes] = {}
-        self._paths: dict[str, list[str]] = {}
+def _append(log: int, kind: str, module: str, path: str, value: object) -> None:
+    os.write(log, f"\n{json.dumps([kind, module, path, value])}\n".encode())
 
-    def read(self, module: str, path: str) -> bytes:
-        """What the file at this absolute path held when it was first read. Raises OSError."""
-        if path not in self.paths(module):
-            content = self._content[path] if path in self._content else Path(path).read_bytes()
-            line = json.dumps([module, path, content.decode("latin-1")])
-            os.write(self._log, f"\n{line}\n".encode())
-            self._catch_up()
-        return self._content[path]
+
+class Sources:
+    """Paths are absolute."""
+
+    def __init__(self, log: int) -> None:
+        self.launched_at = 0.0
+        self.copies: dict[str, bytes] = {}  # Taken before anything asked for them.
+        self.written: set[str] = set()  # By the program.
+        self.inputs: dict[str, int] = {}  # The digest of each when it was first read.
+        self._log, self._offset = log, 0
+        self._run: dict[str, bytes] = {}
+        self._paths: dict[tuple[str, str], list[str]] = {}
+        self.catch_up()
+
+    def read(self, module: str, path: str, content: bytes | None = None) -> bytes:
+        """What was first run from this path. That is `content`, or the file. Raises OSError."""
+        self.catch_up()
+        if path not in self._paths.get(("run", module), ()):
+            content = self._run.get(path, content)
+            content = Path(path).read_bytes() if content is None else content
+            self._add("run", module, path, content.decode("latin-1"))
+        return self._run[path]
+
+    def copy(self, module: str, path: str) -> bytes:
+        """What was first run from this path, or else its first copy. Raises OSError."""
+        self.catch_up()
+        if path not in self._run and path not in self.copies:
+            self._add("copy", module, path, Path(path).read_bytes().decode("latin-1"))
+        return self._run[path] if path in self._run else self.copies[path]
+
+    def was_run(self, path: str) -> bool:
+        return path in self._run
+
+    def note_written(self, path: str) -> None:
+        if path not in self.written:
+            self._add("written", "", path, None)
+
+    def first_input(self, path: str, digest: int) -> int:
+        self.catch_up()
+        if path not in self.inputs:
+            self._add("input", "", path, digest)
+        return self.inputs[path]
 
     def paths(self, module: str) -> list[str]:
         """Where this module has been read from."""
-        self._catch_up()
-        return self._paths.get(module, [])
+        self.catch_up()
+        copied = (
+            each for each in self._paths.get(("copy", module), ()) if each not in self.written
+        )
+        return [*self._paths.get(("run", module), ()), *copied]
 
-    def _catch_up(self) -> None:
+    def catch_up(self) -> None:
+        """Reads what other processes have added."""
         offset = self._offset
         news = os.pread(self._log, os.fstat(self._log).st_size - offset, offset)
         whole = news[: news.rfind(b"\n") + 1]
         for line in whole.splitlines():
             with suppress(ValueError):  # The line is empty, or its writer was killed.
-                module, path, text = json.loads(line)
-                self._content.setdefault(path, text.encode("latin-1"))
-                self._paths.setdefault(module, []).append(path)
+                self._apply(*json.loads(line))
         self._offset = offset + len(whole)
+
+    def _add(self, kind: str, module: str, path: str, value: object) -> None:
+        _append(self._log, kind, module, path, value)
+        self.catch_up()
+
+    def _apply(self, kind: str, module: str, path: str, value: Any) -> None:
+        if kind == "launch":
+            self.launched_at = value
+        elif kind == "written":
+            self.written.add(path)
+        elif kind == "input":
+            self.inputs.setdefault(path, value)
+        else:
+            (self._run if kind == "run" else self.copies).setdefault(path, value.encode("latin-1"))
+            self._paths.setdefault((kind, module), []).append(path)

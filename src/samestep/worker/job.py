@@ -26,7 +26,7 @@ from samestep.worker.map_reduce import map_slots
 from samestep.worker.one_loop import one_loop
 from samestep.worker.prepare.preparers import PREPARERS, Prepare, Preparers
 from samestep.worker.session import Session, session
-from samestep.worker.start.environment import describe, own_code, started_as
+from samestep.worker.start.environment import describe, own_files, started_as
 from samestep.worker.start.program import Program
 from samestep.worker.step import BEFORE_PARTS, Part, Step
 
@@ -74,6 +74,7 @@ def join(
     check_mappings()
     cuda.make_deterministic()
     link, kept = session(), State(state)
+    files = own_files()
     start = Start(
         settings,
         limit,
@@ -81,10 +82,12 @@ def join(
         *started_as(),
         describe(),
         first.sources,
-        own_code(),
+        files.code,
         plain_values(kept.values),
         bool(balance),
         later_phases=tuple(later),
+        inputs=files.inputs,
+        altered=files.altered,
     )
     return Job(link, start, order, Feed(corpus, order), kept)
 
@@ -112,7 +115,7 @@ class Job:
         if snapshot is not None:
             state.restore(snapshot)
         state.admitted(admit.step, admit.tidy_from)
-        program = digest_of((start.command, sorted(start.code.items())))
+        program = digest_of((start.command, sorted(own_files().reached.items())))
         self._evaluator = Evaluator(link, state, order.seed, program=program)
         self._loop = Loop(link, admit, order, feed, state, self._evaluator)
         self._end = LoopEnd(link, self._loop)

@@ -23,7 +23,6 @@ from samestep.transport.array_lender import ArrayLender, Envelope
 from samestep.transport.channel import Channel
 from samestep.transport.memory import Bytes
 from samestep.worker.snapshot_memory import SnapshotMemory
-from samestep.worker.start import ahead
 from samestep.worker.start.own_job import start_own_job
 from samestep.worker.start.program import Program
 
@@ -140,7 +139,6 @@ class Session:
 @cache
 def session() -> Session:
     descriptor = Program.running.link if Program.running else None
-    ahead.stop_watching()
     return Session(descriptor or start_own_job(), launched=descriptor is not None)
 
 

@@ -14,20 +14,15 @@ import signal
 import socket
 import sys
 import time
-from contextlib import suppress
-from pathlib import Path
-from typing import NoReturn
 
 from samestep.storage import sources
 from samestep.system.linux import die_with
 from samestep.worker.leaving.signals import leave_sigterm_to_the_agent
-from samestep.worker.start import ahead, imports
+from samestep.worker.start import imports
 from samestep.worker.start.program import Program
 
-# A process sets these variables when it replaces itself with a new interpreter. The first says to
-# run the program at once, and the second how many groups of modules to load ahead.
+# A process sets this when it replaces itself with a new interpreter, to run the program at once.
 _NEW_INTERPRETER = "SAMESTEP_RESTARTED"
-_GROUPS_AHEAD = "SAMESTEP_GROUPS_AHEAD"
 
 
 def main() -> None:
@@ -60,47 +55,19 @@ def _end(error: BaseException | None) -> None:
 
 def _run_template(program: Program, agent: int, log: int) -> None:
     """Loads the libraries and forks workers. It returns only in a fork, once that has its rank."""
-    groups = int(os.environ.pop(_GROUPS_AHEAD, sys.maxsize))
     first_variables, at_start = dict(os.environ), _count_files_and_threads()
-    libraries = imports.opening_libraries(program.statements)
-    imports.load_shared(libraries)
-    forkable, watched = _count_files_and_threads() == at_start, set()
-    wanted = ahead.groups_for(libraries)[:groups] if forkable else []
-    spelled = imports.words(program.statements, Path(sys.path[0])) if wanted else set()
-    for count, modules in enumerate(wanted):
-        try:
-            watched |= ahead.load(modules, spelled)
-            if _count_files_and_threads() != at_start:
-                raise ahead.TooEarly
-        except ahead.TooEarly:
-            # An import cannot be undone, so start again and load only the earlier groups.
-            os.execve(sys.executable, sys.orig_argv, first_variables | {_GROUPS_AHEAD: str(count)})
+    imports.load_shared(imports.opening_libraries(program.statements))
+    forkable = _count_files_and_threads() == at_start
     # Otherwise each fork's first garbage collection would write to every object, and so copy its
     # page.
     gc.freeze()
     own_variables = {"SAMESTEP_AGENT_FD": str(_fork_on_request(agent))}
     own_variables |= json.loads(sys.stdin.read() or "{}")  # Empty if the agent has gone.
     os.environ.update(own_variables)
-
-    def start_again() -> NoReturn:
-        os.chdir(program.directory)
+    if not forkable:
         os.set_inheritable(log, True)
         variables = first_variables | own_variables | {_NEW_INTERPRETER: "1"}
         os.execve(sys.executable, sys.orig_argv, variables)
-
-    def on_change(name: str) -> None:
-        print(
-            f"samestep: {name} is read by a module that is loaded already, so this worker starts "
-            "again without it. Set it before `import torch` to start sooner.",
-            file=sys.stderr,
-        )
-        _end_children()
-        start_again()
-
-    if not forkable:
-        start_again()
-    if watched:
-        ahead.watch(watched, on_change)
     # A new process would seed these from the system, so each fork does too. Python reseeds its own
     # generator after a fork.
     if numpy_random := sys.modules.get("numpy.random"):
@@ -126,15 +93,6 @@ def _fork_on_request(agent: int) -> int:
         os.close(stream)
     os.write(0, b"%d" % os.getpid())
     return link
-
-
-def _end_children() -> None:
-    """Kills the processes that the program has started, since it is about to start them again."""
-    for listing in Path("/proc/self/task").glob("*/children"):
-        with suppress(OSError):
-            for child in map(int, listing.read_text().split()):
-                os.kill(child, signal.SIGKILL)
-                os.waitpid(child, 0)
 
 
 def _count_files_and_threads() -> int:

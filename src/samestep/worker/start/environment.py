@@ -1,39 +1,51 @@
 """The code, libraries and hardware of a program. The ledger keeps them to explain drift."""
 
-import os
 import platform
 import sys
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
 from samestep.device import cuda
 from samestep.state.tensors import imported_torch
 from samestep.system.own_code import is_own_file
-from samestep.worker.start.program import Program, digested
+from samestep.worker.start import restart
+from samestep.worker.start.files import digested
+from samestep.worker.start.program import Program
 
 
-def own_code() -> dict[str, int]:
-    """A digest of the script, and of each of the program's own modules that it has imported.
+class OwnFiles(NamedTuple):
+    """Digests by name. Names such as `models/gpt.py` are the same on every machine."""
 
-    The names, such as `train.py` and `models/gpt.py`, are the same on every machine.
-    """
+    reached: dict[str, int]  # The script, and the modules that it can be seen to import anywhere.
+    code: dict[str, int]  # Those, and the others that this rank has imported.
+    inputs: dict[str, int]
+    altered: tuple[str, ...]
+
+
+@cache
+def own_files() -> OwnFiles:
+    """As of `join`. Raises `UsageError` if this worker has read other settings."""
     if Program.running:
-        return dict(Program.running.digests)
+        files = Program.running.files
+        reached = files.joined()
+        return OwnFiles(reached, reached | files.code, files.inputs, tuple(sorted(files.altered)))
     found: dict[str, int] = {}  # There is no launcher, so Python has read the files itself.
     for name, module in list(sys.modules.items()):
         path = getattr(module, "__dict__", {}).get("__file__")
         if isinstance(path, str) and path.endswith(".py") and is_own_file(path):
             with suppress(OSError):
                 found |= digested(name, path, Path(path).read_bytes())
-    return found
+    return OwnFiles(found, found, {}, ())
 
 
 def started_as() -> tuple[tuple[str, ...], str]:
     """The command and the working folder as they were before the program could change them."""
     program = Program.running
-    return (program.command, program.directory) if program else (tuple(sys.argv), os.getcwd())
+    return (program.command, program.directory) if program else restart.first_command()
 
 
 def describe() -> dict[str, str]:
@@ -42,7 +54,7 @@ def describe() -> dict[str, str]:
     facts = {
         "python": platform.python_version(),
         "numpy": np.__version__,
-        "threads": os.environ.get("OMP_NUM_THREADS", "unset"),
+        "threads": str(restart.threads()),
         "cpu": f"{platform.machine()} {levels[-1]}",
     }
     if (torch := imported_torch()) is not None:

@@ -10,8 +10,6 @@ import sys
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import chain, takewhile
-from pathlib import Path
-from warnings import catch_warnings
 
 from samestep.system.own_code import is_own_file
 
@@ -19,13 +17,13 @@ SHARED = "numpy", "torch"
 """The template loads only these and samestep.
 
 Any other library might keep an open file, a random name or a rank from the time of its import. So
-each worker imports those itself, except for the ones that `ahead` loads and checks.
+each worker imports those itself.
 """
 
 
 def opening_libraries(script: list[ast.stmt]) -> list[str]:
     """The packages that the script imports before any code could configure them."""
-    known = {*sys.stdlib_module_names, *SHARED, "samestep", "transformers"}
+    known = {*sys.stdlib_module_names, *SHARED, "samestep"}
     early = takewhile(
         lambda name: name.partition(".")[0] in known and _is_library(name), _leading(script)
     )
@@ -38,32 +36,6 @@ def load_shared(libraries: list[str]) -> None:
             # The program's own import will fail too, and report it.
             with suppress(Exception, SystemExit):
                 importlib.import_module(name)
-
-
-def words(script: list[ast.stmt], folder: Path) -> set[str]:
-    """The strings and keywords in the script, and in the modules of `folder` that it leads to.
-
-    A string that is only looked up, as in `os.environ.get("HOME")`, is left out.
-    """
-    nodes, imported = list(ast.walk(ast.Module(script, []))), set[str]()
-    for node in nodes:
-        for name in {name.partition(".")[0] for name in _imported_by(node)} - imported:
-            imported.add(name)
-            for file in *folder.glob(f"{name}.py"), *folder.glob(f"{name}/**/*.py"):
-                with suppress(OSError, SyntaxError, ValueError), catch_warnings(action="ignore"):
-                    nodes += ast.walk(ast.parse(file.read_bytes()))
-    others = set(nodes).difference(map(_looked_up, nodes))
-    strings = {x.value for x in others if isinstance(x, ast.Constant) and isinstance(x.value, str)}
-    return strings | {x.arg for x in nodes if isinstance(x, ast.keyword) and x.arg}
-
-
-def _looked_up(node: ast.AST) -> ast.AST | None:
-    match node:
-        case ast.Subscript(slice=key, ctx=ast.Load()):
-            return key
-        case ast.Call(func=ast.Attribute(attr="get" | "getenv"), args=[key, *_]):
-            return key
-    return None
 
 
 def _leading(script: list[ast.stmt]) -> Iterator[str]:

@@ -20,6 +20,7 @@ from samestep.state.tensors import imported_torch
 from samestep.system.cores import THREAD_VARIABLES
 from samestep.system.own_code import name_script
 from samestep.transport.memory import raise_descriptor_limit
+from samestep.worker.start import restart
 
 FOLDER_VARIABLE = "SAMESTEP_DIR"
 _RUNS = Path("samestep-runs")
@@ -36,6 +37,7 @@ def start_own_job() -> int:
             f"${name} says that another launcher has started this program, and each copy would "
             f"train alone. Use: samestep run --workers 4 --dir RUN {Path(script).name}"
         )
+    restart.restart_at_join()
     folder = os.environ.pop(FOLDER_VARIABLE, None) or _new_folder(Path(script).stem.lstrip("-"))
     print(f"samestep: this process is the only worker of the job in {folder}", file=sys.stderr)
     name_script(script)
@@ -70,14 +72,15 @@ def _new_folder(name: str) -> str:
 
 def _compute_as_a_worker_does() -> None:
     """The number of threads can change a result's bits, so it must be that of `samestep run`."""
-    from threadpoolctl import threadpool_limits  # Only here, since it changes the environment.
-
-    given = os.environ.get("OMP_NUM_THREADS", "")
-    threads = int(given) if given.isdecimal() and int(given) else 1
-    os.environ.update(dict.fromkeys(THREAD_VARIABLES, str(threads)))
     os.environ.update(RANK="0", LOCAL_RANK="0", WORLD_SIZE="1")
     for name, value in visible.DEFAULTS.items():
         os.environ.setdefault(name, value)
+    if restart.started_as_worker():
+        return
+    from threadpoolctl import threadpool_limits  # Only here, since it changes the environment.
+
+    threads = restart.threads()
+    os.environ.update(dict.fromkeys(THREAD_VARIABLES, str(threads)))
     threadpool_limits(threads)
     if torch := imported_torch():
         torch.init_num_threads()  # A number that the program has set itself comes back.

@@ -1,6 +1,6 @@
 """Runs the user's program as it was when the job started, whatever is on disk by now.
 
-The script and each of the program's own modules come from `Sources`. They are compiled afresh,
+The script and each of the program's own modules come from `Files`. They are compiled afresh,
 since a .pyc file may be of another version. This module imports only the standard library.
 """
 
@@ -10,7 +10,6 @@ import linecache
 import os
 import sys
 from collections.abc import Sequence
-from hashlib import blake2b
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from importlib.util import decode_source, spec_from_file_location
 from pathlib import Path
@@ -19,6 +18,7 @@ from typing import ClassVar
 
 from samestep.storage.sources import Sources
 from samestep.system.own_code import is_own_file, name_script
+from samestep.worker.start.files import Files
 from samestep.worker.start.unported import Unported
 
 
@@ -28,7 +28,6 @@ class Program:
     def __init__(self, command: list[str], sources: Sources) -> None:
         """Prepares this process for the program, and runs none of it."""
         self.command, self.directory, script = tuple(command), os.getcwd(), command[0]
-        self.digests: dict[str, int] = {}  # A digest of each own file that has been run so far.
         self.unported = Unported()
         self.link: int | None = None  # The descriptor of the link to the agent.
         self._script, self._sources = script, sources
@@ -40,10 +39,14 @@ class Program:
         except (OSError, SyntaxError, ValueError):  # `run` will hit the same error, and report it.
             self.statements = []
         self._package = _set_search_path(Path(script).resolve().parent, self.statements)
+        self.files = Files(sources, self._path, self._package, command[1:])
+        if self.statements:
+            self.files.copy()
 
     def run(self) -> None:
         Program.running = self
         self._take_over_imports()
+        self.files.watch()
         main = sys.modules["__main__"] = ModuleType("__main__")
         vars(main).update(
             __file__=self._path, __package__=self._package or None, __builtins__=builtins
@@ -69,7 +72,7 @@ class Program:
         return None
 
     def _take_over_imports(self) -> None:
-        """Makes imports of the program's own modules read from `Sources`.
+        """Makes imports of the program's own modules read from `Files`.
 
         It patches the loader's class, so that it also covers modules that are loaded by path.
         """
@@ -89,21 +92,13 @@ class Program:
         if (name, path) in self._loaded:  # A reload asks for what is on disk now.
             source = Path(path).read_bytes()
         else:
-            source = self._sources.read(name, path)
-            self.digests |= digested(name, path, source)
+            source = self.files.read(name, path)
         self._loaded.add((name, path))
         code = compile(source, file, "exec", dont_inherit=True)
         # Tracebacks, and compilers such as TorchScript that call `inspect`, read these lines.
         lines = [f"{line}\n" for line in decode_source(source).removesuffix("\n").split("\n")]
         linecache.cache[file] = linecache.cache[path] = len(source), None, lines, path
         return code
-
-
-def digested(module: str, path: str, source: bytes) -> dict[str, int]:
-    """The digest of a module's source, under a name that is the same on every machine."""
-    depth = module.count(".") + 1 + path.endswith("/__init__.py")
-    name = os.fsencode("/".join(Path(path).parts[-depth:])).decode(errors="replace")
-    return {name: int.from_bytes(blake2b(source, digest_size=8).digest())}
 
 
 def _set_search_path(folder: Path, script: list[ast.stmt]) -> str:

@@ -1,0 +1,187 @@
+"""Every worker runs the program as it was launched, or the job stops and names the file."""
+
+import os
+import signal
+import sys
+import textwrap
+from pathlib import Path
+
+import pytest
+
+import samestep
+from tests.interface.small_jobs import result, run, status, write
+
+pytestmark = pytest.mark.slow
+RUN = "run", "--dir", "run", "--coordinators", 1, "--workers", 2, "train.py"
+PYTHON = {"program": [sys.executable]}
+WAITS = """
+while n == 3 and os.path.exists("hold"):
+    once("holding")
+    time.sleep(0.02)
+"""
+# Ways to get RATE, each with the file that has it.
+READS = {
+    "import": ("from rates import RATE", "rates.py"),
+    "by name": ("RATE = __import__('ra' + 'tes').RATE", "rates.py"),
+    "elsewhere": ("sys.path.append('lib'); RATE = __import__('ra' + 'tes').RATE", "lib/rates.py"),
+    "settings": ("RATE = int(open('rates.txt').read().split()[2])", "rates.txt"),
+}
+
+
+def put(path, rate):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text(f"RATE = {rate}\n")
+
+
+def hold(shell, start):
+    (shell.folder / "hold").touch()
+    started = start()
+    shell.until((shell.folder / "holding").exists)
+    return started
+
+
+@pytest.mark.parametrize(
+    ("how", "change", "code"),
+    [
+        ("import", "edit", 0),
+        ("import", "delete", 0),
+        ("by name", "edit", 0),
+        ("elsewhere", "edit", 2),
+    ],
+)
+def test_a_module_that_is_imported_late_is_that_of_the_launch(shell, how, change, code):
+    put(file := shell.folder / READS[how][1], 1)
+    write(shell, loop=f"{WAITS}if n == 8: {READS[how][0]}; state['w'] *= RATE")
+    command = hold(shell, lambda: shell.start(*RUN))
+    put(file, 2) if change == "edit" else file.unlink()
+    (shell.folder / "hold").unlink()
+    command.ends_with(code)
+    assert "lib/rates.py has changed" in command.err if code else result(command) == 12
+
+
+@pytest.mark.parametrize("where", ["before", "loop"])
+@pytest.mark.parametrize(
+    "make", ["open('rates.py', 'w').write('RATE = 2')", "os.system('echo RATE = 2 >rates.py')"]
+)
+def test_a_module_that_the_program_makes_is_never_an_older_one(shell, where, make):
+    put(shell.folder / "rates.py", 1)
+    use = "if n == 11: from rates import RATE; state['w'] *= RATE"
+    parts = {"before": "", "loop": ""} | {where: f"if once('made'): {make}\n"}
+    write(shell, before=parts["before"], loop=parts["loop"] + use)
+    if where == "loop" and "system" in make:  # An edit looks just the same.
+        assert "rates.py has changed" in run(shell, workers=1, code=2).err
+    assert result(run(shell, workers=1)) == 24
+
+
+def test_a_replacement_that_reads_edited_settings_stops_the_job(shell):
+    put(shell.folder / "rates.txt", 1)
+    write(shell, before=READS["settings"][0], loop=f"{WAITS}if n == 8: state['w'] *= RATE")
+    command = hold(shell, lambda: shell.start(*RUN))
+    put(shell.folder / "rates.txt", 2)
+    for worker in status(shell)["workers"]:
+        os.kill(worker["pid"], signal.SIGKILL)
+    (shell.folder / "hold").unlink()
+    assert "rates.txt has changed" in command.ends_with(2).err
+    resumed = run(shell)
+    assert (result(resumed), "rates.txt has been edited" in resumed.err) == (21, True)
+
+
+def test_a_file_that_the_program_keeps_writing_stops_nothing(shell):
+    (shell.folder / "notes.txt").write_text("old\n")
+    before = "notes = open('notes.txt').read(); out = open('notes.txt', 'a', buffering=1)"
+    write(shell, before=before, loop="print(n, file=out)\nif n in (3, 6): die_once(f'died{n}')")
+    assert result(run(shell)) == 12
+
+
+def launch(shell, hosts, *options, cwd=lambda host: "."):
+    port = shell.address().rpartition(":")[2]
+    common = "--hosts", ",".join(f"127.0.0.{each}" for each in hosts), "--port", port, *options
+    return {
+        host: shell.start(
+            *("launch", *common, "--host", f"127.0.0.{host}", "--dir", shell.folder / f"h{host}"),
+            "train.py",
+            env={"SAMESTEP_SECRET": shell.secret},
+            cwd=shell.folder / cwd(host),
+        )
+        for host in hosts
+    }
+
+
+@pytest.mark.parametrize(("how", "code"), [("import", 0), ("elsewhere", 2), ("settings", 2)])
+def test_a_lone_spare_runs_the_files_of_its_launch(shell, how, code):
+    put(file := shell.folder / READS[how][1], 1)
+    write(shell, before=READS[how][0], loop=f"{WAITS}if n == 8: state['w'] *= RATE")
+    options = "--spares", 2, "--machine-timeout", 2, "--checkpoint-dir", "shared"
+    hosts = hold(shell, lambda: launch(shell, (2, 3, 4), *options))
+    shell.environment["SAMESTEP_SECRET"] = shell.secret
+
+    def member():
+        agents = shell.run("status", "--dir", "h2", "--json").json["agents"]
+        return len(agents) == 3 and next(each for each in agents if not each["spare"])
+
+    lost = hosts.pop(int(Path(shell.until(member)["home"]).parent.name[1:]))
+    put(file, 2)
+    lost.signal(signal.SIGKILL)
+    lost.process.wait()
+    (shell.folder / "hold").unlink()
+    said = "".join(each.ends_with(code).err for each in hosts.values())
+    if code:
+        assert f"{file.name} has changed since the machine" in said
+    else:
+        assert samestep.load_state(shell.folder / "shared")["w"][0] == 12
+
+
+def test_machines_with_different_copies_of_a_late_module_are_refused(shell):
+    write(shell, loop="if n == 8: from rates import RATE")
+    for host in 2, 3:
+        put(shell.folder / f"home{host}/rates.py", host)
+        (shell.folder / f"home{host}/train.py").write_text((shell.folder / "train.py").read_text())
+    for each in launch(shell, (2, 3), cwd=lambda host: f"home{host}").values():
+        assert "different versions of the program's file rates.py" in each.ends_with(2).err
+
+
+def test_ranks_that_import_different_modules_share_a_named_evaluation(shell):
+    put(shell.folder / "rates.py", 1)
+    before = "if os.environ['RANK'] == '0': import rates; __import__('ot' + 'her')"
+    put(shell.folder / "other.py", 1)
+    loop = "state['w'] += job.evaluate(data, lambda _: {'x': time.time()}, name='clock')['x']"
+    write(shell, before=before, loop=loop, steps=2)
+    run(shell)
+
+
+def test_the_template_loads_nothing_that_the_script_has_yet_to_import(shell):
+    pytest.importorskip("torch")
+    write(shell, after="state['w'] *= 1 + ('torch._dynamo' in loaded)")
+    script = shell.folder / "train.py"
+    script.write_text("import sys, torch; loaded = {*sys.modules}" + script.read_text())
+    assert result(run(shell)) == 12
+
+
+@pytest.mark.parametrize("script", ["train.py", "outer.py"])
+def test_plain_python_has_a_workers_hash_seed_and_threads_from_the_start(shell, script):
+    before = """
+        from threadpoolctl import threadpool_info
+        print("BEGAN", hash("word"), [each["num_threads"] for each in threadpool_info()])
+    """
+    write(shell, before=textwrap.dedent(before))
+    (shell.folder / "outer.py").write_text("import train")
+    for name in "PYTHONHASHSEED", "OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS":
+        shell.environment.pop(name, None)
+    wanted = run(shell, workers=1).out.partition("BEGAN")[2].splitlines()[0]
+    *earlier, last = shell.run(script, **PYTHON).out.split("BEGAN")[1:]
+    assert (last.splitlines()[0], len(earlier)) == (wanted, script == "outer.py")
+
+
+def test_a_replay_has_the_command_and_the_threads_that_the_job_began_with(shell):
+    before = """
+        from threadpoolctl import threadpool_info
+        scale = int(sys.argv.pop()) * threadpool_info()[0]["num_threads"]
+        os.environ["OMP_NUM_THREADS"] = "1"
+        os.chdir("/")
+    """
+    write(shell, before=textwrap.dedent(before), loop="state['w'] += scale")
+    env = {"SAMESTEP_DIR": str(shell.folder / "plain"), "OMP_NUM_THREADS": "2"}
+    shell.run("train.py", 3, env=env, **PYTHON)
+    run(shell, "--threads", 2, arguments=[3])
+    for folder in "plain", "run":
+        shell.run("replay", "--dir", folder, "--step", 5)
