@@ -133,7 +133,7 @@ class JobFaults(Faults):
             "StatePiece",
         ),
         *("Joined", "Admit", "Go", "Result", "Done", "Committed", "Donate", "Donation"),
-        *("Began", "Leaving", "Left", "Meet", "Met"),
+        *("Began", "Left", "Meet", "Met"),
         *("Fetch", "Piece"),
     )
 

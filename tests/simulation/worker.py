@@ -16,7 +16,6 @@ from samestep.core.messages.workers import (
     Done,
     Go,
     Joined,
-    Leaving,
     Left,
     Result,
     SlotClaim,
@@ -89,8 +88,6 @@ class Worker(Process):
                         self.noise = 1
                     if data is not None:
                         self.state = data.view(np.float32).copy()
-                case Donate() if self.left and self.local_rank:
-                    pass  # Only the first worker keeps its state after the loop.
                 case Donate():
                     require(message.step == self.step, f"{self.address} lacks the state asked for")
                     self._say(Donation(self.step), self.state)
@@ -151,7 +148,6 @@ class Worker(Process):
         self.job.referee.passes.end(self, self._rank)
         if fresh and self.step == habits.breaks_at:
             self.left = True
-            self._say(Leaving(can_donate=not self.local_rank))
             self._work(self.world.duration(0.3), self._say, Left())
         else:
             self._say(Began())

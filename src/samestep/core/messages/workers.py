@@ -91,14 +91,8 @@ class Began(Record, frozen=True, tag=True):
     """The loop's pass has ended."""
 
 
-class Leaving(Record, frozen=True, tag=True):
-    """The program has let go of its loop, either to leave it or because it is about to fail."""
-
-    can_donate: bool  # Whether it has kept a copy of the state as it was then.
-
-
 class Left(Record, frozen=True, tag=True):
-    """The program has left its loop without failing, and waits for the job's end."""
+    """The program has left its loop on purpose, and waits for the job's end."""
 
 
 class Contribution(Record, frozen=True, tag=True):
@@ -150,5 +144,5 @@ class Crashing(Record, frozen=True, tag=True):
 
 ToWorker = Go | Slots | Result | Committed | Donate | Admit | ExitOrder | Grant | Answer | Met
 OfRun = Contribution | SlotClaim | Waiting | Done
-OfLoop = Began | Meet | Leaving | Left
+OfLoop = Began | Meet | Left
 FromWorker = Joined | OfRun | OfLoop | Donation | Unhurried | Crashing | Wanted | Evaluated

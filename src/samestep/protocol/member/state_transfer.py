@@ -102,10 +102,6 @@ class StateTransfer:
             if admit and worker.start is not None and worker.step is None:
                 self._admit(worker, self._state)
 
-    def ask_again(self) -> None:
-        """Call this when the worker that was asked for the state can no longer give it."""
-        self._asked = False
-
     def obtained(self, state: Bytes, expected: int | None = None) -> None:
         """Takes the state. If it came over the network, `expected` is the digest it must have."""
 

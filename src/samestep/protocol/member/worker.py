@@ -30,7 +30,6 @@ class Phase(Enum):
     READY = auto()  # It has the state, and has run no pass for the step before the current one.
     IN_PASS = auto()  # It runs the pass for the step that was committed last.
     PASS_ENDED = auto()  # It has ended that pass, and works on the current step.
-    LEAVING = auto()  # A `break` or an exception has ended its loop. It is not yet known which.
     LEFT = auto()  # It has left the loop without failing, and waits for the job to end.
 
 
@@ -40,8 +39,7 @@ class Event(Enum):
     STEP_COMMITTED = auto()  # The ledger has the step that the worker computed.
     STEP_SKIPPED = auto()  # The ledger has the step, but it is empty and so has no pass.
     PASS_ENDED = auto()  # The worker has asked the loop for the next step.
-    LOOP_BROKEN = auto()  # The worker has dropped its loop in the middle of a pass.
-    LOOP_LEFT = auto()  # The worker's program is done with the job.
+    LOOP_LEFT = auto()  # The worker's program has left its loop on purpose.
 
 
 TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
@@ -54,7 +52,6 @@ TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
     },
     Phase.IN_PASS: {
         Event.PASS_ENDED: Phase.PASS_ENDED,
-        Event.LOOP_BROKEN: Phase.LEAVING,
         Event.LOOP_LEFT: Phase.LEFT,
     },
     Phase.PASS_ENDED: {
@@ -62,7 +59,6 @@ TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
         Event.STEP_SKIPPED: Phase.READY,
         Event.LOOP_LEFT: Phase.LEFT,
     },
-    Phase.LEAVING: {Event.LOOP_LEFT: Phase.LEFT},
     Phase.LEFT: {
         # A signal handler can make the program leave while it waits for a commit.
         Event.STEP_COMMITTED: Phase.LEFT,
@@ -105,7 +101,6 @@ class Worker:
         self.last_words: Crashing | None = None
         self.trust = Trust.NO_STATE
         self._needs_witness = False  # It cannot finish a proof while it follows.
-        self._keeps_state = True
         self._owed_state: int | None = None  # The latest step whose state it has yet to send.
         self._unhurried = 0  # How many blocks of `job.unhurried()` it is in, on all its threads.
 
@@ -142,13 +137,6 @@ class Worker:
 
     def end_pass(self) -> None:
         self._move(Event.PASS_ENDED)
-
-    def break_loop(self, *, keeps_state: bool) -> None:
-        """`keeps_state` means that it has kept a copy of the state, which it can still donate."""
-        self._move(Event.LOOP_BROKEN)
-        self._keeps_state = keeps_state
-        if not keeps_state:
-            self._owed_state = None
 
     def leave_loop(self) -> None:
         self._move(Event.LOOP_LEFT)
@@ -234,7 +222,7 @@ class Worker:
     @property
     def in_pass(self) -> bool:
         """Whether it has begun a pass that, as far as the agent knows, may yet fail."""
-        return self.phase is Phase.IN_PASS or self.phase is Phase.LEAVING
+        return self.phase is Phase.IN_PASS
 
     @property
     def looping(self) -> bool:
@@ -257,7 +245,7 @@ class Worker:
 
     @property
     def can_donate(self) -> bool:
-        return self.step is not None and self._keeps_state and not self.finished and not self.exited
+        return self.step is not None and not self.finished and not self.exited
 
     @property
     def donating(self) -> bool:
@@ -280,8 +268,8 @@ class Worker:
 
     @property
     def unhurried(self) -> bool:
-        """Whether it is at work that no deadline applies to, such as the code after a `break`."""
-        exempt = self._unhurried > 0 or self.ask is not None or self.phase is Phase.LEAVING
+        """Whether it is at work that no deadline applies to, such as an evaluation."""
+        exempt = self._unhurried > 0 or self.ask is not None
         return exempt and not self.exited
 
     @property

@@ -12,7 +12,6 @@ from samestep.core.messages.workers import (
     Done,
     FromWorker,
     Joined,
-    Leaving,
     Left,
     SlotClaim,
     Unhurried,
@@ -58,8 +57,6 @@ class WorkerRouter:
                 is_roll_call = context.directive.action is Action.WAIT
                 if is_roll_call and not any(each.in_pass for each in self._local_workers.all):
                     self._heartbeats.send()  # A swap waits for this.
-            case Leaving():
-                self._leaving(worker, message)
             case Left():
                 worker.leave_loop()
                 self._steps.advance()
@@ -119,10 +116,3 @@ class WorkerRouter:
         self._steps.advance()
         if first or self._local_workers.joining:
             self._heartbeats.send()
-
-    def _leaving(self, worker: Worker, message: Leaving) -> None:
-        needs_another_donor = worker.donating and not message.can_donate
-        worker.break_loop(keeps_state=message.can_donate)
-        if needs_another_donor and self._context.transfer is not None:
-            self._context.transfer.ask_again()
-            self._steps.advance()
