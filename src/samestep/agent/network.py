@@ -13,7 +13,14 @@ import numpy as np
 
 from samestep.agent.stripes import Stripes
 from samestep.core.entries import Machine, Policy, View
-from samestep.core.messages.agents import Directive, FromLeader, Heartbeat, HeartbeatReply, ToLeader
+from samestep.core.messages.agents import (
+    Busy,
+    Directive,
+    FromLeader,
+    Heartbeat,
+    HeartbeatReply,
+    ToLeader,
+)
 from samestep.core.messages.following import Piece
 from samestep.core.messages.peers import BetweenAgents, FromPeer, Greeting, StatePiece
 from samestep.protocol.member.member import NOTHING, Member
@@ -115,7 +122,7 @@ class TcpNetwork:
 
     def _from_leader(self, index: int, message: FromLeader) -> None:
         directive = message.directive if isinstance(message, HeartbeatReply) else message
-        if (
+        if isinstance(message, Busy) or (
             isinstance(directive, Directive)
             and directive.term >= self._member.context.directive.term
         ):

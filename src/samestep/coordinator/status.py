@@ -82,6 +82,8 @@ def live(leader: Leader, *, with_workers: bool) -> Status:
         status.waiting_for = leader.waiting_for
         if history.halt or directive.action is Action.WAIT:
             status.state = "waiting"
+            if bad := next((x for x in heartbeats.values() if x.process.disk_trouble), None):
+                status.waiting_for += f" ({bad.machine.address}: {bad.process.disk_trouble})"
         else:
             status.state = "replaying" if directive.replayed else "running"
             status.step = directive.step

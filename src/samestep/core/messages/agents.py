@@ -92,6 +92,10 @@ class HeartbeatReply(Record, frozen=True, tag=True):
     invitation: tuple[int, int] | None = None
 
 
+class Busy(Record, frozen=True, tag=True):
+    """A leader's answer to a heartbeat while it waits for the shared folder."""
+
+
 class KnownWork(Record, frozen=True, tag=True):
     """For a follower's new workers: digests, by key, of what slot 0 gave to a committed step."""
 
@@ -225,6 +229,7 @@ class Process(Record, frozen=True):
     age_s: float = 0.0  # How long ago its process began.
     pid: int = 0
     worker_pids: tuple[int, ...] = ()
+    disk_trouble: str = ""  # Why the heartbeat's `files` may lack a sound checkpoint.
     crew: int = 0  # How many agents its launchers start in all, if a launcher started it.
     after_halt: float | None = None  # The `time` of the last halt that the launcher found, or 0.
 
@@ -300,4 +305,4 @@ class Accepted(Record, frozen=True, tag=True):
 
 
 ToLeader = Heartbeat | Vote | Ask
-FromLeader = Directive | HeartbeatReply | KnownWork | Evict | ExitOrder | Grant | Answer
+FromLeader = Directive | HeartbeatReply | KnownWork | Evict | ExitOrder | Grant | Answer | Busy

@@ -125,7 +125,8 @@ def plan_recovery(
     """Chooses the next view's first step, and where its state comes from. Raises `MustHalt`.
 
     `heartbeats` must hold the old view's answers to the roll call. If steps are committed but no
-    machine has a usable state, a `patient` caller gets None, and can wait for one that has.
+    machine has a usable state, a `patient` caller gets None, and can wait for one that has. So does
+    any caller while a machine cannot tell what its disk holds.
     """
 
     def plan(start: int, source: StateSource, digest: int | None, have: list[Machine]) -> Recovery:
@@ -155,7 +156,7 @@ def plan_recovery(
         return plan(live, StateSource.LIVE, expected, holders)
     if stateless:
         return plan(last, StateSource.FRESH, None, [machines[0]])
-    if patient and history.cursor:
+    if history.cursor and (patient or any(each.process.disk_trouble for each in answers)):
         return None
     if not (history.edited or history.refuted or history.trial or policy.recover is Recover.ORIGIN):
         found = newest_checkpoint(history, heartbeats, last, latest_start(history, policy))
