@@ -15,10 +15,13 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from samestep.coordinator.status import recorded
 from samestep.core.errors import Unavailable, UsageError
 from samestep.core.messages.agents import Accepted, ResizeRequest, StopRequest
 from samestep.core.messages.status import CoordinatorStatus, Presence, Report, Status, StatusRequest
+from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
 from samestep.transport.access import read_secret, split_addresses
 from samestep.transport.tcp import RedialingLink
@@ -51,12 +54,22 @@ class Client:
         self._news = asyncio.Event()
         self._serial = 0
         self._present: dict[str | None, CoordinatorStatus] = {}
+        self._their_peers: dict[str | None, tuple[str, ...]] = {}
         self._report: Report | None = None
         self._accepted: Accepted | None = None
 
     @property
     def connected(self) -> bool:
         return any(peer.connected for peer in self._peers)
+
+    @property
+    def stranger(self) -> str | None:
+        """The last leader's address, if it was started with another list of coordinators."""
+        if self._report is None:
+            return None
+        ours = tuple(sorted(peer.address for peer in self._peers))
+        leader = self._report.leader
+        return leader if self._their_peers.get(leader, ours) != ours else None
 
     async def status(self, timeout_s: float, *, full: bool = True) -> Status:
         """The job as it was at some moment during this call. `full` adds the lists of processes."""
@@ -109,6 +122,7 @@ class Client:
             self._report = message
         else:
             self._present[message.coordinator.address] = message.coordinator
+            self._their_peers[message.coordinator.address] = message.peers
         self._news.set()
 
     def _all_present(self) -> bool:
@@ -150,7 +164,7 @@ class Target:
 
     def status(self, timeout_s: float = TIMEOUT_S) -> Status:
         """Asks the leader, or reads the ledgers of a run that is over. Raises `NoLeader`."""
-        status = asyncio.run(self._call(Client.status, timeout_s))
+        status = asyncio.run(self._call(self._own_status, timeout_s))
         if status is None:
             assert self.folder is not None
             # A single coordinator's folder has no checkpoints, though its job has.
@@ -168,13 +182,16 @@ class Target:
         A resumed job goes on reporting its last halt until its agents arrive, so the folder is
         checked too.
         """
-        return status.over and not (self.folder and self.folder.live)
+        is_read = not any(each.address for each in status.coordinators)
+        return status.over and (is_read or not (self.folder and self.folder.live))
 
     def request(self, request: StopRequest | ResizeRequest, timeout_s: float = TIMEOUT_S) -> bool:
         """Returns once the leader has accepted it, or False if the run is over."""
 
         async def ask(client: Client, left_s: float) -> bool:
-            await client.request(request, left_s)
+            if (status := await self._own_status(client, left_s)) is None:
+                return False
+            await client.request(replace(request, job=status.job), left_s)
             return True
 
         return bool(asyncio.run(self._call(ask, timeout_s)))
@@ -193,6 +210,17 @@ class Target:
             self.request(StopRequest(), timeout_s)
             time.sleep(0.1)
         return status
+
+    async def _own_status(self, client: Client, timeout_s: float) -> Status | None:
+        """None if another job now has the addresses that an interrupted `launch` has noted."""
+        status = await client.status(timeout_s)
+        if self.folder is None or not self.folder.note().launched:
+            return status
+        path = self.folder.path
+        jobs = {FolderClaim(agent).owner() for agent in path.glob("agent-*/")} - {0}
+        # Until its agent has entered a view, only the coordinator that runs here shows the job.
+        homes = {Path(each.dir).parent.resolve() for each in status.coordinators if each.dir}
+        return status if int(status.job or "0", 16) in jobs or path.resolve() in homes else None
 
     async def _call(
         self, ask: Callable[[Client, float], Awaitable[T]], timeout_s: float

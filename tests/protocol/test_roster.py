@@ -3,7 +3,7 @@
 import pytest
 
 from samestep.core.entries import Machine, Policy, Settings, Start
-from samestep.core.messages.agents import Heartbeat
+from samestep.core.messages.agents import Heartbeat, Process
 from samestep.protocol.leader.roster import Roster
 
 START = Start(Settings("corpus", 1, ((0, 8),), None, 1, False), 9, "", (), "", {})
@@ -91,6 +91,8 @@ def test_when_every_member_is_lost_only_a_later_agent_may_resume_at_another_size
         ([("x", 1), ("y", 1)], 0, 2, [1, 1]),
         ([("moved a", 1), ("moved b", 1)], 7, 2, [1, 1]),
         ([("spare", 1)], 7, 1, [1]),
+        ([("bare x", 1), ("bare y", 1)], 0, 2, None),
+        ([("first x", 1), ("first y", 1)], 0, 2, None),
     ],
 )
 def test_a_resume_keeps_the_size_unless_its_options_differ(halted, agents, job, wanted, sizes):
@@ -98,7 +100,8 @@ def test_a_resume_keeps_the_size_unless_its_options_differ(halted, agents, job, 
     roster.last_machines = A, B
     for number, (home, workers) in enumerate(agents, 10):
         machine = Machine(number, home, workers, home)
-        folder = {"job": job, "was_spare": "spare" in home}
+        crew = 0 if "bare" in home else len(agents) + ("first" in home)
+        folder = {"job": job, "was_spare": "spare" in home, "process": Process(crew=crew)}
         roster.hear(Heartbeat(machine, roster.policy, 1, (0, 0), 0, **folder), 20.0)
     roster.expire(25.0)
     chosen = roster.choose_machines(() if halted else (A, B), wanted, resize=False)

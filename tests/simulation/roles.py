@@ -1,14 +1,17 @@
 """The production `Member` and `Leader`, with every port filled by the simulated world."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from samestep.core import entries
-from samestep.core.entries import Machine
+from samestep.core.entries import Halt, Machine
+from samestep.core.messages import agents
 from samestep.core.messages.agents import FromLeader, Heartbeat, Vote
 from samestep.core.messages.following import Fetch
 from samestep.core.messages.peers import Chunk
 from samestep.core.reduce.arithmetic import checksum
 from samestep.protocol.history import History
+from samestep.protocol.leader.arrivals import HaltWatch
 from samestep.protocol.leader.leader import Leader
 from samestep.protocol.member.member import Member
 from samestep.protocol.member.reduction import Reduction
@@ -25,7 +28,7 @@ class Agent(Process):
 
     def __init__(self, job, home):
         super().__init__(job.world, home.address)
-        self.job, self.home = job, home
+        self.job, self.home, self._began_at = job, home, job.world.now
         self.network, self.workers, self.disk = self, self, Disk(self)
         cores = 2 if home.workers > 2 and not job.start.limit % 2 else 0
         self.machine = Machine(
@@ -114,7 +117,10 @@ class Agent(Process):
         self._note_vote()
         if isinstance(message, Heartbeat) and not message.failure:
             self._check_workers()
+        if isinstance(message, Heartbeat):
+            message = replace(message, process=agents.Process(self.world.now - self._began_at))
         for coordinator in self.job.ledger.running():
+            coordinator.halts.heard(self.machine.id)  # A real agent greets each of them.
             if coordinator.leader:  # Deposed ones too, until they know it.
                 self.world.send(self.address, coordinator.address, message)
 
@@ -268,6 +274,7 @@ class JobCoordinator(Coordinator):
     def __init__(self, job, ledger, host):
         super().__init__(ledger, host)
         self.job, self.history, self.leader = job, History(), None
+        self.halts = HaltWatch(lambda: self.world.now)
         self.after(_TICK_S, self._tick_leader)
 
     def receive(self, sender, message):
@@ -283,12 +290,14 @@ class JobCoordinator(Coordinator):
             self.job.keeper.reported(entry)
         super().learned(index, payload)
         self.history.apply(index, entry)
+        if isinstance(entry, Halt):
+            self.halts.learned(entry, leading=bool(self.leader))
         if self.leader:
             self.leader.learned(entry)
 
     def lead(self, term):
         super().lead(term)
-        self.leader = Leader(_LeaderPort(self), self.history, term)
+        self.leader = Leader(_LeaderPort(self), self.history, term, self.halts)
 
     def follow(self):
         super().follow()

@@ -1,8 +1,10 @@
 """An agent that comes, goes or wakes is no request to stop, resume or resize the job."""
 
+import pytest
 from msgspec.structs import replace
 
 from samestep.core.entries import Policy
+from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 
 from .job import Job
@@ -108,4 +110,26 @@ def test_a_job_that_has_shrunk_under_balance_recovers_at_that_size():
     assert job.world.run(10, lambda: len(job.referee.history.view.machines) == 1) and goes_on(job)
     job.agents()[0].die()
     job.start_agents("a0")
+    assert goes_on(job)
+
+
+@pytest.mark.parametrize("clock_s", [-1000, 0, 1000])
+def test_a_spare_that_no_leader_had_heard_does_not_resume_a_stopped_job(clock_s):
+    job = job_at_step_three(1, agents=1, coordinators=3)
+    world, history, start_agents = job.world, job.referee.history, job.start_agents
+    job.referee.excused.add(Exit.STOPPED)
+    job.homes["late"] = type(job.homes["a0"])("late", 1)
+    start_agents("late")
+    job.start_agents = lambda *_: None
+    late = world.processes["late"]
+    late.pause(10)
+    leader_of(job).leader.request_stop()
+    assert world.run(5, lambda: history.halt)
+    world.run(1)
+    leader_of(job).die()
+    assert world.run(3, lambda: any(each.leader for each in job.ledger.running()))
+    leader_of(job).leader.term.port._skew_s = clock_s
+    assert world.run(15, lambda: not late.alive)
+    assert history.halt and history.view.number == 1
+    start_agents("late")
     assert goes_on(job)

@@ -60,6 +60,11 @@ def test_every_promise_holds(scenario, first):
     assert MUST_HAPPEN[scenario] <= events.keys()
 
 
+@pytest.mark.parametrize("seed", [32107625, 17571359])
+def test_a_seed_that_once_failed(seed):
+    run_seed("job", seed)
+
+
 @pytest.mark.parametrize("scenario", MUST_HAPPEN)
 def test_a_seed_replays_exactly(scenario, capsys):
     traces = []

@@ -56,9 +56,13 @@ def serve(
     zone: str,
     host_number: int,
     began_at: float,
+    origin: Process,
     quiet_end: bool,
 ) -> Exit:
-    """Runs until the leader sends an exit order, and returns that order's code."""
+    """Runs until the leader sends an exit order, and returns that order's code.
+
+    `origin` has what its launcher says, if it has one.
+    """
     lock_folder(folder, f"{folder} is in use by another agent; give each one a folder of its own")
     memory.raise_descriptor_limit()
     # Chunks come and go all the time. Keep their memory, rather than fault it in at every step.
@@ -83,7 +87,7 @@ def serve(
         home = f"{address.rpartition(':')[0]}:{folder}"
         cores = max(len(CORES) // threads, 1) if len(CORES) < workers * threads else 0
         me = Machine(secrets.randbits(63), address, workers, home, zone, host_number, cores)
-        return await agent.serve(me, policy, began_at, quiet_end=quiet_end)
+        return await agent.serve(me, policy, began_at, origin, quiet_end=quiet_end)
 
     try:
         return run(main())
@@ -113,11 +117,13 @@ class Agent:
         self.data, self._loop, self._busy_poll = data, loop, BusyPoll(loop)
         self._exit_order: asyncio.Future[ExitOrder] = loop.create_future()
 
-    async def serve(self, me: Machine, policy: Policy, began_at: float, *, quiet_end: bool) -> Exit:
+    async def serve(
+        self, me: Machine, policy: Policy, began_at: float, origin: Process, *, quiet_end: bool
+    ) -> Exit:
         self._member = member = Member(self, me, policy)
         self.workers.connect(member)
         self.data.connect(member)
-        self.network.connect(member, me, partial(self._completed, began_at))
+        self.network.connect(member, me, partial(self._completed, began_at, origin))
         self._loop.add_signal_handler(signal.SIGTERM, member.request_stop)
         self._loop.add_signal_handler(signal.SIGINT, self.leave, ExitOrder(Exit.INTERRUPTED, ""))
         exit_order = ExitOrder(Exit.INTERRUPTED, "")
@@ -156,6 +162,7 @@ class Agent:
         if not self._exit_order.done():
             self._exit_order.set_result(exit_order)
 
-    def _completed(self, began_at: float, heartbeat: Heartbeat) -> Heartbeat:
+    def _completed(self, began_at: float, origin: Process, heartbeat: Heartbeat) -> Heartbeat:
         age_s = time.monotonic() - began_at
-        return replace(heartbeat, process=Process(age_s, os.getpid(), self.workers.pids))
+        process = replace(origin, age_s=age_s, pid=os.getpid(), worker_pids=self.workers.pids)
+        return replace(heartbeat, process=process)

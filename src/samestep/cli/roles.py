@@ -32,6 +32,9 @@ def coordinator(
     remembered: Annotated[
         bool, Option("--remembered", hidden=True, help="An earlier run gave --checkpoint-dir.")
     ] = False,
+    launched: Annotated[
+        bool, Option("--launched", hidden=True, help="A launcher is about to start agents.")
+    ] = False,
     verbose: Verbose = False,
 ) -> None:
     """Hold one copy of a job's ledger, and lead the job when elected."""
@@ -51,6 +54,7 @@ def coordinator(
         secret=secret,
         checkpoint_dir=checkpoint_dir and locate(checkpoint_dir),
         remembered=remembered,
+        launched=launched,
     )
 
 
@@ -76,6 +80,10 @@ def agent(
     quiet_end: Annotated[
         bool, Option("--quiet-end", hidden=True, help="The parent prints why the job ended.")
     ] = False,
+    crew: Annotated[int, Option(hidden=True, help="How many agents the launchers start.")] = 0,
+    after_halt: Annotated[
+        float | None, Option(hidden=True, help="The time of the halt that its launcher found.")
+    ] = None,
 ) -> None:
     """Run one machine's workers. Agents beyond --machines wait as spares."""
     addresses, policy = split_addresses(coordinators), options.policy(machines)
@@ -86,6 +94,7 @@ def agent(
     files = LogFiles((logs or folder / "logs").absolute())
     log_as(_name("agent", folder), verbose=options.verbose, files=files)
     from samestep.agent.main import serve
+    from samestep.core.messages.agents import Process
 
     code = serve(
         coordinators=addresses,
@@ -102,6 +111,7 @@ def agent(
         zone=options.zone or "",
         host_number=host_number,
         began_at=BEGAN_AT,
+        origin=Process(crew=crew, after_halt=after_halt),
         quiet_end=quiet_end,
     )
     raise Exit(code)

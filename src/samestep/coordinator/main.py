@@ -39,6 +39,7 @@ from samestep.core.messages.status import (
 from samestep.protocol.consensus import Message
 from samestep.protocol.consensus.log import fill_block
 from samestep.protocol.history import History
+from samestep.protocol.leader.arrivals import HaltWatch
 from samestep.protocol.leader.evaluations import EvaluationScheduler
 from samestep.protocol.leader.leader import Leader
 from samestep.protocol.leader.takeover import Takeover
@@ -69,13 +70,16 @@ def serve(
     secret: bytes,
     checkpoint_dir: Location | None,
     remembered: bool,
+    launched: bool,
 ) -> None:
     """Runs until SIGINT, or after SIGTERM until the last agent has left."""
 
     async def main() -> None:
         loop = asyncio.get_running_loop()
         shared = SharedFolder(checkpoint_dir, coordinators, remembered=remembered)
-        coordinator = Coordinator(loop, listen, coordinators, folder, secret, shared)
+        coordinator = Coordinator(
+            loop, listen, coordinators, folder, secret, shared, launched=launched
+        )
         leave_at = float("inf")
 
         def leave(within_s: float) -> None:
@@ -109,18 +113,27 @@ class Coordinator:
         folder: Path,
         secret: bytes,
         shared: SharedFolder | None = None,
+        *,
+        launched: bool = False,
     ) -> None:
         self.agents: dict[int, Link] = {}
         self.now = SteadyClock()
         self.date = time.time
-        self._address, self._folder = address, folder
+        self._address, self._folder, self._peers = address, folder, tuple(sorted(coordinators))
         self._history = History()
         self._leader: Leader | None = None
         self._takeover = Takeover(self._history, sorted(coordinators).index(address))
         self._evaluations = EvaluationScheduler(self, self._history)
         self._callers: dict[Link, int | str] = {}  # An agent's id, or a coordinator's address.
         self._resizers: list[Link] = []
-        self._watchers = Watchers(loop, address, lambda: self._leader, lambda: self._shared_name)
+        self._halt_watch = HaltWatch(time.monotonic)
+        self._watchers = Watchers(
+            loop,
+            address,
+            lambda: self._leader,
+            lambda: self._shared_name,
+            resuming=lambda: launched and self._halt_watch.age_s is None,
+        )
         self._last_sent: tuple[FromLeader | None, bytes] = None, b""
         self.replica = Replica(
             loop, me=address, coordinators=coordinators, folder=folder, secret=secret, listener=self
@@ -165,7 +178,7 @@ class Coordinator:
         self._history.apply(index, entry)
         self._learned = index + 1
         if isinstance(entry, Halt):
-            self._halted_at = self.now()
+            self._note_halt(entry)
         self._evaluations.learned(index, entry)
         self._shared.learned(index, entry)
         if self._leader is None:
@@ -201,8 +214,12 @@ class Coordinator:
         for task in self._tasks:
             task.cancel()
 
+    def _note_halt(self, halt: Halt) -> None:
+        self._halted_at = self.now()
+        self._halt_watch.learned(halt, leading=self._leader is not None)
+
     def _become_leader(self, term: int) -> None:
-        self._leader = Leader(self, self._history, term)
+        self._leader = Leader(self, self._history, term, self._halt_watch)
         for agent in self.agents:
             self.send(agent, HeartbeatReply(self._leader.term.directive))
 
@@ -273,7 +290,7 @@ class Coordinator:
     def _refuse_unrecorded(self, halt: Halt) -> None:
         """An empty ledger stays empty, so that it can still take up any history."""
         self._history.apply(0, halt)
-        self._halted_at = self.now()
+        self._note_halt(halt)
         if self._leader is not None:
             self._leader.learned(halt)
 
@@ -301,6 +318,7 @@ class Coordinator:
                     leader.vote(message)
             case Heartbeat():
                 self.agents[message.machine.id], self._callers[link] = link, message.machine.id
+                self._halt_watch.heard(message.machine.id)
                 if leader is not None:
                     self._hear(leader, message)
                 elif self._takeover.hear(message, self.now()):
@@ -310,10 +328,12 @@ class Coordinator:
                     self._evaluations.ask(message, self.now(), leader.term.roster.policy.deadline_s)
             case StatusRequest():
                 own = self._own_status()
-                link.send(Presence(message.serial, own))
+                link.send(Presence(message.serial, own, self._peers))
                 self.replica.confirm(partial(self._watchers.add, link, message))
             case PageRequest(start):
                 link.send(Page(start, fill_block(self._payloads_from(start)), self._learned))
+            case StopRequest(job=job) | ResizeRequest(job=job) if self._is_other_job(job):
+                pass
             case StopRequest():
                 if leader is not None:
                     leader.request_stop()
@@ -337,6 +357,9 @@ class Coordinator:
         elif not self._is_outbidding:
             self._is_outbidding = True
             self.replica.confirm(partial(self.replica.outbid, heartbeat.heard[0]))
+
+    def _is_other_job(self, job: str) -> bool:
+        return job not in ("", f"{self._history.job:016x}")
 
     def _own_status(self) -> CoordinatorStatus:
         trouble = self._copy.trouble if self._copy else ""

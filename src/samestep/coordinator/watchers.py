@@ -23,7 +23,10 @@ _LONGEST_REST_S = 0.5
 
 
 class Watchers:
-    """`leader()` gives the job's leader, if that is this coordinator, and `shared()` its folder."""
+    """`leader()` gives the job's leader, if that is this coordinator, and `shared()` its folder.
+
+    `resuming()` says that the ledger's halt is an earlier run's, and that agents are on their way.
+    """
 
     def __init__(
         self,
@@ -31,8 +34,11 @@ class Watchers:
         address: str,
         leader: Callable[[], Leader | None],
         shared: Callable[[], str] = str,
+        *,
+        resuming: Callable[[], bool] = bool,
     ) -> None:
         self._loop, self._address, self._leader, self._shared = loop, address, leader, shared
+        self._resuming = resuming
         self._waiting: dict[Link, StatusRequest] = {}
         self._rested_at = 0.0
 
@@ -51,6 +57,8 @@ class Watchers:
         def status(with_workers: bool) -> Status:
             made = live(leader, with_workers=with_workers)
             made.checkpoint_dir = self._shared()
+            if made.over and self._resuming():
+                made.state, made.waiting_for = "waiting", "agents"
             encoded = msgspec.msgpack.encode(made)
             return cast(Status, msgspec.Raw(encoded))  # It goes into each report as it is.
 

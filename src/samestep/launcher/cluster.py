@@ -13,6 +13,7 @@ from samestep.core.errors import Exit, UsageError
 from samestep.launcher.commands import Commands
 from samestep.launcher.hosts import await_own_name
 from samestep.launcher.logs import log_as
+from samestep.launcher.occupancy import occupy
 from samestep.launcher.options import AgentOptions, check_coordinator_count
 from samestep.launcher.progress import Progress
 from samestep.launcher.renumber import leave_former_coordinators, renumber
@@ -56,6 +57,7 @@ def run_one_machine(
         coordinators=[number for number, at in enumerate(host_of) if at == place],
         machines=len(names) - spares,
         host_number=place,
+        crew=len(names),
         remembered=remembered,
     )
     supervisor = _OneMachine(commands, place)
@@ -66,13 +68,14 @@ def run_one_machine(
     )
     if commands.coordinators:
         await_own_name(names[place])
-    leave_former_coordinators(home, names[place], commands.addresses, shared=shared is not None)
-    renumber(home, names, place=place, coordinators=commands.coordinators)
-    if commands.coordinators:
-        home.publish(note)
-    end = supervisor.supervise()
-    if commands.coordinators and end.status is not None:
-        home.publish(Note(commands.addresses))
+    with occupy(names[place], commands.addresses, commands.coordinators):
+        leave_former_coordinators(home, names[place], commands.addresses, shared=shared is not None)
+        renumber(home, names, place=place, coordinators=commands.coordinators)
+        if commands.coordinators:
+            home.publish(note)
+        end = supervisor.supervise()
+        if commands.coordinators and end.status is not None:
+            home.publish(Note(commands.addresses))
     return end
 
 

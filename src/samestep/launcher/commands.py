@@ -15,6 +15,8 @@ class Commands:
     addresses: list[str]  # Of all the job's coordinators.
     coordinators: Sequence[int]  # The indexes in `addresses` of those on this machine.
     machines: int
+    crew: int  # How many agents the launchers start on all machines together.
+    after_halt: float = 0.0  # The time of the ledger's last halt when this run began.
     agent_listen: str | None = None
     host_number: int = 0  # This machine's index in `--hosts`.
     remembered: bool = False  # The --checkpoint-dir in `options` is from an earlier run.
@@ -22,11 +24,13 @@ class Commands:
 
     def coordinator(self, place: int) -> list[str]:
         own = [f"--listen={self.addresses[place]}", *self._common(f"coordinator-{place}")]
+        own += ["--launched"]
         own += ["--remembered"] if self.remembered else []
         return ["coordinator", *own, *self.options.flags("checkpoint_dir", "verbose")]
 
     def agent(self, number: int) -> list[str]:
         own = [f"--machines={self.machines}", *self._common(f"agent-{number}")]
+        own += [f"--crew={self.crew}", f"--after-halt={self.after_halt!r}"]
         own += [f"--logs={self.folder / 'logs'}"]
         own += [f"--listen={self.agent_listen}"] if self.agent_listen else []
         own += [f"--host-number={self.host_number}"] if self.host_number else []

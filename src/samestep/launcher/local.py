@@ -8,7 +8,7 @@ import os
 import socket
 from contextlib import ExitStack
 from dataclasses import replace
-from itertools import count
+from itertools import chain, count
 from pathlib import Path
 
 from samestep.core.errors import Exit, UsageError
@@ -18,13 +18,12 @@ from samestep.launcher.options import MAX_LOCAL_MACHINES, AgentOptions, check_co
 from samestep.launcher.progress import Progress
 from samestep.launcher.run_folder import RunFolder
 from samestep.launcher.supervisor import RunResult, Service, Supervisor
+from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.rollback_guard import remove_note
 from samestep.storage.run_files import Note
 from samestep.system.linux import die_with
 
-# How often the leader is asked for the job's status. This is less than an agent takes to start, so
-# a halt is noticed before a restarted agent could arrive and resume the job.
-_POLL_S = 0.1
+_POLL_S = 0.1  # How often the leader is asked for the job's status.
 
 
 def run_job(
@@ -59,6 +58,7 @@ def run_job(
             addresses=addresses,
             coordinators=range(len(addresses)),
             machines=machines,
+            crew=machines + spares,
             agent_listen="127.0.0.1:0",
             remembered=remembered,
             locks=[lock] if options.caller is None else [lock, options.caller],
@@ -74,10 +74,10 @@ class _WholeJob(Supervisor):
 
     def __init__(self, commands: Commands, *, fresh: bool, spares: int) -> None:
         super().__init__(commands, fresh=fresh)
-        self._spares = spares
+        self._spares, self._savers = spares, _agents_with_checkpoints(commands.folder)
 
     def ensure_agents(self, machines: int) -> None:
-        free = (number for number in count() if number not in self.agents)
+        free = (number for number in chain(self._savers, count()) if number not in self.agents)
         while len(self.agents) < min(machines, MAX_LOCAL_MACHINES) + self._spares:
             self.start_agent(next(free))
 
@@ -99,7 +99,7 @@ class _CallersJob(_WholeJob):
     def ensure_agents(self, machines: int) -> None:
         if not self._has_begun:
             self._has_begun = True
-            self.start_agent(0)
+            self.start_agent(next(iter(self._savers), 0))
 
     def restart(self, service: Service, code: int) -> None:
         if service.role != "agent" or code == Exit.NO_FILES:
@@ -109,6 +109,17 @@ class _CallersJob(_WholeJob):
 
     def open_progress(self) -> Progress:
         return Progress(silent=True)  # The terminal is the program's.
+
+
+def _agents_with_checkpoints(folder: Path) -> list[int]:
+    """Those with the newest come first, since a smaller run does not start them all."""
+    newest = {
+        int(name): max(step for step, _ in files)
+        for each in folder.glob("agent-*")
+        if (name := each.name.removeprefix("agent-")).isdecimal()
+        if (files := Checkpoints([each / FOLDER]).paths())
+    }
+    return sorted(newest, key=lambda number: (-newest[number], number))
 
 
 def reserve_port(stack: ExitStack) -> str:

@@ -2,7 +2,8 @@
 
 A job ends when its ledger records a halt. An agent's exit does not end it, since the agent may have
 crashed, or have been dismissed by a resize. A resumed job's ledger still holds the halt of its last
-run, so the supervisor asks for that halt before it starts any agent, and then ignores it.
+run, so the supervisor asks for that halt before it starts any agent, and then ignores it. Its
+agents name that halt, so that one which it restarts after the next is not taken for a resume.
 """
 
 import asyncio
@@ -101,7 +102,7 @@ class Supervisor(ABC):
         self._secret = read_secret(commands.secret_file)
         self._coordinators = [Service("coordinator", place) for place in commands.coordinators]
         self._saw_leader = False
-        self._committed = 0
+        self._committed, self._job = 0, ""
 
     def supervise(self) -> RunResult:
         """Returns when the job is over for this machine, and every process of it is gone."""
@@ -145,8 +146,7 @@ class Supervisor(ABC):
         """Waits for the agents to exit, and then stops the coordinators."""
         halt = end.status.last_halt if end.status else None
         for agent in self.agents.values():
-            # The leader could take an agent that the halt does not name for a request to resume the
-            # job, so such an agent is killed.
+            # An agent that the halt does not name has no work to finish.
             if halt is None or agent.agent_id not in halt.agents:
                 agent.signal(signal.SIGKILL)
         await _gone(self.agents.values())
@@ -178,6 +178,7 @@ class Supervisor(ABC):
         """Polls the leader until the job halts. Meanwhile it replaces agents and shows progress."""
         first = None if self._fresh else await self._status()
         earlier = first and first.last_halt
+        self.commands = replace(self.commands, after_halt=earlier.time if earlier else 0.0)
         self._settle_shared(first.checkpoint_dir if first else "")
         self.ensure_agents(self.commands.machines)
         while True:
@@ -193,8 +194,8 @@ class Supervisor(ABC):
                 else:
                     del self.agents[agent.number]  # A resize dismissed it.
             if self.stopping:
-                self.client.send(StopRequest())
-            else:
+                self.client.send(StopRequest(self._job))
+            elif status.agents:  # Until one is heard, the size is that of the run before.
                 self.ensure_agents(status.wanted_machines)
             self._progress.show(status)
             await self.pause()
@@ -217,7 +218,10 @@ class Supervisor(ABC):
         patience_s = max(_PATIENCE_S, 3 * self.client.repeat_s)  # A later answer is dropped.
         while True:
             try:
-                return await self.client.status(patience_s, full=False)
+                status = await self.client.status(patience_s, full=False)
+                if not (why := self._other_job(status)):
+                    return status
+                self.finish(RunResult(Exit.USAGE, f"{why}. Give this job another --port"))
             except NoLeader as error:
                 refusals = [each.waiting_for for each in error.coordinators if each.refuses]
                 if refusals and not self._saw_leader:
@@ -225,6 +229,13 @@ class Supervisor(ABC):
                 else:
                     self._progress.wait(str(error))
                 self.leaderless()
+
+    def _other_job(self, status: Status) -> str:
+        """Why the leader that answered is not this job's, or an empty string."""
+        if address := self.client.stranger:
+            return f"the leader at {address} belongs to a job with other coordinators"
+        is_other = self._job and status.job not in ("", self._job)
+        return f"the coordinators' addresses now belong to job {status.job}" if is_other else ""
 
     def _note(self, status: Status) -> None:
         """Learns the agents' ids, and resets the counts of restarts that the job has outlived."""
@@ -236,6 +247,7 @@ class Supervisor(ABC):
         for service in (*self._coordinators, *moved):
             service.futile_starts = 0
         self._saw_leader, self._committed = True, status.committed_steps
+        self._job = self._job or status.job
 
     def _start(self, service: Service) -> None:
         if not self._end.done():

@@ -102,6 +102,7 @@ class StatusRequest(Record, frozen=True, tag=True):
 class Presence(Record, frozen=True, tag=True):
     serial: int
     coordinator: CoordinatorStatus
+    peers: tuple[str, ...] = ()  # The addresses of all its job's coordinators, sorted.
 
 
 class Report(Record, frozen=True, tag=True):

@@ -1,5 +1,7 @@
 """The leader turns an agent away if it belongs to another job, or to a run that is over."""
 
+from collections.abc import Callable
+
 from samestep.core.entries import Halt
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder, Heartbeat
@@ -7,13 +9,34 @@ from samestep.protocol.history import History
 from samestep.protocol.ports import LeaderPort
 
 
-class Arrivals:
-    def __init__(self, port: LeaderPort, history: History) -> None:
-        self._port, self._history = port, history
-        self._halted: tuple[Halt, float] | None = None
+class HaltWatch:
+    """Knows the last halt's age with no date, if its coordinator was there when that was made.
 
-    def halted(self, halt: Halt) -> None:
-        self._halted = halt, self._port.now()
+    Agents call every coordinator. One that has heard an agent of a halt's run did not merely read
+    that halt from an old ledger.
+    """
+
+    def __init__(self, clock: Callable[[], float]) -> None:
+        """`clock` never jumps, and also counts the time for which this process is paused."""
+        self._clock = clock
+        self._heard: set[int] = set()
+        self._seen_at: float | None = None
+
+    def heard(self, agent: int) -> None:
+        self._heard.add(agent)
+
+    def learned(self, halt: Halt, *, leading: bool) -> None:
+        was_there = leading or not self._heard.isdisjoint(halt.agents)
+        self._seen_at = self._clock() if was_there else None
+
+    @property
+    def age_s(self) -> float | None:
+        return None if self._seen_at is None else self._clock() - self._seen_at
+
+
+class Arrivals:
+    def __init__(self, port: LeaderPort, history: History, halts: HaltWatch) -> None:
+        self._port, self._history, self._halts = port, history, halts
 
     def refusal(self, heartbeat: Heartbeat) -> ExitOrder | None:
         """The order to exit for this agent alone, if it may not take part."""
@@ -36,18 +59,22 @@ class Arrivals:
         )
 
     def _missed_halt(self, heartbeat: Heartbeat) -> ExitOrder | None:
-        """Turns away an agent that started before the last halt, even if it is first heard now.
+        """Turns away an agent of a run that has halted, even if it is first heard now.
 
-        Such an agent belongs to the run that halted, so it is not asking to resume the job.
+        A launcher names the halt from which it resumes, also for the agents that it restarts. An
+        agent that was started by hand asks to resume the job only if it is younger than the halt.
         """
-        history = self._history
-        if not (history.halt and self._halted and self._halted[0] is history.last_halt):
+        halt, process = self._history.last_halt, heartbeat.process
+        if halt is None:
             return None
-        halt, halted_at = self._halted
-        # `now` does not count the time for which this process was paused, and the date may jump. So
-        # take whichever of the two says that more time has passed.
-        since_s = max(self._port.now() - halted_at, self._port.date() - halt.time)
-        return ExitOrder(halt.code, halt.reason) if heartbeat.process.age_s > since_s else None
+        if process.after_halt is not None:
+            missed = process.after_halt != halt.time
+        else:
+            since_s = self._halts.age_s
+            since_s = self._port.date() - halt.time if since_s is None else since_s
+            # A date before the halt's shows only that one of two clocks is wrong.
+            missed = self._history.halt is not None and 0 <= since_s < process.age_s
+        return ExitOrder(halt.code, halt.reason) if missed else None
 
 
 def _foreign_folder(heartbeat: Heartbeat, ledger: str) -> ExitOrder:

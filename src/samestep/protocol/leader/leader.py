@@ -34,7 +34,7 @@ from samestep.core.messages.agents import ExitOrder, Heartbeat, Vote
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.leader import proofs
-from samestep.protocol.leader.arrivals import Arrivals
+from samestep.protocol.leader.arrivals import Arrivals, HaltWatch
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.notices import Notices
 from samestep.protocol.leader.roll_call import EndOfView, RollCall
@@ -44,10 +44,11 @@ from samestep.protocol.ports import LeaderPort
 
 
 class Leader:
-    def __init__(self, port: LeaderPort, history: History, term: int) -> None:
+    def __init__(self, port: LeaderPort, history: History, term: int, halts: HaltWatch) -> None:
         self.term = Term(port, history, term)
         self._port, self._history = port, history
-        self._arrivals, self._cover = Arrivals(port, history), Cover(history, self.term.roster)
+        self._arrivals = Arrivals(port, history, halts)
+        self._cover = Cover(history, self.term.roster)
         reason = "a new leader took over" if self.term.members else ""
         self._phase: RollCall | Running = RollCall(self.term, self._cover, EndOfView(reason))
         self._appended_at: float | None = None  # Set while an entry is on its way to a majority.
@@ -126,7 +127,6 @@ class Leader:
             case Halt() as halt, _:
                 term.take_members()
                 term.send_away(halt.agents)
-                self._arrivals.halted(halt)
                 self._must_halt, term.stop_requested = None, False
                 self._end_view(EndOfView(""))
         self._decide()

@@ -275,14 +275,16 @@ class Roster:
     def _asks_for_other_size(self) -> bool:
         """Whether the agents were started otherwise than those of the last view.
 
-        Their `--machines` may show that, or the `--workers` of a folder that held ranks. So may
-        a folder that is new or has moved, if no agent at all has a size that the job had.
+        Their `--machines` may show that, or the `--workers` of a folder that held ranks. A new
+        folder shows nothing, since it may be a wiped spare's. That is, unless every agent that the
+        launchers start has come, and none has a size that the job had.
         """
         before = {each.home: each.workers for each in self.last_machines}
         now = {each.machine.home: each.machine.workers for each in self.heartbeats.values()}
         changed = any(now.get(home, workers) != workers for home, workers in before.items())
-        is_new = any(not each.was_spare for each in self.heartbeats.values())
-        moved = is_new and set(now.values()).isdisjoint(before.values())
+        launched = [each for each in self.heartbeats.values() if each.process.crew]
+        are_all = any(x.process.crew <= len(launched) and not x.was_spare for x in launched)
+        moved = are_all and set(now.values()).isdisjoint(before.values())
         other_count = self.policy.machines not in (len(self.last_machines), self._last_asked)
         return other_count or changed or moved
 

@@ -1,0 +1,21 @@
+# A late spare resumed a stopped job
+
+**Found by** the simulator, in `job` seed 17571359, and then shown on real processes by an independent test.
+
+**How it showed.** A spare was paused before it was first heard. `stop` returned, the leader was killed, and the spare woke and ran the job to its end.
+
+**Cause.** An agent resumes a job if it is younger than the halt, but only the leader that wrote the halt knew its age.
+
+**Fix.** Every coordinator notes when it learns of a halt, on a clock that cannot jump. That counts if it was there for the halted run, which it knows by having heard
+one of that run's agents. A coordinator that was started later can only compare dates. Agents that a launcher starts need neither:
+see [50-finished-job-reads-interrupted](50-finished-job-reads-interrupted.md).
+
+Dates alone would have been simpler. But a clock that is ahead would let the spare in, and one that is behind would refuse a real resume.
+
+**What is left.** If an agent was started by hand, no leader ever heard it, and the leader was started after the halt, the answer is as good as the two clocks.
+
+**Tests.** `test_a_spare_that_only_a_later_leader_hears_does_not_resume_a_stopped_job` on real processes, and
+`test_a_spare_that_no_leader_had_heard_does_not_resume_a_stopped_job`, with clocks 1,000 s off either way. Simulated agents now report their age, which they did not.
+The seed is kept too, though any change to the messages makes it another run.
+
+**Cost.** A coordinator remembers the id of each agent that it has heard.

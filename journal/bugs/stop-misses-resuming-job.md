@@ -1,0 +1,15 @@
+# `stop` by address returned while the job resumed
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** `stop --coordinators` was waiting for a leader when a stopped job was resumed. It printed the last run's `stopped` and exited 0, and the job ran on. So did `status --watch`.
+
+**Cause.** A launcher starts its agents once a leader has answered. Until one of them was heard, that leader reported the old halt.
+
+**Fix.** A coordinator that a launcher has started reports `waiting` for as long as the ledger's last halt is one that it did not see made.
+
+**What is left.** Coordinators that are started by hand cannot know whether agents will follow, and report the halt until one does.
+
+**Test.** `test_a_stop_that_meets_a_resume_stops_the_new_run`.
+
+**Cost.** None.

@@ -1,0 +1,49 @@
+"""An agent that is started by hand, and turns up late or wiped, changes nothing."""
+
+import pytest
+
+from samestep.core.errors import Exit
+
+from .cluster import Cluster
+
+pytestmark = pytest.mark.slow
+# Holds the agent before it has called anyone, until the test releases it.
+HELD_AT_BIRTH = """
+import os, sys, time
+if any(each.endswith("agent-9") for each in sys.orig_argv):
+    sys.path.insert(0, os.path.dirname(sys.orig_argv[1]))
+    import samestep.cli, traps
+    traps.passing("born", 0, "late")
+"""
+
+
+def test_a_spare_that_only_a_later_leader_hears_does_not_resume_a_stopped_job(make):
+    class HeldAtBirth(Cluster):
+        hook = HELD_AT_BIRTH
+
+    job = make(HeldAtBirth, machines=1)
+    running, born = job.hold("computing", 5, 0), job.trap("born", 0, "late")
+    job.start("agent-9").caught(born)
+    job.stop()
+    running.release()
+    before = job.status(lambda status: status.state == "stopped")
+    job.kill(job.leader())
+    job.status()
+    born.release()
+    job.until(lambda: not job.agents, "the agents to exit")
+    assert job.processes["agent-9"].returncode == Exit.STOPPED
+    assert (job.status().state, job.status().view) == ("stopped", before.view)
+
+
+def test_an_empty_folder_of_another_size_waits_for_the_member(make, fault_free):
+    job = make(machines=1, workers=2, machine_timeout=2)
+    trap = job.hold("computing", 5, 0)
+    job.kill("agent-0")
+    trap.release()
+    job.status(lambda status: not status.agents)
+    job.options["workers"] = 3
+    job.start("agent-1")
+    job.waits_for("with --workers 2 so that no bit changes (--min-machines 1 allows other sizes)")
+    job.options["workers"] = 2
+    job.start("agent-0")
+    assert job.result() == fault_free(job)

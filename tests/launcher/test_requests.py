@@ -1,0 +1,93 @@
+"""A command acts on the job that it names, and a process that turns up is no command."""
+
+import signal
+
+import pytest
+
+from samestep.storage.run_files import RunFiles
+from tests.launcher.hosts import Hosts, kill_all, steps_in
+
+pytestmark = pytest.mark.slow
+
+
+def launch(shell, hosts, host, folder, *arguments):
+    """One host of `hosts`, which are letters, with a folder other than its usual one."""
+    network = hosts[0].target.addresses[0].rpartition(".")[0]
+    names = ",".join(f"{network}.{ord(letter)}" for letter in hosts[1])
+    own = f"{network}.{ord(host)}"
+    return shell.start("launch", "--hosts", names, "--host", own, "--dir", folder, *arguments)
+
+
+def test_a_second_launch_on_the_same_hosts_is_refused(shell):
+    first = Hosts(shell, "abcd", *shell.endless)
+    first.reach(3)
+    second = [launch(shell, (first, "abcd"), x, f"second-{x}", shell.script) for x in "abcd"]
+    for command in second:
+        assert "another --port" in command.ends_with(2).err
+    assert not list(shell.folder.glob("second-*/*"))
+    assert len(first.reach(steps_in(shell.folder / "a") + 3).agents) == 4
+    first.kill()
+
+
+def test_a_launch_that_shares_one_coordinators_address_does_not_join_that_job(shell):
+    first = Hosts(shell, "a", "--coordinators", 1, *shell.endless)
+    first.reach(3)
+    second = launch(shell, (first, "axy"), "x", "second", shell.script)
+    assert "belongs to a job with other coordinators" in second.ends_with(2).err
+    assert not list(shell.folder.glob("second/agent-*/samestep.job"))
+    first.kill()
+
+
+def test_an_interrupted_jobs_folder_neither_shows_nor_steers_the_next_job(shell):
+    first = Hosts(shell, "abc", *shell.endless)
+    job = first.reach(3).job
+    first.kill()
+    second = [launch(shell, (first, "abc"), x, f"second-{x}", *shell.endless) for x in "abc"]
+    other = first.reach(3).job
+    for command in "status", "stop":
+        shown = shell.run(command, "--dir", "a", "--json").json
+        assert (shown["job"], shown["state"]) == (job, "interrupted") and other != job
+    assert "no job is running" in shell.run("resize", "--dir", "a", "--machines", 1, code=2).err
+    now = first.reach(first.reach(0).committed_steps + 3)
+    assert (now.last_halt, now.wanted_machines) == (None, 3)
+    assert shell.run("status", "--dir", "second-a", "--json").json["job"] == other
+    kill_all(shell, *second)
+
+
+def test_a_stop_that_meets_a_resume_stops_the_new_run(shell):
+    first = Hosts(shell, "abc", "--until", 3, *shell.endless)
+    first.ends_with(75)
+    addresses = ",".join(first.target.addresses)
+    stop = shell.start("stop", "--coordinators", addresses, "--timeout", 120, "--json")
+    resumed = Hosts(shell, "abc", *shell.endless)
+    earlier = RunFiles(shell.folder / "a").history().last_halt
+    assert stop.ends_with(0).json["last_halt"]["time"] > earlier.time
+    resumed.ends_with(75)
+
+
+def test_a_smaller_resume_starts_only_the_agent_that_has_the_newest_checkpoint(shell):
+    run = "run", "--dir", "run", "--coordinators", 1
+    shell.run(*run, "--machines", 4, "--until", 5, shell.script, code=75)
+    shell.run(*run, "--machines", 1, "--until", 15, shell.script, code=75)
+    history = RunFiles(shell.folder / "run").history()
+    assert len(history.last_halt.agents) == 1
+    (shell.folder / "run/agent-0").rename(shell.folder / "run/agent-7")
+    shell.run(*run, "--machines", 1, shell.script)
+    assert RunFiles(shell.folder / "run").history().view.start >= 14
+
+
+def test_an_agent_that_is_restarted_after_the_end_does_not_resume_the_job(shell):
+    """The launcher is paused, so the test starts the agent for it, with the same command."""
+    job = shell.start("run", "--dir", "run", "--spares", 1, shell.script, "--gate", "gate")
+    before = shell.status_when(lambda now: now.committed_steps == 10 and len(now.agents) == 2)
+    job.signal(signal.SIGSTOP)
+    with open(f"/proc/{before.agents[0].pid}/cmdline") as file:
+        line = file.read().split("\0")[:-1]
+    (shell.folder / "gate").touch()
+    shell.until(lambda: RunFiles(shell.folder / "run").history().halt)
+    line = [f"--dir={shell.folder / 'late'}" if x.startswith("--dir=") else x for x in line]
+    shell.run(program=line)
+    job.signal(signal.SIGCONT)
+    job.ends_with(0)
+    after = shell.run("status", "--dir", "run", "--json").json
+    assert (after["state"], after["view"]) == ("finished", before.view)
