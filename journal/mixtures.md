@@ -32,8 +32,6 @@ repeat some records in epoch 2 while others had never been read.
 
 ## With blocks
 
-Lanes come before the interleave, so each lane draws a run of each source and stays local. The
-price is that several passes within one epoch run side by side, in different lanes. At each epoch's
-end a source's records have still been read equally often, give or take one. In mid-epoch they may
-not have been. Putting the interleave first would keep passes in sequence, but a source's count
-then varies from step to step, and its draws have no fixed column from which to make a lane.
+Version 1 of the order put lanes before the interleave, so that each lane drew a run of each source.
+That let passes overlap, and could give a whole step to one source. Version 2 chooses the source
+first. See [dealt-lanes.md](dealt-lanes.md).

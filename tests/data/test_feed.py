@@ -167,7 +167,7 @@ def test_open_files_are_bounded_and_given_back(corpus, indexed, feed_of, monkeyp
     before = set(os.listdir("/proc/self/fd"))
     assert len(feed.reader.read(np.arange(order.records))) == order.records
     opened = set(map(int, set(os.listdir("/proc/self/fd")) - before))
-    assert len(opened) == 20
+    assert len(opened) == 20 - 20 // reader.ASIDE_SHARE
     if resource.getrlimit(resource.RLIMIT_NOFILE)[0] > 2048:
         assert min(opened) >= 1024
     feed.close()

@@ -13,6 +13,7 @@ from samestep.core.order.order import ORDER_VERSION, Order
 from samestep.core.order.shuffle import Blocks, permute
 from samestep.core.reduce.tree import cut
 from samestep.data.manifest import Manifest, Source
+from samestep.data.phases import Phases
 
 seeded = settings(derandomize=True, deadline=None, max_examples=60, database=None)
 TARGET = [1 + 133_333 * n // 48_000 for n in range(48_000)]
@@ -63,10 +64,33 @@ GOLDEN = {
         "e3399ef1df954988",
     ),
 }
+GOLDEN |= {
+    "block phases": (
+        Phases([(0, in_blocks([505, 400])), (15, in_blocks([505, 400])), (36, in_blocks([77]))]),
+        [(0, 5), (15, 33), (30, 8)],
+        "9ffbba0c851b9464",
+    ),
+    "more lanes": (
+        Phases([(0, in_blocks([905])), (2, in_blocks([905], lanes=50))]),
+        64,
+        "2cf6db148084f80b",
+    ),
+    "target block mixture": (
+        mixture((in_blocks(TARGET, 1000, 2, 4096), 0.7), (in_blocks([10**7], 500, 1, 128), 0.3)),
+        [(0, 256), (35, 26_700)],
+        "313bcdb7f28ac064",
+    ),
+}
+CHANGED_IN_2 = {
+    "block mixture": "7f1e87b3baa1f57a",
+    "block phases": "624e5e2e416fb25f",
+    "more lanes": "89a5fee6946851d2",
+    "target block mixture": "8cf152d8d6006ccf",
+}
 
 
-def golden_digest(manifest, batch):
-    order = Order(manifest, seed=7, global_batch=batch)
+def golden_digest(manifest, batch, version):
+    order = Order(manifest, seed=7, global_batch=batch, version=version)
     ids = [order.ids(step, 0, 1) for step in (0, 1, 2, 15, 35, 36, 119_850, 10**6)]
     return sha256(np.concatenate(ids).astype("<i8").tobytes()).hexdigest()[:16]
 
@@ -75,7 +99,8 @@ def golden_digest(manifest, batch):
 def test_golden_order(case):
     """If this fails, saved runs would resume on other data: undo it or raise the version."""
     manifest, batch, digest = GOLDEN[case]
-    assert (ORDER_VERSION, golden_digest(manifest, batch)) == (1, digest)
+    assert golden_digest(manifest, batch, 1) == digest
+    assert (ORDER_VERSION, golden_digest(manifest, batch, 2)) == (2, CHANGED_IN_2.get(case, digest))
 
 
 def reference(value, tweak, size, key):
@@ -243,3 +268,22 @@ def test_bad_settings_are_refused_by_name(wrong, complaint):
 def test_a_step_or_rank_out_of_range_is_refused(arguments):
     with pytest.raises(UsageError):
         Order(Manifest.from_counts([9]), seed=0, global_batch=4).ids(*arguments)
+
+
+@pytest.mark.parametrize("case", ["target", "target blocks", "target block mixture"])
+def test_numpy_integers_give_what_pythons_do(case):
+    manifest, batch, _ = GOLDEN[case]
+    order = Order(manifest, seed=7, global_batch=batch)
+
+    def answers(kind):
+        ids = order.ids(kind(600_000), kind(200), kind(250))
+        epoch = kind(order.epoch(kind(600_000)))
+        return [
+            ids.tolist(),
+            order.slot_ids(kind(600_000), kind(200), kind(250)).tolist(),
+            order.ahead(kind(600_000), kind(2), range(200, 201), kind(250)).tolist(),
+            order.steps_in(kind(30_000)),
+            order.occurrences(kind(5), epoch, lambda _step: kind(250)),
+        ]
+
+    assert answers(np.int32) == answers(np.uint32) == answers(int)

@@ -62,8 +62,7 @@ def test_a_phase_added_at_a_resume_or_in_a_fork_reads_as_one_that_was_planned(sh
     numbers = [n for step in planned for n in step]
     assert set(numbers) == {*range(120), *range(1000, 1060)}
     assert len({n for step in planned[:10] for n in step}) == 80
-    if not train.in_blocks:
-        assert len(set(numbers[:175])) == 175
+    assert len(set(numbers[:175])) == 175
 
     train("resumed", "--until", 8, manifest="mix.json", code=75)
     assert train("resumed", "--workers", 3, manifest=ANNEALED, steps=33, dies_at=11) == planned
@@ -91,10 +90,18 @@ def test_only_the_steps_to_come_may_change(train):
     )
 
     ramp = {"global_batch": [(0, 8), (12, 4)], "steps": 16}
-    manifest = "mix.json"
+    steps = train("run", manifest="mix.json", **ramp)
+    assert [len(step) for step in steps] == [8] * 12 + [4] * 4
+    assert steps == train("twin", manifest="mix.json", **ramp)
+
+
+def test_one_source_changes_its_batch_in_mid_epoch_and_reads_each_record_once(train):
+    train("run", "--until", 12, manifest="web.json", code=75)
+    ramp, manifest = {"global_batch": [(0, 8), (12, 4)], "steps": 18}, "web.json"
     if train.in_blocks:
         assert "begin a phase" in train("run", manifest=manifest, **ramp, code=2)
-        manifest = [(0, "mix.json"), (12, "mix.json")]
+        manifest = [(0, "web.json"), (12, "web.json")]
     steps = train("run", manifest=manifest, **ramp)
-    assert [len(step) for step in steps] == [8] * 12 + [4] * 4
+    assert [len(step) for step in steps] == [8] * 12 + [4] * 6
+    assert sorted(n for step in steps for n in step) == list(range(120))
     assert steps == train("twin", manifest=manifest, **ramp)

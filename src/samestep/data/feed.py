@@ -5,9 +5,11 @@ a thread reads the next one while the program uses the current one.
 
 Working ahead never changes an answer, which is always what the order and the files give for that
 step and slot. A read error that is met early is raised only in the step that it belongs to. No file
-is touched until the program first asks for records.
+is touched until the program first asks for records, and no record of a skipped step is read.
 """
 
+import sys
+import threading
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
@@ -36,7 +38,6 @@ class _Stretch:
     """This rank's share of some consecutive steps of one size."""
 
     steps: range
-    size: int
     bounds: list[int]
     """Where each slot starts within this rank's share of a step, and where the last ends."""
     ids: Ids
@@ -44,54 +45,70 @@ class _Stretch:
 
 
 class Feed:
-    """Only one thread may use it."""
+    """Safe to share between threads."""
 
-    def __init__(self, manifest: Manifest, order: Order) -> None:
-        self._manifest, self._order = manifest, order
+    def __init__(
+        self, manifest: Manifest, order: Order, skips: Sequence[tuple[int, int]] = ()
+    ) -> None:
+        """`skips` has the start and stop of each run of steps that the job leaves out."""
+        self._manifest, self._order, self._skips = manifest, order, sorted(skips)
+        self._lock = threading.RLock()
         self._held, self._slots = range(0), 0
-        self._now = _Stretch(range(0), 0, [0], np.empty(0, np.int64))
+        self._now = _Stretch(range(0), [0], np.empty(0, np.int64))
         self._next: _Stretch | None = None
         self._thread: ThreadPoolExecutor | None = None
 
     def expect(self, step: int, held: range, slots: int) -> None:
         """Say which slots this rank holds at `step`. A hint: it never changes an answer."""
-        if held != self._held or slots != self._slots:
-            self._held, self._slots = held, slots
-        elif step in self._now.steps:
-            return
-        elif self._next and step in self._next.steps:
-            self._now, self._next = self._next, None
-            return
-        self._forget()
-        self._now = self._plan(step, 1 if self._thread else STRETCH_IDS)
+        with self._lock:
+            if held != self._held or slots != self._slots:
+                self._held, self._slots = held, slots
+            elif step in self._now.steps:
+                return
+            elif self._next and step in self._next.steps:
+                self._now, self._next = self._next, None
+                return
+            self._forget()
+            self._now = self._plan(step, 1 if self._thread else STRETCH_IDS)
+
+    def unskipped(self, step: int) -> range:
+        """The first run of steps from `step` on that are not skipped."""
+        for start, stop in self._skips:
+            if step < start:
+                return range(step, start)
+            step = max(step, stop)
+        return range(step, sys.maxsize)
 
     def ids(self, step: int, slot: int, slots: int) -> Ids:
-        if (span := self._span(step, slot, slots)) is None:
-            return self._order.slot_ids(step, slot, slots)
-        return self._now.ids[span].copy()
+        with self._lock:
+            if (span := self._span(step, slot, slots)) is None:
+                return self._order.slot_ids(step, slot, slots)
+            return self._now.ids[span].copy()
 
     def records(self, step: int, slot: int, slots: int) -> Sequence[Any]:
         """Raises `DataError` if a file that holds one of them has changed or gone."""
-        if (span := self._span(step, slot, slots)) is None:
-            return self.reader.read(self._order.slot_ids(step, slot, slots))
-        if self._now.stored is None and len(self._now.steps) > 1:
-            self._now = self._plan(step, 1)  # The program is waiting, so read this step alone.
-            return self.records(step, slot, slots)
-        if self._next is None:
-            self._read_ahead(self._now)
-            self._next = self._plan(self._now.steps.stop, 2 * len(self._now.steps))
-            self._read_ahead(self._next)
-        ids = self._now.ids[span]
-        try:
-            stored = self._read_ahead(self._now).result()[span]
-        # The error may have gone away, or may concern another step or slot of the stretch. So this
-        # slot is read again by itself.
-        except DataError:
-            stored = self.reader.fetch(ids, self._lanes(self._now))
-        return self.reader.decode(ids, stored)
+        with self._lock:
+            if (span := self._span(step, slot, slots)) is None:
+                return self.reader.read(self._order.slot_ids(step, slot, slots), step)
+            if self._now.stored is None and len(self._now.steps) > 1:
+                self._now = self._plan(step, 1)  # The program is waiting, so read this step alone.
+                return self.records(step, slot, slots)
+            if self._next is None:
+                self._read_ahead(self._now)
+                following = self.unskipped(self._now.steps.stop).start
+                self._next = self._plan(following, 2 * len(self._now.steps))
+                self._read_ahead(self._next)
+            ids = self._now.ids[span]
+            try:
+                stored = self._read_ahead(self._now).result()[span]
+            # The error may have gone away, or may concern another step or slot of the stretch. So
+            # this slot is read again by itself.
+            except DataError:
+                stored = self.reader.fetch(ids, self._lanes(self._now))
+            return self.reader.decode(ids, stored, step)
 
     def sources(self, step: int, slot: int, slots: int) -> NDArray[np.str_]:
-        return self._manifest.source_names(self.ids(step, slot, slots))
+        return self._manifest.source_names(self.ids(step, slot, slots), step)
 
     @cached_property
     def reader(self) -> Reader:
@@ -120,9 +137,9 @@ class Feed:
         most = self._records_ahead if self._thread else STRETCH_IDS
         edges = cut_starts(size, self._slots, np.arange(self._held.start, self._held.stop + 1))
         bounds = (edges - edges[0]).tolist()
-        steps = min(steps, most // max(1, bounds[-1]))
+        steps = min(steps, most // max(1, bounds[-1]), self.unskipped(step).stop - step)
         ids = self._order.ahead(step, max(1, steps), self._held, self._slots)
-        return _Stretch(range(step, step + len(ids)), size, bounds, ids.ravel())
+        return _Stretch(range(step, step + len(ids)), bounds, ids.ravel())
 
     @cached_property
     def _records_ahead(self) -> int:
@@ -138,8 +155,7 @@ class Feed:
 
     def _lanes(self, stretch: _Stretch) -> int:
         """At most how many of the block order's lanes the stretch reads from."""
-        width = stretch.bounds[-1]
-        return min(width, width * self._order.lanes // stretch.size + 2)
+        return self._order.lanes_read(stretch.steps.start, stretch.bounds[-1])
 
     def _forget(self) -> None:
         for stretch in (self._now, self._next):

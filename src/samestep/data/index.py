@@ -16,9 +16,10 @@ from typing import TYPE_CHECKING, NamedTuple, cast
 
 import msgspec
 import xxhash
+from msgspec.structs import replace
 
 from samestep.core.errors import DataError, UsageError
-from samestep.data import compression, formats, pool
+from samestep.data import compression, formats, pool, whereabouts
 from samestep.data.block_plan import choose_blocks, choose_ranges
 from samestep.data.discovery import Found, discover
 from samestep.data.discovery.selection import INDEX_SUFFIX
@@ -99,7 +100,7 @@ def build(
     )
     surveyor = _checked(asked, None if in_blocks else lanes)
     if found.format in formats.COLUMNAR and (keys := found.partitions[0]):
-        surveyor = formats.load(msgspec.structs.replace(asked, partitions=tuple(keys)))
+        surveyor = formats.load(replace(asked, partitions=tuple(keys)))
     inputs = survey_all(found.paths, surveyor, jobs)
     scanner = surveyor.for_corpus(inputs)
     target = Path(os.path.realpath(output))
@@ -107,7 +108,8 @@ def build(
     try:
         with closing(Draft(folder)) as draft:
             _scan_all(inputs, scanner, folder, draft, jobs, watcher)
-            manifest = Manifest([_source(target.stem, found, inputs, draft, lanes, in_blocks)])
+            source = _source(target.stem, found, inputs, draft, lanes, in_blocks)
+            manifest = Manifest([_with_whereabouts(source, paths, output)])
             _share_copies(target, manifest.sources[0])
             manifest.save(target)
             (folder / "draft.log").unlink()
@@ -205,7 +207,7 @@ def _scan_a_copy(path: str, copy: Path, format: Format) -> Scan:
     make = compression.unpack if format.compressible else cast("Columnar", format).copy
     with replacing(copy) as draft:
         make(path, str(draft))
-        scan = msgspec.structs.replace(format.scan(str(draft), 0, 1), copy=copy_name(draft))
+        scan = replace(format.scan(str(draft), 0, 1), copy=copy_name(draft))
     copy.replace(copy.with_name(scan.copy))
     return scan
 
@@ -252,6 +254,30 @@ def _source(
     rows = read_entries(files, 0, sum(entries))["length"]
     counts, blocks = choose_blocks(rows, entries, files.record_bytes or 0, lanes)
     return Source(name=name, counts=counts, files=files, blocks=blocks)
+
+
+def _with_whereabouts(source: Source, named: Sequence[StrPath], output: StrPath) -> Source:
+    """Adds what a corpus is found by once it has moved."""
+    files, here = cast(Files, source.files), os.path.dirname(os.path.abspath(output))
+    if (file := files.telltale) is not None:
+        with naming(path := files.original(file)):
+            files = replace(files, sample=whereabouts.sample_of(path, files.sizes[file]))
+    links = {}
+    for folder in {os.path.abspath(p if os.path.isdir(p) else os.path.dirname(p)) for p in named}:
+        spelled = os.path.normpath(Path(os.path.realpath(here), os.path.relpath(folder, here)))
+        if spelled != (real := os.path.realpath(folder)) == os.path.realpath(spelled):
+            links[os.path.join(real, "")] = spelled
+    if links:
+        linked = [_through(links, files.original(n)) for n in range(len(files.paths))]
+        root = os.path.commonpath([*links.values(), *linked])
+        paths = [os.path.relpath(path, root) for path in linked]
+        files = replace(files, linked_root=root, linked_paths=[] if paths == files.paths else paths)
+    return replace(source, files=files)
+
+
+def _through(links: dict[str, str], path: str) -> str:
+    real = max(filter(path.startswith, links), key=len, default="")
+    return os.path.join(links[real], path.removeprefix(real)) if real else path
 
 
 def _share_copies(target: Path, source: Source) -> None:

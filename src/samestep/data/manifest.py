@@ -7,7 +7,7 @@ renamed or mounted elsewhere in the middle of a run.
 
 import math
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -22,6 +22,7 @@ from numpy.typing import NDArray
 from samestep.core.errors import DataError, UsageError
 from samestep.core.order.shuffle import Blocks, Ids
 from samestep.core.order.steps import whole_number
+from samestep.data import whereabouts
 from samestep.data.partitions import Values
 from samestep.data.retry import ReadFailed, retrying
 from samestep.system.atomic import replacing
@@ -74,6 +75,17 @@ class Files(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """For each file, the values of the layout's partition columns. Empty if there are none."""
     record_bytes: Count | None = None
     """The size of all records together, as decoded. A manifest of version 1 does not say."""
+    linked_root: str = ""
+    """The root as the user named it, if that was through links. A copy has the files there."""
+    linked_paths: list[str] = []
+    """Their paths below it, if those differ from `paths`."""
+    sample: str = ""
+    """Of the `telltale` file. See whereabouts.py."""
+
+    @property
+    def telltale(self) -> int | None:
+        """The first file that has content and is read where it lies."""
+        return next((n for n, size in enumerate(self.sizes) if size and n not in self.copies), None)
 
     @property
     def columnar(self) -> bool:
@@ -161,17 +173,35 @@ class Manifest:
         place = locate(path)
         stored = retrying(lambda: _read(place if is_url(path) else Path(path)))
         here = os.path.dirname(str(place) if is_url(path) else os.path.realpath(path))
-        root = root or os.environ.get(ROOT_VARIABLE)
+        moved_to = root or os.environ.get(ROOT_VARIABLE)
         roots = [_join(stored.folder, s.files.root) for s in stored.sources if s.files]
 
-        def resolve(files: Files) -> Files:
-            if root:
-                old = _join(stored.folder, files.root)
+        def places(files: Files) -> Iterator[Files]:
+            """Where the corpus may be, with the likeliest first."""
+            linked = replace(files, root=files.linked_root, paths=files.linked_paths or files.paths)
+            forms = [files, replace(linked, linked_root="", linked_paths=[])][
+                : 1 + bool(linked.root)
+            ]
+            if moved_to:
                 shared = os.path.commonpath([os.path.abspath(each) for each in roots])
-                found = _join(str(locate(root)), os.path.relpath(old, shared))
-            else:
-                found = _follow(files.root, files.paths[0], here, stored.folder)
-            return replace(files, root=found, table=_follow(files.table, "", here, stored.folder))
+                top, inside = str(locate(moved_to)), _join(stored.folder, files.root)
+                yield replace(files, root=_join(top, os.path.relpath(inside, shared)))
+                for form in forms:  # It may be the folder that several manifests' corpora share.
+                    for ending in (".", *whereabouts.endings(_join(stored.folder, form.root))):
+                        yield replace(form, root=_join(top, ending))
+            if root:
+                return
+            if is_url(here):  # An upload follows links, and leads only to its own store.
+                yield from (replace(form, root=_join(here, form.root)) for form in forms[::-1])
+                return
+            for folder in here, stored.folder:
+                yield from (replace(form, root=_join(folder, form.root)) for form in forms)
+
+        def resolve(files: Files) -> Files:
+            found = _likeliest(list(places(files)))
+            linked_root = found.linked_root and _join(here, found.linked_root)
+            table = _follow(files.table, here, stored.folder)
+            return replace(found, table=table, linked_root=linked_root)
 
         manifest = cls(replace(s, files=s.files and resolve(s.files)) for s in stored.sources)
         manifest.path = str(place) if is_url(path) else os.path.abspath(path)
@@ -183,11 +213,11 @@ class Manifest:
         target = Path(os.path.realpath(path))
 
         def relative(files: Files) -> Files:
-            root, table = (
-                each if is_url(each) else os.path.relpath(each, target.parent)
-                for each in (files.root, files.table)
+            root, table, linked = (
+                each if is_url(each) or not each else os.path.relpath(each, target.parent)
+                for each in (files.root, files.table, files.linked_root)
             )
-            return replace(files, root=root, table=table)
+            return replace(files, root=root, table=table, linked_root=linked)
 
         sources = [replace(s, files=s.files and relative(s.files)) for s in self.sources]
         stored = _Stored(MANIFEST_VERSION, str(target.parent), sources)
@@ -212,6 +242,15 @@ class Manifest:
         """By the first step of each phase, the weights of its sources, by their numbers."""
         return {0: {number: source.weight for number, source in enumerate(self.sources)}}
 
+    @property
+    def lineages(self) -> Mapping[int, Mapping[int, tuple[int, int]]]:
+        """In the same way, whose passes each source goes on with. See `Order`."""
+        return {0: {number: (number, 1) for number in range(len(self.sources))}}
+
+    def names_at(self, step: int) -> Mapping[int, str]:
+        """The sources that this step draws from, by their numbers, with their names there."""
+        return {number: source.name for number, source in enumerate(self.sources)}
+
     @cached_property
     def first_ids(self) -> Ids:
         """The id of each source's first record."""
@@ -223,13 +262,15 @@ class Manifest:
         pairs = zip(self.sources, self.first_ids, strict=True)
         return [starts(source.counts) + first for source, first in pairs]
 
-    def source_names(self, ids: Ids) -> NDArray[np.str_]:
-        """The name of each record's source."""
-        return np.array([source.name for source in self.sources])[holding(self.first_ids, ids)]
+    def source_names(self, ids: Ids, step: int = 0) -> NDArray[np.str_]:
+        """The name of each record's source, as the manifest of this step has it."""
+        own = self.names_at(step)
+        names = [own.get(number, source.name) for number, source in enumerate(self.sources)]
+        return np.array(names)[holding(self.first_ids, ids)]
 
     def place(self, record_id: int) -> Place:
         """The file in which a record starts. `table.record_offset` adds the byte offset."""
-        if not 0 <= record_id < self.records:
+        if not 0 <= (record_id := whole_number("a record id", record_id)) < self.records:
             raise UsageError(f"record ids run from 0 to {self.records - 1}, not to {record_id}")
         number = int(holding(self.first_ids, np.array(record_id)))
         source = self.sources[number]
@@ -282,7 +323,8 @@ def _read(path: Location) -> _Stored:
     for source in stored.sources:
         if (files := source.files) and not (
             0 < len(source.counts) == len(files.paths) == len(files.sizes) == len(files.entries)
-            and {len(files.headers), len(files.partitions)} <= {0, len(files.paths)}
+            and {len(files.headers), len(files.partitions), len(files.linked_paths)}
+            <= {0, len(files.paths)}
             and (source.blocks if files.columnar else source.counts == files.entries)
         ):
             raise DataError(f"{path} is not a sound manifest (its lists disagree); {remedy}")
@@ -297,13 +339,21 @@ def _join(folder: str, relative: str) -> str:
     return os.path.normpath(os.path.join(folder, relative))
 
 
-def _follow(relative: str, inside: str, here: str, saved_in: str) -> str:
+def _likeliest(places: Sequence[Files]) -> Files:
+    """The first of these that holds the corpus, or else the first, which an error will name."""
+    if (file := places[0].telltale) is not None and len({each.root for each in places}) > 1:
+        for each in places:
+            if whereabouts.may_be(each.original(file), each.sizes[file], each.sample):
+                return each
+    return places[0]
+
+
+def _follow(relative: str, here: str, saved_in: str) -> str:
     """Resolves a relative path from the manifest's folder, or else from where it was saved.
 
-    The first of the two is taken in which the path exists and holds the file `inside`. From a
-    manifest in an object store, paths lead only to that store.
+    From a manifest in an object store, paths lead only to that store.
     """
     for folder in () if is_url(here) else (here, saved_in):
-        if os.path.exists(_join(_join(folder, relative), inside)):
+        if os.path.exists(_join(folder, relative)):
             return _join(folder, relative)
     return _join(here, relative)

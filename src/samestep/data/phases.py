@@ -2,6 +2,9 @@
 
 Sources are numbered in the order in which they first appear. So adding a later phase changes no
 earlier record's id, and no earlier source's shuffle.
+
+Records that come back with other settings of the block order get new ids, as they did under version
+1 of the order. But they go on with their passes, and with the shuffle that those began with.
 """
 
 import os
@@ -23,20 +26,35 @@ class Phases(Manifest):
 
     def __init__(self, phases: PhaseList) -> None:
         self.manifests = {step: as_manifest(given) for step, given in _checked(phases)}
-        numbers: dict[tuple[bytes, int], int] = {}
+        numbers: dict[tuple[object, ...], int] = {}
+        by_content: dict[tuple[bytes, int], int] = {}
         sources: dict[int, Source] = {}
-        self._weights: dict[int, dict[int, float]] = {}
+        self._lineages: dict[int, dict[int, tuple[int, int]]] = {}
+        self._own: dict[int, dict[int, Source]] = {}
         for step, manifest in self.manifests.items():
-            weights = self._weights[step] = {}
-            for identity, source in _identified(manifest):
-                number = numbers.setdefault(identity, len(numbers))
+            own = self._own[step] = {}
+            lineages = self._lineages[step] = {}
+            seen = Counter[object]()  # A mixture may list the same records twice.
+            for source in manifest.sources:
+                settings = (content := _content(source), source.blocks)
+                seen.update([content, settings])
+                number = numbers.setdefault((settings, seen[settings]), len(numbers))
                 sources.setdefault(number, source)
-                weights[number] = source.weight
+                original = by_content.setdefault((content, seen[content]), number)
+                own[number], lineages[number] = source, (original, seen[content])
         super().__init__(sources.values())
 
     @property
     def weights(self) -> Mapping[int, Mapping[int, float]]:
-        return self._weights
+        return {step: {n: s.weight for n, s in own.items()} for step, own in self._own.items()}
+
+    @property
+    def lineages(self) -> Mapping[int, Mapping[int, tuple[int, int]]]:
+        return self._lineages
+
+    def names_at(self, step: int) -> Mapping[int, str]:
+        own = self._own[max(first for first in self._own if first <= step)]
+        return {number: source.name for number, source in own.items()}
 
     def save(self, path: StrPath) -> None:
         raise UsageError("phases are not saved as one manifest; save each phase's own")
@@ -70,15 +88,8 @@ def _checked(phases: PhaseList) -> Iterator[tuple[int, Manifest | StrPath]]:
         yield (previous := step), pair[1]
 
 
-def _identified(manifest: Manifest) -> Iterator[tuple[tuple[bytes, int], Source]]:
-    """Each source, with what tells it from the others: its records, or its name if it has no files.
-
-    A mixture may list the same records twice, so equal sources are also counted.
-    """
-    seen: Counter[bytes] = Counter()
-    for source in manifest.sources:
-        files = source.files
-        content = (files.layout, files.digest, files.partitions) if files else source.name
-        key = msgspec.json.encode((source.counts, source.blocks, content))
-        seen[key] += 1
-        yield (key, seen[key]), source
+def _content(source: Source) -> bytes:
+    """What tells a source from the others: its records, or its name if it has no files."""
+    files = source.files
+    content = (files.layout, files.digest, files.partitions) if files else source.name
+    return msgspec.json.encode((source.counts, content))

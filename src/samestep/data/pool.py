@@ -101,6 +101,7 @@ class _Pipe:
 
     def __init__(self, end: socket.socket) -> None:
         self.end = end
+        end.setblocking(True)  # The program may have set a default time-out.
         self._reader = end.makefile("rb")
 
     def send(self, message: bytes) -> None:

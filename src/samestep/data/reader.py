@@ -9,7 +9,8 @@ import os
 import resource
 import sys
 import threading
-from collections.abc import Sequence
+from bisect import bisect_right
+from collections.abc import Collection, Sequence
 from functools import partial
 from typing import Any, Protocol, cast
 
@@ -25,6 +26,8 @@ from samestep.data.retry import retrying
 
 MAX_DESCRIPTORS, MAX_TABLE_BYTES = 4096, 32 << 20
 """Limits on open files and on the tables held in memory, for all sources together."""
+ASIDE_SHARE = 8
+"""One in so many of those open files is kept for an evaluation."""
 
 
 class Store(Protocol):
@@ -35,18 +38,21 @@ class Store(Protocol):
 class Reader:
     """Safe to share between threads."""
 
-    def __init__(self, manifest: Manifest) -> None:
-        self._manifest = manifest
+    def __init__(self, manifest: Manifest, *, is_aside: bool = False) -> None:
+        """A reader that `is_aside` is open for a while beside the one that training uses."""
+        self._manifest, self._is_aside = manifest, is_aside
         self._lock = threading.Lock()
         self._decoders = [
             formats.load(source.files.layout).decode if source.files else _just_ids
             for source in manifest.sources
         ]
+        self._first_steps = list(manifest.weights)
+        self._common = [_common(manifest, own) for own in manifest.weights.values()]
         self._stores: dict[int, Store] = {}
         self._has_read = False
 
-    def read(self, ids: Ids) -> Sequence[Any]:
-        return self.decode(ids, self.fetch(ids))
+    def read(self, ids: Ids, step: int = 0) -> Sequence[Any]:
+        return self.decode(ids, self.fetch(ids), step)
 
     def fetch(self, ids: Ids, lanes: int = 1) -> Sequence[Any]:
         """The stored form of these records. If a file cannot be read, it retries for a while.
@@ -68,9 +74,10 @@ class Reader:
                     stored[place] = item
             return stored
 
-    def decode(self, ids: Ids, stored: Sequence[Any]) -> Sequence[Any]:
-        if len(self._decoders) == 1:
-            return self._decoders[0](stored)
+    def decode(self, ids: Ids, stored: Sequence[Any], step: int = 0) -> Sequence[Any]:
+        """The type of the result follows from the step's phase, and never from the ids."""
+        if (common := self._common[bisect_right(self._first_steps, step) - 1]) is not None:
+            return self._decoders[common](stored)
         records = list(stored)
         for source, places in self._by_source(ids):
             decoded = self._decoders[source]([stored[place] for place in places])
@@ -120,8 +127,21 @@ class Reader:
 
             return BlockStore(files, source.counts, source.blocks)
         allowed = min(resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4, MAX_DESCRIPTORS)
+        allowed = allowed // ASIDE_SHARE if self._is_aside else allowed - allowed // ASIDE_SHARE
         sources = len(self._decoders)
         return RangeStore(files, source.blocks, allowed // sources, MAX_TABLE_BYTES // sources)
+
+
+def _common(manifest: Manifest, numbers: Collection[int]) -> int | None:
+    """A source whose format can decode the records of all these, as one array if it makes one."""
+
+    def kind(number: int) -> object:
+        files = manifest.sources[number].files
+        if files and not files.layout.window:
+            return number
+        return files and (files.layout.dtype, files.layout.window)
+
+    return min(numbers) if len(set(map(kind, numbers))) == 1 else None
 
 
 def _advise_blocks(name: str) -> None:

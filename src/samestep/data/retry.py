@@ -1,12 +1,13 @@
 """Reads again when a read fails, since a file server may be away for some seconds.
 
 A file that is missing or forbidden from the start is far more often a mistake than an outage, so
-that is reported at once. Wrong bytes are never waited for.
+that is reported at once, but only until the job is under way. Wrong bytes are never waited for.
 """
 
 import errno
 import sys
 from collections.abc import Callable
+from threading import Event
 from typing import TypeVar
 
 from samestep.core.errors import DataError
@@ -15,6 +16,8 @@ from samestep.system import patience
 WRONG_PATH = {errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.EACCES, errno.EPERM, errno.ELOOP}
 
 T = TypeVar("T")
+under_way = Event()
+"""Set in a worker whose job has committed a step, and so has shown its paths to be right."""
 
 
 class ReadFailed(DataError):
@@ -32,7 +35,7 @@ def retrying(read: Callable[[], T], *, worked_before: bool = False) -> T:
             return read()
         except ReadFailed as error:
             failure = str(error)
-            if error.errno in WRONG_PATH and not worked_before:
+            if error.errno in WRONG_PATH and not (worked_before or under_way.is_set()):
                 break
             if not count:
                 notice = f"retrying for up to {patience.PATIENCE_S:g} s: {error}"

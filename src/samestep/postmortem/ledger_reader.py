@@ -141,6 +141,7 @@ class LedgerReader:
             seed=settings.seed,
             global_batch=settings.global_batch,
             slots=settings.slots,
+            version=version,
         )
 
 

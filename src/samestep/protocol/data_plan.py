@@ -3,6 +3,7 @@
 import math
 
 from samestep.core.entries import DataPhase, Start
+from samestep.core.order.order import lanes_span_epochs
 from samestep.core.order.steps import BatchRun, BatchSchedule, batches_within
 
 PLAN_SETTINGS = "manifest", "global_batch"
@@ -15,17 +16,17 @@ def plan_of(start: Start) -> Plan:
     return phases, start.settings.global_batch
 
 
-def moves_the_past(was: Start, now: Start, cursor: int) -> str:
+def moves_the_past(was: Start, now: Start, cursor: int, order_version: int) -> str:
     """Why the steps before `cursor` would hold other records under `now`, if they would."""
-    if plan_of(was) == plan_of(now):
+    if plan_of(was) == plan_of(now) or not cursor:
         return ""
-    cursor = max(cursor, 1)  # A folder keeps its first manifest and batch, even with no commit.
     only_later = f"It can change only from step {cursor} on."
     for name, old, new in zip(PLAN_SETTINGS, plan_of(was), plan_of(now), strict=True):
         if [each for each in old if each[0] < cursor] != [each for each in new if each[0] < cursor]:
             return f"{refusal(name, _spelled(old), _spelled(new))} {only_later}"
     phase = [phase for phase in now.phases if phase.step < cursor][-1]
-    if _lanes_plan(was, phase, cursor) != _lanes_plan(now, phase, cursor):
+    spanned = lanes_span_epochs(order_version, phase.step, len(phase.sources))
+    if spanned and _lanes_plan(was, phase, cursor) != _lanes_plan(now, phase, cursor):
         return (
             "this job reads its data in blocks, whose order in an epoch depends on all of that "
             "epoch's batch sizes. So global_batch cannot change, and a change that it had planned "

@@ -158,7 +158,7 @@ class History:
             changed.append(("order_version", self.order_version, start.settings.order_version))
         if start.limit != was.limit and start.limit < lowest:
             changed.append(("the limit in steps", was.limit, start.limit))
-        moved = moves_the_past(was, start, self.cursor)
+        moved = moves_the_past(was, start, self.cursor, self.order_version)
         return moved or (refusal(*changed[0]) if changed else "")
 
     def objection_to_size(self, view: View) -> str:

@@ -25,6 +25,7 @@ from samestep.core.errors import UsageError
 from samestep.core.messages.evaluation import Answer, Call, Evaluated, Wanted
 from samestep.core.reduce import arithmetic
 from samestep.core.reduce.tree_sum import Sums, TreeSum, Value
+from samestep.data import retry
 from samestep.data.manifest import Manifest
 from samestep.data.reader import Reader
 from samestep.state.digest import changed_names, digests
@@ -81,6 +82,8 @@ class Evaluator:
         `in_pass` says that the loop is about to apply the step before it, and so to change the
         state.
         """
+        if step:
+            retry.under_way.set()
         if step != self._step:
             self._calls.clear()
         self._step, self._in_pass = step, in_pass
@@ -107,7 +110,7 @@ class Evaluator:
         alone = rank if name is None else None
         call = Call(self._step, key, self._in_pass, self._calls.total(), world_size, alone)
         began = time.monotonic()
-        with generators_kept(), closing(Reader(manifest)) as reader:
+        with generators_kept(), closing(Reader(manifest, is_aside=True)) as reader:
 
             def leaf(slot: int) -> Sums:
                 ids = range(manifest.records)[slot * batch : (slot + 1) * batch]

@@ -89,7 +89,7 @@ def join(
         inputs=files.inputs,
         altered=files.altered,
     )
-    return Job(link, start, order, Feed(corpus, order), kept)
+    return Job(link, start, corpus, kept)
 
 
 def _described(corpus: Phases) -> Iterator[DataPhase]:
@@ -99,15 +99,23 @@ def _described(corpus: Phases) -> Iterator[DataPhase]:
 
 
 class Job:
-    def __init__(self, link: Session, start: Start, order: Order, feed: Feed, state: State) -> None:
+    def __init__(self, link: Session, start: Start, corpus: Phases, state: State) -> None:
         if link.state is not None:
             raise UsageError("a program may call `samestep.join` only once")
-        self._session, self._order, self._feed = link, order, feed
-        self._limit = start.limit
+        self._session, self._limit = link, start.limit
         link.state = state
         link.queue(Joined(start))
         admit, snapshot = link.receive()
         assert isinstance(admit, Admit)
+        settings, reading = start.settings, admit.reading
+        self._order = order = Order(
+            corpus,
+            seed=settings.seed,
+            global_batch=settings.global_batch,
+            slots=settings.slots,
+            version=reading.order_version,
+        )
+        self._feed = feed = Feed(corpus, order, reading.skips)
         self.first_step = admit.step
         """The step at which this process's loop begins."""
         self.restarted = admit.step > 0 or admit.replayed

@@ -35,7 +35,7 @@ class Interleave:
                 yield low, indices, places
             elif len(places):
                 middle, share, total = self._halves(low, high)
-                earlier, carry = _share_of(places, share, total)
+                earlier, carry = share_of(places, share, total)
                 first = carry + share >= total
                 todo.append((low, middle, indices[first], earlier[first]))
                 todo.append((middle, high, indices[~first], (places - earlier)[~first]))
@@ -45,7 +45,7 @@ class Interleave:
         low, high = 0, len(self._weights)
         while high - low > 1:
             middle, share, total = self._halves(low, high)
-            earlier, _ = _share_of(places, share, total)
+            earlier, _ = share_of(places, share, total)
             if source < middle:
                 high, places = middle, earlier
             else:
@@ -57,8 +57,9 @@ class Interleave:
         return middle, sum(self._weights[low:middle]), sum(self._weights[low:high])
 
 
-def _share_of(places: Ids, share: int, total: int) -> tuple[Ids, Ids]:
+def share_of(places: Ids, share: int | Ids, total: int | Ids) -> tuple[Ids, Ids]:
     """`divmod(places * share, total)`, with no product that needs more than 64 bits."""
     periods, rest = np.divmod(places, total)
     whole, carry = np.divmod(rest * share, total)
-    return whole + periods * share, carry
+    whole += periods * share
+    return whole, carry

@@ -2,6 +2,9 @@
 
 A phase counts its steps and epochs from 0. It depends on earlier phases only through what they
 left unread, and on later ones not at all. So a job's future can change without moving its past.
+
+Lanes are laid over a whole epoch here, which is right if the epoch is one pass of one source. Only
+version 1 of the order uses them for anything else. See dealt_phase.py.
 """
 
 from bisect import bisect_left
@@ -14,6 +17,8 @@ from samestep.core.order.mixture import Interleave
 from samestep.core.order.shuffle import Ids
 from samestep.core.order.steps import BatchRun, BatchSchedule
 from samestep.core.order.unread import Unread
+
+MAX_PLACES = 2**62
 
 
 class Phase:
@@ -58,7 +63,7 @@ class Phase:
         }
 
     def span(self, source: int, epoch: int) -> range:
-        """Every draw that the epoch takes from the source lies in this range."""
+        """A range of draws that meets every pass of the source from which the epoch takes any."""
         at = self.sources.index(source)
         return range(*self._unread[at].draws(self._numbers_in(at, epoch)).tolist())
 
@@ -66,19 +71,20 @@ class Phase:
         """The step and column of each of these draws that the epoch takes."""
         at = self.sources.index(source)
         first, stop = self._numbers_in(at, epoch).tolist()
-
-        def drawn(places: int) -> int:
-            return int(self._interleave.draws_before(at, np.array(epoch * self.records + places)))
-
         for number in self._unread[at].numbers(draws).tolist():
             if first <= number < stop:
-                place = bisect_left(range(self.records + 1), number + 1, key=drawn) - 1
-                yield self._holder(place, epoch)
+                yield self._holder(at, number, epoch)
 
     def _numbers_in(self, at: int, epoch: int) -> Ids:
         return self._interleave.draws_before(at, np.array([epoch, epoch + 1]) * self.records)
 
-    def _holder(self, place: int, epoch: int) -> tuple[int, int]:
+    def _holder(self, at: int, number: int, epoch: int) -> tuple[int, int]:
+        """The step and column at which a source has had this number of draws in the phase."""
+
+        def drawn(places: int) -> int:
+            return int(self._interleave.draws_before(at, np.array(epoch * self.records + places)))
+
+        place = bisect_left(range(self.records + 1), number + 1, key=drawn) - 1
         if self._lanes:
             return self._lanes_of(epoch).find(place)
         run = next(run for run in reversed(self.steps.runs_of(epoch)) if run.place <= place)

@@ -21,6 +21,10 @@ class Unread:
     _numbers: Ids = field(default_factory=lambda: np.zeros(1, np.int64))
     """How many unread draws come before each run."""
 
+    @property
+    def taken(self) -> int:
+        return int(self._draws[-1] - self._numbers[-1])
+
     def draws(self, numbers: Ids) -> Ids:
         if len(self._draws) == 1:  # The usual case needs no search.
             return numbers + int(self._draws[0])

@@ -9,6 +9,7 @@ import os
 import signal
 import socket
 import struct
+import threading
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
@@ -26,6 +27,7 @@ from samestep.core.order.steps import whole_number
 from samestep.data.feed import Feed
 from samestep.state.tensors import imported_torch
 from samestep.system.linux import die_with
+from samestep.system.offsets import read_offsets, unshare_offsets
 from samestep.worker.prepare import value_file
 from samestep.worker.seeding import prepare_seed, seed_generators
 
@@ -63,7 +65,10 @@ Prepare = Callable[[ComingPart], Any]
 
 
 class Preparers:
-    """Deals parts to the processes, and keeps the values of those that are to come."""
+    """Deals parts to the processes, and keeps the values of those that are to come.
+
+    Several threads may ask for values.
+    """
 
     def __init__(self, function: Prepare, count: int, order: Order, feed: Feed, limit: int) -> None:
         """`feed` must be unused, since each process goes on with a copy of it."""
@@ -73,6 +78,7 @@ class Preparers:
         self._order, self._feed, self._limit = order, feed, limit
         self._processes: deque[_Process] = deque()
         self._tasks: dict[Place, _Task] = {}
+        self._lock = threading.Lock()  # Answers are matched to requests by their order alone.
 
     def start(self) -> None:
         self._processes.extend(_Process(self._prepare) for _ in range(self._count))
@@ -87,11 +93,12 @@ class Preparers:
         if place.slot >= self._order.size(place.step):
             return None  # It has no records.
         wanted = [place, *islice(self._after(place, held), _PARTS_AHEAD * self._count)]
-        self._tasks = {each: self._tasks.get(each) or self._begin(each) for each in wanted}
-        try:
-            return self._tasks.pop(place).value()
-        except DataError:  # It may have been met steps ago, and have gone away since.
-            return self._begin(place).value()
+        with self._lock:
+            self._tasks = {each: self._tasks.get(each) or self._begin(each) for each in wanted}
+            try:
+                return self._tasks.pop(place).value()
+            except DataError:  # It may have been met steps ago, and have gone away since.
+                return self._begin(place).value()
 
     def _begin(self, place: Place) -> "_Task":
         self._processes.rotate()
@@ -100,10 +107,13 @@ class Preparers:
     def _after(self, place: Place, held: range) -> Iterator[Place]:
         """The parts that are likely to follow, as far as they have records."""
         slots = range(place.slot + 1, held.stop) if place.slot in held else range(0)
-        for step in range(place.step, self._limit)[: _PARTS_AHEAD * self._count + 1]:
+        step = place.step
+        for _ in range(_PARTS_AHEAD * self._count + 1):
+            if step >= self._limit:
+                return
             for slot in range(slots.start, min(slots.stop, self._order.size(step))):
                 yield Place(step, slot, place.slots)
-            slots = held
+            step, slots = self._feed.unskipped(step + 1).start, held
 
     def _prepare(self, place: Place) -> Any:
         part = ComingPart(self._feed, place, self._order.seed)
@@ -128,10 +138,13 @@ class _Process:
 
     def __init__(self, prepare: Callable[[Place], Any]) -> None:
         self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        for end in self._socket, theirs:
+            end.setblocking(True)  # The program may have set a default time-out.
         self._begun: deque[_Task] = deque()
+        offsets = read_offsets()
         self._worker, self._pid = os.getpid(), os.fork()
         if not self._pid:
-            _serve(theirs, self._worker, prepare)
+            _serve(theirs, self._worker, offsets, prepare)
         theirs.close()
 
     def begin(self, place: Place) -> _Task:
@@ -162,9 +175,12 @@ class _Process:
         return 0  # The program reaps its children itself.
 
 
-def _serve(link: socket.socket, worker: int, prepare: Callable[[Place], Any]) -> NoReturn:
+def _serve(
+    link: socket.socket, worker: int, offsets: dict[int, int], prepare: Callable[[Place], Any]
+) -> NoReturn:
     try:
         die_with(worker)
+        unshare_offsets(offsets)
         # A batch scheduler signals every process, and the worker may need one more step.
         for number in signal.SIGTERM, signal.SIGINT:
             signal.signal(number, signal.SIG_IGN)

@@ -7,7 +7,9 @@ import json
 import mmap
 import os
 import traceback
+from collections import Counter, OrderedDict, defaultdict, namedtuple
 from collections.abc import Callable, Mapping
+from functools import cache
 from io import FileIO
 from typing import Any
 
@@ -21,6 +23,7 @@ from samestep.state.tree import Builder, Flattener, raw_bytes
 from samestep.system.linux import memfd_create
 
 _LEAST_MAPPED_BYTES = 1 << 20  # A smaller array is copied, since a mapping holds a descriptor.
+_NAMED = "samestep: a named tuple"  # The only key of a dict that stands for one.
 _KEPT_ERRORS = {each.__name__: each for each in (DataError, UsageError)}
 
 
@@ -31,10 +34,7 @@ class PrepareError(Exception):
 def written(function: Callable[[], Any]) -> FileIO:
     flat = Flattener()
     try:
-        value = function()
-        # A tokenizer's result is a mapping of a class of its own.
-        is_mapping = isinstance(value, Mapping) and not isinstance(value, dict)
-        outcome = {"value": _flattened(flat, dict(value) if is_mapping else value)}
+        outcome = {"value": _flattened(flat, _plain(function()))}
     except Exception as error:
         trace = "".join(traceback.format_exception(error))
         outcome = {"error": [type(error).__name__, str(error), trace]}
@@ -63,11 +63,44 @@ def read(descriptor: int) -> Any:
     arrays, metadata = safetensors_file.read(mmap.mmap(descriptor, 0))
     outcome = json.loads(metadata["outcome"])
     if "value" in outcome:
-        return _InPlace(arrays).build(outcome["value"])
+        return _named_again(_InPlace(arrays).build(outcome["value"]))
     kind, text, trace = outcome["error"]
     error = _KEPT_ERRORS[kind](text) if kind in _KEPT_ERRORS else PrepareError(f"{kind}: {text}")
     error.add_note(f"In the process that ran `prepare`:\n{trace}")
     raise error
+
+
+def _plain(value: Any) -> Any:
+    """The value in containers that a state may hold. A tokenizer's result has its own class."""
+    if isinstance(value, Mapping):
+        items = {key: _plain(item) for key, item in value.items()}
+        if type(value) is defaultdict and value.default_factory in (int, float, list, dict, set):
+            return defaultdict(value.default_factory, items)
+        kind: Any = type(value)
+        return kind(items) if kind in (OrderedDict, Counter) else items
+    if not isinstance(value, list | tuple):
+        return value
+    members = list(map(_plain, value))
+    if fields := getattr(value, "_fields", None):
+        return {_NAMED: [type(value).__name__, tuple(fields), members]}
+    return members if isinstance(value, list) else tuple(members)
+
+
+def _named_again(value: Any) -> Any:
+    if isinstance(value, list | tuple):
+        return type(value)(map(_named_again, value))
+    if isinstance(value, dict):
+        for key, item in value.items():
+            value[key] = _named_again(item)
+        if _NAMED in value:
+            name, fields, members = value[_NAMED]
+            return _named_tuple(name, fields)(*members)
+    return value
+
+
+@cache
+def _named_tuple(name: str, fields: tuple[str, ...]) -> Any:
+    return namedtuple(name, fields, rename=True)
 
 
 def _flattened(flat: Flattener, value: Any) -> Any:

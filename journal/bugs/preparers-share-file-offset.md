@@ -1,0 +1,20 @@
+# Preparers moved each other's place in the program's open files
+
+**Found by.** an independent test of the Python interface.
+
+**How it showed.** With a file opened at the start and `seek` and `read` in `prepare`, about 140,000
+of 200,000 records were wrong, with exit 0.
+
+**Cause.** Forked processes share the position of each open file.
+
+**Fix.** The worker notes the position of every file that is open for reading. Each preparer opens
+those files again through `/proc/self/fd`, under the same numbers and at those positions. If it may
+not, reads of that file fail. Files that are open only for writing stay shared, so that logs do not
+overwrite each other.
+
+**Test.** `test_each_process_has_its_own_place_in_an_open_file`, in
+`tests/interface/test_prepare_beside_the_program.py`.
+
+**Cost.** Writes by `prepare` to a file that was opened with `w+` or `r+` no longer follow one
+another. A connection that the program opened before the loop is still shared, since a socket cannot
+be opened again.

@@ -1,0 +1,83 @@
+"""`prepare` beside the program's threads, open files, socket settings and own containers."""
+
+import socket
+import time
+from collections import Counter, OrderedDict, UserDict, defaultdict, namedtuple
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager
+
+import numpy as np
+
+from samestep.core.order.order import Order
+from samestep.data.feed import Feed
+from samestep.data.manifest import Manifest
+from samestep.worker.prepare.preparers import Place, Preparers
+
+DATA = Manifest.from_counts([1000])
+ORDER = Order(DATA, seed=0, global_batch=8)
+
+
+@contextmanager
+def preparing(function, skips=()):
+    with closing(Preparers(function, 2, ORDER, Feed(DATA, ORDER, *skips), 100)) as preparers:
+        preparers.start()
+        yield lambda step, slot=0: preparers.value(Place(step, slot, 8), range(8))
+
+
+def test_each_thread_gets_its_own_parts_value():
+    places = [(step, slot) for step in range(12) for slot in range(8)]
+    with preparing(lambda part: (part.step, part.slot)) as value, ThreadPoolExecutor(4) as threads:
+        assert list(threads.map(lambda place: value(*place), places)) == places
+
+
+def test_each_process_has_its_own_place_in_an_open_file(tmp_path):
+    (tmp_path / "data").write_bytes(bytes(range(200)))
+    with open(tmp_path / "data", "rb", 0) as data, open(tmp_path / "log", "wb", 0) as log:
+
+        def prepare(part):
+            log.write(b".")
+            began = data.tell()
+            data.seek(part.slot)
+            return began, data.read(1)[0]
+
+        data.seek(100)
+        with preparing(prepare) as value:
+            assert [value(0, slot) for slot in range(2)] == [(100, 0), (100, 1)]
+            assert data.tell() == 100
+            assert log.tell() >= 2
+
+
+def test_a_default_time_out_is_not_the_preparers():
+    socket.setdefaulttimeout(0.01)
+    try:
+        with preparing(lambda part: time.sleep(0.05) or part.step) as value:
+            assert value(0) == 0
+            time.sleep(0.3)  # They are idle for far longer than the time-out.
+            assert value(50) == 50
+    finally:
+        socket.setdefaulttimeout(None)
+
+
+def test_containers_of_any_class_arrive_at_any_depth():
+    pair = namedtuple("Pair", "query passage")
+
+    class Own(dict):
+        pass
+
+    def prepare(_part):
+        tokens = pair(UserDict(ids=np.arange(2)), [Own(a=UserDict(b=1))])
+        return tokens, OrderedDict(c=Counter("aa")), defaultdict(list, d=[(1,)])
+
+    with preparing(prepare) as value:
+        tokens, ordered, lists = value(0)
+    assert (tokens.query["ids"].tolist(), tokens.passage) == ([0, 1], [{"a": {"b": 1}}])
+    assert (type(ordered), ordered["c"].most_common()) == (OrderedDict, [("a", 2)])
+    assert (lists["d"], lists["new"]) == ([(1,)], [])
+
+
+def test_a_skipped_step_is_not_prepared(tmp_path):
+    with preparing(lambda part: (tmp_path / str(part.step)).touch(), [[(1, 3)]]) as value:
+        for step in 0, 3:
+            for slot in range(8):
+                value(step, slot)
+    assert {path.name for path in tmp_path.iterdir()} - {"4"} == {"0", "3"}
