@@ -38,6 +38,10 @@ from .world import require
 _OTHER_BITS = Exit.NOT_REPRODUCIBLE
 
 
+def _size(view):
+    return sum(machine.workers for machine in view.job_machines)
+
+
 def _same(first, second):
     return first.tobytes() == second.tobytes()
 
@@ -98,7 +102,8 @@ class Referee:
                 require(entry.number == last + 1, f"view {entry.number} follows view {last}")
                 require(entry.start <= history.cursor, "a view starts past the cursor")
                 require(entry.policy == self._job.policy, "a stray agent changed the options")
-                if history.view and history.view.world_size != entry.world_size:
+                self._world.events["view to stop without a machine"] += bool(entry.stands_for)
+                if history.view and _size(history.view) != _size(entry):
                     self._world.events["new world size"] += 1
                     self._require_leave_to_resize(entry)
             case Checkpoint():
@@ -252,6 +257,7 @@ class Referee:
 
     def _committed(self, commit):
         step, view = commit.step, self.history.view
+        require(not view.stands_for, "a view that was only to stop committed a step")
         require(step == len(self._commits), f"step {step} was committed out of turn")
         require(commit.slots == self.history.slots, f"step {step} was committed with other slots")
         require(self._job.slots in (None, commit.slots), "the job's fixed slots were ignored")

@@ -178,3 +178,28 @@ def test_states_are_compared_before_a_resize_leaves_one_machine():
     leader_of(job).request_resize(1)
     assert job.world.run(60, lambda: history.view.world_size == 1)
     assert history.view.source is StateSource.LIVE and history.recent_commits[-1].state
+
+
+@pytest.mark.parametrize("leader_dies", [False, True])
+def test_a_stop_that_finds_a_machine_missing_saves_the_survivors_state(leader_dies):
+    job = new_job(workers=(2, 1), checkpoint_every_s=300.0, steps=20)
+    job.referee.excused.add(Exit.STOPPED)
+    world, history = job.world, job.referee.history
+    assert world.run(60, lambda: history.cursor == 10)
+    lost, survivor = job.agents()
+    lost.die()
+    assert world.run(5, lambda: "more of 2 machines" in leader_of(job).waiting_for)
+    leader_of(job).request_stop()
+    assert world.run(5, lambda: history.view.machines == (survivor.machine,))
+    if leader_dies:  # The request dies with it, so the job must wait for its machine again.
+        job.ledger.crash(*job.ledger.addresses)
+        job.ledger.start()
+    else:
+        assert world.run(5, lambda: history.halt is not None)
+        assert (history.halt.code, max(history.checkpoints)) == (Exit.STOPPED, history.cursor)
+    cursor = history.cursor
+    world.run(10)
+    assert history.cursor == cursor
+    job.start_agents()
+    assert world.run(60, job.ended)
+    assert (job.referee.ending.code, history.view.world_size) == (Exit.FINISHED, 3)

@@ -31,6 +31,7 @@ def recorded(history: History, files: Collection[tuple[int, int]] | None = None)
     that the job does not prune.
     """
     view, commits = history.view, history.recent_commits
+    machines = view.job_machines if view else ()
     if files is None:
         saved = set(history.retention.kept)
     else:
@@ -43,9 +44,9 @@ def recorded(history: History, files: Collection[tuple[int, int]] | None = None)
         digest=_hex(history.chain),
         step=history.cursor,
         view=view.number if view else 0,
-        world_size=view.world_size if view else 0,
-        machines=len(view.machines) if view else 0,
-        wanted_machines=len(view.machines) if view else 0,
+        world_size=sum(each.workers for each in machines),
+        machines=len(machines),
+        wanted_machines=len(machines),
         steps_per_s=_steps_per_s(history),
         step_time_s={
             phase: fmean([getattr(commit.timing, f"{phase}_us") for commit in commits]) / 1e6

@@ -144,6 +144,12 @@ class View(Record, frozen=True, tag=2):
     # With `balance`, ids of the machines that may be short of `start`, and get there by following.
     behind: tuple[int, ...] = ()
     shared: str = ""  # The shared folder, if the leader has found one.
+    # If the view only saves the survivors' state for a stop, the machines of the job as a whole.
+    stands_for: tuple[Machine, ...] = ()
+
+    @property
+    def job_machines(self) -> tuple[Machine, ...]:
+        return self.stands_for or self.machines
 
     @property
     def world_size(self) -> int:

@@ -45,7 +45,8 @@ def close_step(
     if _must_save_first(term, view, tally):
         return None
     if directive.action is Action.CLOSE:
-        if stopping.saved is None and step == history.limit != policy.until:
+        stops = stopping.saved is not None or view.stands_for
+        if not stops and step == history.limit != policy.until:
             return Finish(step)
         raise MustHalt(Exit.STOPPED, f"stopped at step {stopping.saved or step}, with a checkpoint")
     if len({spec.name for spec in tally.outcomes}) < len(tally.outcomes):

@@ -9,6 +9,7 @@ It keeps its place, and follows.
 `leavers.py` says when a member that answers may be left out.
 """
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -101,11 +102,10 @@ class RollCall:
         if not self._settled():
             return None
         wanted, resize = self._term.wanted_machines, self._end.resize
-        roster, now, old = self._roster, self._port.now(), tuple(self._members.values())
+        roster, now, old = self._roster, self._port.now(), self._job_machines
         machines = roster.choose_machines(old, wanted, resize=resize)
         if isinstance(machines, str):
-            self._wait_for(machines)
-            return None
+            return self._wait_for_machines(machines)
         # The machines with checkpoints may be back in a moment, as after a reboot of them all.
         # An empty folder at a holder's old address proves nothing, since its disk may have moved.
         self._complete_at = now if complete_at is None else complete_at
@@ -125,7 +125,16 @@ class RollCall:
             return None
         leavers = self._dismissed(machines, recovery) if resize else []
         recovery = recovery._replace(donors=tuple(x for x in recovery.donors if x not in leavers))
-        date = self._port.date()
+        return self._view(machines, recovery, leavers, behind)
+
+    def _view(
+        self,
+        machines: tuple[Machine, ...],
+        recovery: Recovery,
+        leavers: Iterable[Machine] = (),
+        behind: tuple[int, ...] = (),
+    ) -> View:
+        roster, date = self._roster, self._port.date()
         return View(
             self._directive.view + 1,
             machines,
@@ -135,12 +144,38 @@ class RollCall:
             time=date,
             job=self._history.job or first_job_id(machines, date),
             policy=roster.policy,
-            planned=self._end.planned and all(each.id in roster.heartbeats for each in old),
+            planned=self._end.planned and self._members.keys() <= roster.heartbeats.keys(),
             cut_short=self._cut_short(machines, recovery.start)
             if recovery.source is StateSource.LIVE and recovery.start
             else (),
             behind=behind,
         )
+
+    @property
+    def _job_machines(self) -> tuple[Machine, ...]:
+        """The members, and those that were left out only since the job was about to stop."""
+        view = self._history.view
+        return view.job_machines if view and self._members else ()
+
+    def _wait_for_machines(self, what: str) -> View | None:
+        """A stop does not wait. The survivors get a view of their own, which runs no step."""
+        history, roster = self._history, self._roster
+        if self._term.stop_requested and not self._all_answered(set(self._members)):
+            self._wait_for_answers(self._unanswered)
+            return None
+        answers = [each for each in self._answers if any(each.trust)]
+        survivors = tuple(each.machine for each in answers)
+        can_save = all(
+            each.holds == history.cursor and not (each.loop.left or each.loop.owing)
+            for each in answers
+        )
+        if self._term.stop_requested and survivors and can_save and not history.finished:
+            plan = plan_recovery(history, survivors, roster.heartbeats, roster.policy, patient=True)
+            if plan and plan.source is StateSource.LIVE and plan.start == history.cursor > 0:
+                view, reason = self._view(survivors, plan), f"to stop without {what}"
+                return replace(view, stands_for=self._job_machines, reason=reason)
+        self._wait_for(what)
+        return None
 
     def _dismissed(self, machines: tuple[Machine, ...], recovery: Recovery) -> list[Machine]:
         """The members that a resize sends away for good. Others that are left out become spares.
@@ -182,7 +217,7 @@ class RollCall:
 
     def _choose_policy(self) -> None:
         view, start = self._history.view, self._history.start
-        self._roster.last_machines = view.machines if view else ()
+        self._roster.last_machines = view.job_machines if view else ()
         self._roster.may_shrink = self._term.balances
         self._roster.fixed_slots = bool(start and start.settings.slots)
         self._roster.choose_policy(view.policy if view else None, self._members)
@@ -230,7 +265,9 @@ class RollCall:
             roster.count_bad_links()
         if self._port.now() - self._began_at < roster.retry_pause_s:
             return False
-        return self._all_answered(members.keys() - self._excused)
+        left_out = (each for each in self._job_machines if each.id not in members)
+        is_known = all(each.id in roster.heartbeats or roster.lost(each) for each in left_out)
+        return is_known and self._all_answered(members.keys() - self._excused)
 
     def _change_is_settled(self) -> bool:
         """Whether a swap or a resize, if one is planned, may go ahead or has been called off."""
