@@ -29,6 +29,12 @@ files' contents and their arguments, because the old script usually has a new na
 
 A requested stop in that stretch goes on to the first new step, and stops there as usual.
 
+## The check
+
+The simulator runs some finished jobs again with `--until`, under faults, and half of them with an edit
+of the last update before that step. With d97963f's source, one of the first 600 `job` seeds saves a
+state that the job never had.
+
 ## What is left
 
 An edit can change a value at the wanted step that is overwritten before the next recorded state, and

@@ -8,6 +8,8 @@ Any coordinator may be down or deposed, so a question goes to all of them until 
 """
 
 import asyncio
+import errno
+import os
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import closing, suppress
@@ -23,6 +25,7 @@ from samestep.core.messages.agents import Accepted, ResizeRequest, StopRequest
 from samestep.core.messages.status import CoordinatorStatus, Presence, Report, Status, StatusRequest
 from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
+from samestep.system.lock import is_locked
 from samestep.transport.access import read_secret, split_addresses
 from samestep.transport.tcp import RedialingLink
 
@@ -222,6 +225,14 @@ class Target:
         homes = {Path(each.dir).parent.resolve() for each in status.coordinators if each.dir}
         return status if int(status.job or "0", 16) in jobs or path.resolve() in homes else None
 
+    def _is_gone(self, error: BaseException | None) -> bool:
+        """Whether a `launch` was ended with no halt. A host that is silent may still run it."""
+        assert self.folder is not None
+        if not isinstance(error, NoLeader) or is_locked(self.folder.path, shared=True):
+            return False
+        refused = os.strerror(errno.ECONNREFUSED)
+        return all(each.waiting_for == refused for each in error.coordinators)
+
     async def _call(
         self, ask: Callable[[Client, float], Awaitable[T]], timeout_s: float
     ) -> T | None:
@@ -238,6 +249,6 @@ class Target:
                 # During the wait the run may end, or a new run may begin on other ports.
                 while self.folder.live and self.folder.note() == note:
                     if (await asyncio.wait([asking], timeout=_REPEAT_S / 4))[0]:
-                        return asking.result()
+                        return None if self._is_gone(asking.exception()) else asking.result()
                 asking.cancel()
         return None

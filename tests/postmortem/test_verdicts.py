@@ -114,6 +114,9 @@ def test_verify_fails_an_interrupted_launch_that_has_lost_its_checkpoints(shell,
     job.signal(how)
     job.process.wait()
     shell.until(lambda: not shell.processes())
+    asked = "--dir", "run", "--timeout", 3
+    assert shell.run("status", *asked, "--json").json["state"] == "interrupted"
+    shell.run("stop", *asked)
     shell.run("verify", "--dir", "run")
     for path in (shell.folder / "shared").glob("step-*"):
         path.unlink()

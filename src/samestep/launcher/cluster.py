@@ -72,6 +72,7 @@ def run_one_machine(
         leave_former_coordinators(home, names[place], commands.addresses, shared=shared is not None)
         renumber(home, names, place=place, coordinators=commands.coordinators)
         if commands.coordinators:
+            home.attend()
             home.publish(note)
         end = supervisor.supervise()
         if commands.coordinators and end.status is not None:

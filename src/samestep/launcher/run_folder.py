@@ -28,6 +28,10 @@ class RunFolder(RunFiles):
         self.refuse_if_used(*self.ledgers(), *self.path.glob("agent-*"))  # As by `launch`.
         return lock
 
+    def attend(self) -> None:
+        """Shows clients, until this process ends, that one of the hosts' launchers is here."""
+        lock_folder(self.path, self._refusal, patience_s=_LOCK_PATIENCE_S, shared=True)
+
     def refuse_if_used(self, *folders: Path) -> None:
         """Call before `publish`, which would otherwise hide a running job from its clients."""
         give_up = time.monotonic() + _LOCK_PATIENCE_S

@@ -8,7 +8,9 @@ from pathlib import Path
 from samestep.core.errors import UsageError, trying_to
 
 
-def lock_folder(folder: Path, refusal: str, *, patience_s: float = 0.0) -> int:
+def lock_folder(
+    folder: Path, refusal: str, *, patience_s: float = 0.0, shared: bool = False
+) -> int:
     """Makes the folder if need be, and returns the descriptor that holds the lock.
 
     If another process holds it for longer than `patience_s`, this raises `UsageError(refusal)`.
@@ -19,7 +21,7 @@ def lock_folder(folder: Path, refusal: str, *, patience_s: float = 0.0) -> int:
     give_up = time.monotonic() + patience_s
     try:
         fcntl.lockf(descriptor, fcntl.LOCK_UN)  # Tries out the kind of lock that SQLite needs.
-        while not _try_lock(descriptor, fcntl.LOCK_EX):
+        while not _try_lock(descriptor, fcntl.LOCK_SH if shared else fcntl.LOCK_EX):
             if time.monotonic() >= give_up:
                 os.close(descriptor)
                 raise UsageError(refusal)
@@ -33,12 +35,12 @@ def lock_folder(folder: Path, refusal: str, *, patience_s: float = 0.0) -> int:
     return descriptor
 
 
-def is_locked(path: Path) -> bool:
-    """Whether a live process has this file or folder locked for itself alone."""
+def is_locked(path: Path, *, shared: bool = False) -> bool:
+    """Whether a live process has locked this for itself alone, or with `shared`, in any way."""
     try:
         descriptor = os.open(path, os.O_RDONLY)
         try:
-            return not _try_lock(descriptor, fcntl.LOCK_SH)
+            return not _try_lock(descriptor, fcntl.LOCK_EX if shared else fcntl.LOCK_SH)
         finally:
             os.close(descriptor)
     except OSError:  # It is missing, or its file system has no locks.
