@@ -60,7 +60,8 @@ objection above.
 | A change after the program has started a process, later than `join` | That could be either, so the job stops and names the file |
 
 Sending a spare the files was never an option, since an agent is sent no code. Sending it the ledger's names would cover
-folders that the program adds to `sys.path`, but an edit could still come first. Such a module stops the job by name.
+folders that the program adds to `sys.path`, but an edit could still come first. Since a needless copy does no harm, the
+launch looks for unknown names in the folders around the script instead. An edit of any other module stops the job by name.
 
 The same hook digests small text files that are read before `join`. Text, since settings are, and a
 program's own `torch.save` is written from C, unseen. Files that a library opens count only if they lie with the

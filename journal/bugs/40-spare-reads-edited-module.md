@@ -11,5 +11,5 @@ the machines "run different versions".
 
 **Test.** `test_a_lone_spare_runs_the_files_of_its_launch`, in `tests/worker/test_as_launched.py`.
 
-**Cost.** None. An edit still stops the job, by name, if the module is found through a folder that
-the program adds to `sys.path`, which a spare cannot foresee.
+**Cost.** None. An edit still stops the job, by name, if a spare could not foresee the module: one
+with a computed name, or in a far folder that the program adds to `sys.path`.

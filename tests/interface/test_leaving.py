@@ -95,6 +95,22 @@ def test_a_pass_whose_exception_is_caught_runs_again(shell, form, blocks):
 
 
 @slow
+def test_a_program_that_begins_its_loop_again_after_an_exception_is_restarted(shell):
+    write(
+        shell,
+        """
+        with join() as job:
+            while state["v"][0] < 12:
+                with contextlib.suppress(Exception):
+                    for step, _ in job.map_reduce(gradient):
+                        update(step, fail)
+        """,
+    )
+    run(shell, workers=1)
+    assert saved(shell) == (12, 12)
+
+
+@slow
 @pytest.mark.parametrize("leave", ["break", "return", "sys.exit(0)"])
 @pytest.mark.parametrize("form", FORMS)
 def test_the_job_ends_where_the_program_leaves_its_loop(shell, form, leave):

@@ -2,7 +2,6 @@
 
 import os
 import signal
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -74,14 +73,15 @@ def test_a_spare_does_not_run_a_module_that_was_edited_before_it_was_called(shel
     options = "--coordinators", 1, "--spares", 1, "--machine-timeout", 2
     job = Launch(shell, 3, *options, "job.py", *shell.endless[1:])
     before = shell.status_when(lambda s: s.committed_steps > 5 and len(s.agents) == 3, job.target)
-    (shell.folder / "settings.py").write_text("RATE = 2")
+    (shell.folder / "settings.py").write_text("open('edit ran', 'w')")
     silent = [agent.pid for agent in before.agents if not agent.spare][-1]
     os.kill(silent, signal.SIGSTOP)
-    shell.until(lambda: any(machine.process.poll() for machine in job.machines))
-    with suppress(ProcessLookupError):
-        os.kill(silent, signal.SIGCONT)
-    job.ends_with(2)
-    assert "settings.py" in job.machines[0].err
+    then = shell.status_when(lambda s: s.view > before.view, job.target)
+    shell.status_when(lambda s: s.committed_steps > then.committed_steps + 5, job.target)
+    os.kill(silent, signal.SIGCONT)
+    job.target.stop()
+    job.ends_with(75)
+    assert not (shell.folder / "edit ran").exists()
 
 
 def forget_names(shell):

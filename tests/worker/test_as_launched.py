@@ -23,6 +23,7 @@ while n == 3 and os.path.exists("hold"):
 READS = {
     "import": ("from rates import RATE", "rates.py"),
     "by name": ("RATE = __import__('ra' + 'tes').RATE", "rates.py"),
+    "added": ("sys.path.append('lib'); from rates import RATE", "lib/rates.py"),
     "elsewhere": ("sys.path.append('lib'); RATE = __import__('ra' + 'tes').RATE", "lib/rates.py"),
     "settings": ("RATE = int(open('rates.txt').read().split()[2])", "rates.txt"),
 }
@@ -107,7 +108,9 @@ def launch(shell, hosts, *options, cwd=lambda host: "."):
     }
 
 
-@pytest.mark.parametrize(("how", "code"), [("import", 0), ("elsewhere", 2), ("settings", 2)])
+@pytest.mark.parametrize(
+    ("how", "code"), [("import", 0), ("added", 0), ("elsewhere", 2), ("settings", 2)]
+)
 def test_a_lone_spare_runs_the_files_of_its_launch(shell, how, code):
     put(file := shell.folder / READS[how][1], 1)
     write(shell, before=READS[how][0], loop=f"{WAITS}if n == 8: state['w'] *= RATE")
@@ -131,8 +134,9 @@ def test_a_lone_spare_runs_the_files_of_its_launch(shell, how, code):
         assert samestep.load_state(shell.folder / "shared")["w"][0] == 12
 
 
-def test_machines_with_different_copies_of_a_late_module_are_refused(shell):
-    write(shell, loop="if n == 8: from rates import RATE")
+@pytest.mark.parametrize("how", ["import"])
+def test_machines_with_different_copies_of_a_late_module_are_refused(shell, how):
+    write(shell, loop=f"if n == 8: {READS[how][0]}")
     for host in 2, 3:
         put(shell.folder / f"home{host}/rates.py", host)
         (shell.folder / f"home{host}/train.py").write_text((shell.folder / "train.py").read_text())

@@ -26,31 +26,24 @@ class OneLoop(Iterator[Item]):
         if self._entered:
             raise second_loop()
         self._entered, self._will_drop = True, begins_own_for(sys._getframe(1))
-        return _Entered(self)
+        return self._held_by_for()
 
-    def drop(self) -> None:
+    def _held_by_for(self) -> Iterator[Item]:
+        """A generator that only the `for` refers to, so that a `break` closes it."""
+        try:
+            yield from cast(Iterator[Item], iter(self.__next__, self))
+        except GeneratorExit:
+            self._drop()
+            raise
+
+    def _drop(self) -> None:
         """Call it directly from the finalizer."""
         if not self._dropped and (caller := sys._getframe(1).f_back):
             self._dropped = True
             self._end.dropped(self._steps, caller)
 
     def __del__(self) -> None:
-        self.drop()
-
-
-class _Entered(Iterator[Item]):
-    """What a `for` holds. A `break` drops it."""
-
-    def __init__(self, loop: OneLoop[Item]) -> None:
-        self._loop = loop
-
-    def __next__(self) -> Item:
-        return next(self._loop)
-
-    def close(self) -> None:
-        self._loop.drop()
-
-    __del__ = close
+        self._drop()
 
 
 def one_loop(steps: Callable[Arguments, Iterator[Item]]) -> Callable[Arguments, Iterator[Item]]:

@@ -10,6 +10,7 @@ from collections.abc import Generator
 from types import FrameType
 from typing import Any, ClassVar, TypeVar
 
+from samestep.worker.ending import end_program
 from samestep.worker.leaving.departure import Departure
 from samestep.worker.leaving.signals import Signals, Stopped
 from samestep.worker.loop import Loop, second_loop
@@ -35,7 +36,9 @@ class LoopEnd:
         """The program asks for a step. `will_drop` means that `dropped` follows a `break`."""
         self._departure.stop()
         if self._left_early or self._steps not in (None, steps):
-            raise self._loop.failure or second_loop()
+            if self._loop.failure is not None and self._session.launched:
+                end_program(self._loop.failure)  # A program that tries again might never give up.
+            raise second_loop() from self._loop.failure
         self._steps = steps
         self._signals.pass_ended()
         try:

@@ -17,7 +17,7 @@ from typing import Any
 from samestep.core.errors import UsageError
 from samestep.storage.sources import Sources
 from samestep.system.own_code import is_own_file
-from samestep.worker.start.reach import modules_reached, neighbours
+from samestep.worker.start.reach import folders_around, modules_reached, neighbours
 
 _LARGEST_INPUT = 1 << 20
 _MOST_INPUTS = 100  # Their names travel in every heartbeat.
@@ -31,17 +31,19 @@ class Files:
     def __init__(self, sources: Sources, script: str, package: str, arguments: list[str]) -> None:
         """`script` is an absolute path. Raises OSError if it cannot be read."""
         self.code: dict[str, int] = {}  # A digest of each own file that has been run so far.
+        self.late: dict[str, int] = {}  # Those of them that `join` could not foresee.
         self.inputs: dict[str, int] = {}
-        self.altered: set[str] = set()  # Those of both that were edited between launch and reading.
+        self.altered: set[str] = set()  # Files that were edited between launch and reading.
         self._sources, self._script, self._package = sources, script, package
         self._directory, self._named = os.getcwd(), set(map(os.path.abspath, arguments))
         self._began_at = self._joined_at = float("inf")
         self._edited: list[str] = []
+        self._foreseen: set[str] = set()
         self._writes, self._has_spawned, self._is_busy = 0, False, False
 
     def copy(self) -> None:
-        """Call at the launch."""
-        reached = {"__main__": self._script} | self._reached()
+        """Call at the launch. A copy of a file that is never imported does no harm."""
+        reached = self._reached(folders_around(self._script))
         for module, path in neighbours(reached):
             with suppress(OSError):
                 self._sources.copy(module, path)
@@ -65,8 +67,8 @@ class Files:
         """The digests of the files that the script can reach. They are the same on every rank."""
         if self._edited:
             raise _edited(self._edited[0], "the first workers read it")
-        reached = {"__main__": self._script} | self._reached()
-        self._joined_at = time.time()
+        reached = self._reached([])
+        self._joined_at, self._foreseen = time.time(), set(reached.values())
         found: dict[str, int] = {}
         for module, path in reached.items():
             if path in self._sources.copies and self._changed_at(path) > self._began_at:
@@ -92,11 +94,15 @@ class Files:
             content = None if is_made else copy
         source = sources.read(module, path, content)
         self.code |= self._digested(module, path, source)
+        is_users = self._lies_with_program(path) and path not in sources.written
+        if is_late and is_users and path not in self._foreseen:
+            self.late = self.late | digested(module, path, source)
         return source
 
-    def _reached(self) -> dict[str, str]:
+    def _reached(self, further: list[str]) -> dict[str, str]:
         script = self._sources.read("__main__", self._script)
-        return modules_reached(script, self._package, self._sources.copy)
+        found = modules_reached(script, self._package, self._sources.copy, further)
+        return {"__main__": self._script} | found
 
     def _digested(self, module: str, path: str, source: bytes) -> dict[str, int]:
         digest = digested(module, path, source)

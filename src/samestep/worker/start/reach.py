@@ -6,23 +6,28 @@ This module imports only the standard library.
 import ast
 import os
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache
+from itertools import islice
 from warnings import catch_warnings
 
 from samestep.system.own_code import is_own_file
 
 _MOST_BYTES = 4 << 20  # An editable install of a large library would take a minute to parse.
+_MOST_ENTRIES = 200
 
 
 def modules_reached(
-    script: bytes, package: str, read: Callable[[str, str], bytes]
+    script: bytes, package: str, read: Callable[[str, str], bytes], further: Sequence[str] = ()
 ) -> dict[str, str]:
-    """Each module's file. `read` is given a module and its file, and `package` is the script's."""
+    """Each module's file. `read` is given a module and its file, and `package` is the script's.
+
+    A module that is not on `sys.path` is looked for in the `further` folders.
+    """
     found: dict[str, str] = {}
     wanted, size = list(_imports(script, package)), 0
-    folders: dict[str, list[str]] = {}  # Where each package that has been looked for has its parts.
+    folders = {"": list(further)}  # Where each package that has been looked for has its parts.
     for name in wanted:
         if name in folders or size > _MOST_BYTES:
             continue
@@ -51,13 +56,22 @@ def neighbours(modules: dict[str, str]) -> Iterator[tuple[str, str]]:
                     yield f"{package}.{entry.name[:-3]}".lstrip("."), entry.path
 
 
+def folders_around(script: str) -> list[str]:
+    """The folders that a program is likely to add to `sys.path`."""
+    roots = dict.fromkeys([home := os.path.dirname(script), os.getcwd(), os.path.dirname(home)])
+    found = list(roots)
+    for root in roots:
+        with suppress(OSError), os.scandir(root) as entries:
+            found += (x.path for x in islice(entries, _MOST_ENTRIES) if x.is_dir())
+    return found
+
+
 def _find(name: str, folders: dict[str, list[str]]) -> tuple[str | None, list[str]]:
     """The module's file and a package's folders, if they are the program's own."""
     parent, _, last = name.rpartition(".")
-    if not parent:
-        specs = (each.find_spec(name, None) for each in sys.meta_path if _is_plain(each))
-        spec = next(filter(None, specs), None)
-        if spec is None or (spec.origin and not (spec.has_location and is_own_file(spec.origin))):
+    specs = (each.find_spec(name, None) for each in sys.meta_path if _is_plain(each))
+    if not parent and (spec := next(filter(None, specs), None)):
+        if spec.origin and not (spec.has_location and is_own_file(spec.origin)):
             return None, []
         path = os.path.abspath(spec.origin) if spec.origin and spec.origin[-3:] == ".py" else None
         inner = map(os.path.abspath, spec.submodule_search_locations or ())
