@@ -38,8 +38,8 @@ a preemption, had the same hole. Agents that come after the members' end may be 
 
 A job that moves to new machines of another size shows neither. It is let through if no agent has any of
 the old sizes and some folder is new to the job. To tell such folders from its own spares', spares now
-mark theirs too. What is left: the only agents that come back are spares of another size whose disks
-were wiped, and there are as many of them as the job has machines.
+mark theirs too. That still let in spares whose disks were wiped, so it now holds only
+[once all of a launcher's agents have come](bugs/11-wiped-spare-changes-world-size.md).
 
 At first a spare marked its folder for any view that it heard of. During a roll call that may be the view
 of a fork's parent, or of a release without job ids, so forks and old runs broke.

@@ -13,9 +13,11 @@ see [50-finished-job-reads-interrupted](50-finished-job-reads-interrupted.md).
 Dates alone would have been simpler. But a clock that is ahead would let the spare in, and one that is behind would refuse a real resume.
 
 **What is left.** If an agent was started by hand, no leader ever heard it, and the leader was started after the halt, the answer is as good as the two clocks.
+And a coordinator learns of a halt a little after its leader. An agent that is started by hand in between, and is first heard once that coordinator leads, is sent away and must be
+started again. The simulator's operator extends a job in the very instant of its halt, and with ages alone 37 of 1,500 `job` seeds met this. The operator now names the halt as a launcher does.
 
 **Tests.** `test_a_spare_that_only_a_later_leader_hears_does_not_resume_a_stopped_job` on real processes, and
-`test_a_spare_that_no_leader_had_heard_does_not_resume_a_stopped_job`, with clocks 1,000 s off either way. Simulated agents now report their age, which they did not.
+`test_a_spare_that_no_leader_had_heard_does_not_resume_a_stopped_job`, with clocks 1,000 s off either way.
 The seed is kept too, though any change to the messages makes it another run.
 
 **Cost.** A coordinator remembers the id of each agent that it has heard.

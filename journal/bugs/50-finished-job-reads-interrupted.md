@@ -7,7 +7,7 @@
 **Cause.** The new agent was younger than the halt, which is all that a request to resume was.
 
 **Fix.** A launcher already asks for the last halt before it starts an agent. It now names that halt to each agent, also at a restart, and the leader turns away an
-agent that names any other. No clock is involved. Giving agents their launcher's age instead would have made every resume depend on dates.
+agent that names an earlier one. No clock is involved. The first version refused any other halt, with which a deposed leader could have sent away the next run's agents. Giving agents their launcher's age instead would have made every resume depend on dates.
 
 **Test.** `test_an_agent_that_is_restarted_after_the_end_does_not_resume_the_job`.
 

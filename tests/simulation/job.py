@@ -67,6 +67,8 @@ class Job:
         self.large = set()  # The view, step and spec of each reduction on the data path.
         self.unseeded = False  # If so, each process draws another initial state.
         self.splits_grad = False  # If so, `grad` travels as two keys, which may be packed.
+        self.by_hand = False  # If so, agents say only how old they are.
+        self.halts = []  # When each came. It also ends an older agent that it does not name.
         self.habits = program.Habits()
         self.referee, self.keeper = Referee(self), Keeper(self)
         self.ledger = Ledger(world, coordinators, partial(JobCoordinator, self))
@@ -102,6 +104,7 @@ class Job:
 
     def left(self, agent, exit_order):
         told = self.referee.history.exit_orders.get(agent.machine.id) == exit_order
+        told |= any(agent.began_at < at and exit_order == order for at, order in self.halts)
         require(
             told or exit_order.code is Exit.STOPPED, f"{agent.address} left: {exit_order.reason}"
         )

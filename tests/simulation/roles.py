@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from samestep.core import entries
 from samestep.core.entries import Halt, Machine
 from samestep.core.messages import agents
-from samestep.core.messages.agents import FromLeader, Heartbeat, Vote
+from samestep.core.messages.agents import ExitOrder, FromLeader, Heartbeat, Vote
 from samestep.core.messages.following import Fetch
 from samestep.core.messages.peers import Chunk
 from samestep.core.reduce.arithmetic import checksum
@@ -28,7 +28,9 @@ class Agent(Process):
 
     def __init__(self, job, home):
         super().__init__(job.world, home.address)
-        self.job, self.home, self._began_at = job, home, job.world.now
+        self.job, self.home, self.began_at = job, home, job.world.now
+        halt = job.referee.history.last_halt  # The operator is a launcher, which has seen this.
+        self._after_halt = None if job.by_hand else halt.time if halt else 0.0
         self.network, self.workers, self.disk = self, self, Disk(self)
         cores = 2 if home.workers > 2 and not job.start.limit % 2 else 0
         self.machine = Machine(
@@ -118,7 +120,8 @@ class Agent(Process):
         if isinstance(message, Heartbeat) and not message.failure:
             self._check_workers()
         if isinstance(message, Heartbeat):
-            message = replace(message, process=agents.Process(self.world.now - self._began_at))
+            process = agents.Process(self.world.now - self.began_at, after_halt=self._after_halt)
+            message = replace(message, process=process)
         for coordinator in self.job.ledger.running():
             coordinator.halts.heard(self.machine.id)  # A real agent greets each of them.
             if coordinator.leader:  # Deposed ones too, until they know it.
@@ -287,6 +290,8 @@ class JobCoordinator(Coordinator):
         entry = entries.decode(payload)
         if index == len(self.ledger.reported):
             self.job.referee.reported(index, entry)
+            if isinstance(entry, Halt):
+                self.job.halts.append((self.world.now, ExitOrder(entry.code, entry.reason)))
             self.job.keeper.reported(entry)
         super().learned(index, payload)
         self.history.apply(index, entry)

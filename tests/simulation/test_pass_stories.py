@@ -197,3 +197,16 @@ def test_a_shrink_keeps_a_machine_that_has_the_state(balance):
     assert world.run(60, lambda: len(history.view.machines) == 1)
     assert history.view.source is StateSource.LIVE and history.view.start >= 10
     assert finishes(job)
+
+
+@pytest.mark.parametrize("breaks_at", [None, 20])
+def test_the_code_after_the_loop_runs_again_if_the_job_shrinks_during_it(breaks_at):
+    job = job_at(10, balance=True, machine_timeout_s=1.0)
+    job.habits.breaks_at, lost = breaks_at, agent_at(job, 1)
+    assert job.world.run(60, lambda: all(known(each).finished for each in job.agents()))
+    first = known(agent_at(job, 0))
+    lost.die()
+    assert job.world.run(60, lambda: len(job.referee.history.view.machines) == 1)
+    last = agent_at(job, 0)
+    assert finishes(job)
+    assert known(last) is not first and known(last).run.assignment.world_size == 1

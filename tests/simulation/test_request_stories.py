@@ -113,9 +113,11 @@ def test_a_job_that_has_shrunk_under_balance_recovers_at_that_size():
     assert goes_on(job)
 
 
+@pytest.mark.parametrize("by_hand", [False, True])
 @pytest.mark.parametrize("clock_s", [-1000, 0, 1000])
-def test_a_spare_that_no_leader_had_heard_does_not_resume_a_stopped_job(clock_s):
+def test_a_spare_that_no_leader_had_heard_does_not_resume_a_stopped_job(clock_s, by_hand):
     job = job_at_step_three(1, agents=1, coordinators=3)
+    job.by_hand = by_hand
     world, history, start_agents = job.world, job.referee.history, job.start_agents
     job.referee.excused.add(Exit.STOPPED)
     job.homes["late"] = type(job.homes["a0"])("late", 1)

@@ -21,6 +21,8 @@ class HaltWatch:
         self._clock = clock
         self._heard: set[int] = set()
         self._seen_at: float | None = None
+        self._last = 0.0
+        self.earlier: set[float] = set()  # The `time` of each halt before the last, and 0 for none.
 
     def heard(self, agent: int) -> None:
         self._heard.add(agent)
@@ -28,6 +30,8 @@ class HaltWatch:
     def learned(self, halt: Halt, *, leading: bool) -> None:
         was_there = leading or not self._heard.isdisjoint(halt.agents)
         self._seen_at = self._clock() if was_there else None
+        self.earlier.add(self._last)
+        self._last = halt.time
 
     @property
     def age_s(self) -> float | None:
@@ -68,7 +72,8 @@ class Arrivals:
         if halt is None:
             return None
         if process.after_halt is not None:
-            missed = process.after_halt != halt.time
+            # One that this ledger lacks may be a later one, if this leader has been deposed.
+            missed = process.after_halt in self._halts.earlier
         else:
             since_s = self._halts.age_s
             since_s = self._port.date() - halt.time if since_s is None else since_s

@@ -91,8 +91,10 @@ class LocalWorkers:
                 # The code before `join` may have read RANK, so it cannot be given another rank.
                 fits = worker.rank == rank and not worker.exited
             else:
-                # A worker that has finished runs the rest of the program under its old rank.
-                usable = worker.rank == rank if worker.finished else not worker.exited
+                usable = not worker.exited
+                if worker.run and worker.finished:  # It runs the program's end as it was told.
+                    told = worker.run.assignment
+                    usable = (told.rank, told.world_size) == (rank, view.world_size)
                 if worker.backlog:  # It runs the passes that it owes under the rank that it had.
                     usable &= worker.rank == rank and view.source is StateSource.LIVE
                     usable &= len(view.machines) == 1
