@@ -187,3 +187,20 @@ def test_the_checkpoint_before_a_nan_is_kept(shell):
     assert error.count("the state's key 'w' turned NaN in the update of step 20.") == 2
     sound = max(step for step in status(shell)["checkpoints"] if step <= 20)
     assert saved(shell, sound) == sound > 0
+
+
+def test_a_function_keeps_its_variables_after_a_break(shell):
+    inside = """
+        def train():
+            kept = 10
+            for step, total in job.map_reduce(gradient):
+                state["w"] += 1
+                if step.number == 6:
+                    break
+            return kept + step.number
+        state["w"][0] = train()
+    """
+    write(shell, inside=inside)
+    script = shell.folder / "train.py"
+    script.write_text(script.read_text().replace("job.map_reduce(gradient)", "[]", 1))
+    assert (result(run(shell)), saved(shell)) == (16, 7)

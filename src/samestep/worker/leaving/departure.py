@@ -74,9 +74,9 @@ class Departure:
         elif event == "return":
             last = instruction(frame)
             if last.startswith("RETURN"):
-                self._left(None)
+                self._left(frame, None)
             elif self._raised is not None and last not in ("YIELD_VALUE", "RESUME"):
-                self._left(self._raised)
+                self._left(frame, self._raised)
         elif frame.f_lineno in self._lines or (self._lines and frame.f_lineno is None):
             pass
         elif enters_handler(frame):  # The exception can be read only after this instruction.
@@ -84,10 +84,15 @@ class Departure:
         elif isinstance(error := sys.exception(), GeneratorExit):
             frame.f_trace = None  # A wrapper is being closed. The frames that use it know why.
         elif error is not None and error is not self._handled:
-            self._left(error)
+            self._left(frame, error)
         elif frame is not self._unwinding:
-            self._left(None)
+            self._left(frame, None)
 
-    def _left(self, error: BaseException | None) -> None:
+    def _left(self, frame: FrameType, error: BaseException | None) -> None:
         self.stop()
-        self._on_left(error)
+        try:
+            self._on_left(error)
+        finally:
+            # Before 3.13, Python now sets the frame's variables from this dict, if it has been
+            # read. A search for data outside `state` empties it, so fill it again.
+            _ = frame.f_locals
