@@ -30,7 +30,6 @@ CARRIED = {  # What the job names. No other program is warned at.
     "epochs_by_groupby": "epoch",
     "evolution": "fame",
     "fresh_probes": "error",
-    "gan": "critic.0.weight",
     "label_counts": "seen",
     "meters": "meters, window",
     "nested_generators": "samples",
@@ -41,6 +40,7 @@ CARRIED = {  # What the job names. No other program is warned at.
     "torch_by_hand": "running",
     "trainer_class": "the count in enumerate()",
 }
+ONLY_SHOWN = {"epochs_by_groupby", "trainer_class"}  # A long job resumes without their data.
 
 
 def words_and_numbers(text):
@@ -104,6 +104,7 @@ def test_a_program_is_its_plain_twin_and_faults_change_no_bit(shell, name):
             assert_same_text(*((run.folder / path).read_text() for run in (unbroken, twin)))
     lists = ", ".join(re.findall(r"the program carries (.*) from one pass", done.err))
     assert ", ".join(sorted(lists.replace("`", "").split(", "))) == CARRIED.get(name, "")
+    assert ("it will not resume without" in done.err) == (name in CARRIED.keys() - ONLY_SHOWN)
 
     broken.run("--until", 11, env={"DIE_AT": "6"}, code=75)
     assert (broken.folder / "died").exists()

@@ -6,6 +6,7 @@ import textwrap
 
 import pytest
 
+from samestep.core.carried import is_needed, unmarked
 from samestep.state.outside.carried import Carried
 
 HEAD = """
@@ -24,7 +25,13 @@ for {loop}:
 """
 
 
-def names(tmp_path, before, inside, after="", loop="n, total in steps(state)", *, in_function):
+def names(*arguments, **keywords):
+    return sorted(map(unmarked, marked_names(*arguments, **keywords)))
+
+
+def marked_names(
+    tmp_path, before, inside, after="", loop="n, total in steps(state)", *, in_function
+):
     found = []
 
     def steps(values):
@@ -41,7 +48,7 @@ def names(tmp_path, before, inside, after="", loop="n, total in steps(state)", *
     if in_function:
         text = f"def main():{textwrap.indent(text, '    ')}\nmain()"
     (path := tmp_path / "program.py").write_text(HEAD + text)
-    runpy.run_path(os.fspath(path), {"steps": steps}, "the_program")
+    runpy.run_path(os.fspath(path), {"steps": steps}, "__main__")
     return [name for name in found if name != "found"]
 
 
@@ -126,6 +133,18 @@ CARRIED = {
         [],
     ),
     "moves with the state": ("w = state['w']", "state['w'] = w = w + 1", "", []),
+    "a constant that the state takes up": (
+        "defaults = {'lr': 1, 'betas': (0.9, 0.99)}",
+        "if n == 2: state['betas'] = defaults['betas']",
+        "defaults",
+        [],
+    ),
+    "a constant that the state lets go": (
+        "both = [[0.9, 0.99]]; state['betas'] = both[0]",
+        "if n == 2: state['betas'] = [0.8, 0.99]",
+        "both",
+        [],
+    ),
     "the first weights": ("w = state['w']", "state['w'] = w + n; w[:] = w * 0", "", []),
     "threads": (
         "class Saver(threading.Thread): pass\nsaver, savers = None, []",
@@ -215,6 +234,11 @@ UNDISTURBED = {
         "",
         "assert set(config) == keys or config is globals()",
     ),
+    "a name that exec has made": (
+        "exec('made = 1'); keeps = 'made' in dir()",
+        "assert not keeps or eval('made') == 1",
+        "",
+    ),
     "a closed mapping": (
         "import mmap; memory = mmap.mmap(-1, 8000); view = np.ndarray(1000, buffer=memory)",
         "if n == 1: memory.close()",
@@ -229,3 +253,102 @@ UNDISTURBED = {
 def test_looking_disturbs_nothing(tmp_path, case, in_function):
     found = names(tmp_path, *UNDISTURBED[case], in_function=in_function)
     assert set(found) <= {"big", "config"}
+
+
+HARMLESS = {
+    "a timer": ("last = time.time()", "state.get(time.time() - last); last = time.time()"),
+    "a running loss": (
+        "running, seen = 0.0, 0",
+        """
+        running += total["loss"]; seen = seen + 1
+        if seen == 4:
+            mean = running / max(seen, 1)
+            print(f"{mean:.3f}", state["w"].tolist.__name__, "{}".format(seen))
+            running = 0.0
+        """,
+    ),
+    "a list": (
+        "losses, log = [], logging.getLogger()",
+        "losses.append(total.get('loss')); log.info('%s', np.mean(losses[-3:]))",
+    ),
+    "a best value": ("best = float('inf')", "best = min(best, total['loss']); print(best)"),
+}
+NEEDED = {
+    "added": "state['w'] += k",
+    "stored": "state['k'] = k",
+    "a place": "state['w'][k % 3] = 0",
+    "a condition": "if k == 99: state['w'] *= 2",
+    "a condition's else": "if k < 99: print(k)\nelse: state.clear()",
+    "a break": "if k == 99: break",
+    "a continue": "if k == 99: continue",
+    "a call that is printed": "if k == 99: print(state['log'].pop())",
+    "an argument that is printed": "print(state['log'].append(k))",
+    "a short cut": "print(k == 99 and state['log'].pop())",
+    "through another": "j = 2 * k; print(j); state['w'] += j",
+    "through an alias": "w = state['w']; w += k",
+    "through a list's alias": "log = state['log']; log.append(k)",
+    "through a list": "box = []; box.append(k); state['log'] += box",
+    "an output": "np.mean([[k] * 3], axis=0, out=state['w'])",
+    "a function": "def f(): return k\nstate['w'] += f()",
+    "a loop": "for _ in range(k): state['w'] += 1",
+    "an own print": "print = state['log'].append; print(k)",
+    "eval": "state['w'] += eval('k')",
+}
+
+
+@places
+@pytest.mark.parametrize("case", HARMLESS)
+def test_a_timer_and_what_is_only_printed_are_not_needed(tmp_path, case, in_function):
+    found = marked_names(tmp_path, *HARMLESS[case], in_function=in_function)
+    assert found and not any(map(is_needed, found))
+
+
+@places
+@pytest.mark.parametrize("case", NEEDED)
+def test_a_count_with_any_way_to_the_state_is_needed(tmp_path, case, in_function):
+    assert "k" in marked_names(
+        tmp_path, "k = 0", f"k += 1\n{NEEDED[case]}", in_function=in_function
+    )
+
+
+@places
+@pytest.mark.parametrize(("does", "needed"), [("print(i)", False), ("state['w'] /= 2", True)])
+def test_the_count_of_enumerate_is_needed_unless_only_printed(tmp_path, does, needed, in_function):
+    inside, loop = f"if i % 70 == 69: {does}", "i, _ in enumerate(steps(state))"
+    (name,) = marked_names(tmp_path, "", inside, loop=loop, in_function=in_function)
+    assert is_needed(name) == needed
+
+
+TORCH = """
+    import torch
+    class Own(torch.optim.SGD): pass
+    layer = torch.nn.utils.spectral_norm(torch.nn.Linear(2, 2))
+    model = state["model"] = torch.nn.Sequential(layer, torch.nn.Linear(2, 1))
+    optimizer = state["optimizer"] = Own(model.parameters(), 0.1)
+    state["schedule"] = torch.optim.lr_scheduler.StepLR(optimizer, 1)
+    state["t"] = torch.ones(1, requires_grad=True)
+    old = model.register_forward_hook(nothing := lambda *_: None)
+"""
+TRAINS = """
+    model(torch.ones(2)).backward(); optimizer.step(); state["schedule"].step()
+    with torch.no_grad(): model(torch.ones(2))
+"""
+HOOKS = {
+    "model[1].register_forward_pre_hook(nothing)": "model.1",
+    "model.register_full_backward_hook(nothing)": "model",
+    "old.remove()": "model",
+    "model[1].bias.register_hook(torch.sign)": "model.1.bias",
+    "state['t'].register_post_accumulate_grad_hook(nothing)": "t",
+    "optimizer.register_step_post_hook(nothing)": "optimizer",
+    "old = torch.nn.modules.module.register_module_forward_hook(nothing)": "torch",
+    "with model.register_forward_hook(nothing): pass": None,
+}
+
+
+@pytest.mark.filterwarnings("ignore:Full backward hook")
+@pytest.mark.parametrize("line", HOOKS)
+def test_a_hook_that_outlives_its_pass_is_needed(tmp_path, line):
+    pytest.importorskip("torch")
+    inside = f"{TRAINS}    if n == 3:\n        {line}"
+    found = marked_names(tmp_path, TORCH, inside, "old.remove()", in_function=True)
+    assert found == ([f"{HOOKS[line]}.(hooks)"] if HOOKS[line] else [])

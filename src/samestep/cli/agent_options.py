@@ -42,7 +42,11 @@ _ANNOTATIONS: dict[str, object] = {
         Option(min=1, metavar="STEPS", help="Also keep a checkpoint of every so many steps."),
     ],
     "recover": Annotated[
-        Recover, Option(help="With origin, a lost worker makes all replay from step 0.")
+        Recover,
+        Option(
+            help="With origin, a lost worker makes all replay from step 0. With lossy, the job may "
+            "lose data that the program carries outside its state."
+        ),
     ],
     "self_test": Annotated[
         bool, Option("--self-test", help="Restart a worker in a new job's third step, as a test.")

@@ -75,6 +75,9 @@ class Recover(StrEnum):
     # The first step, which also rebuilds all that the program keeps outside `state`. It is not the
     # default because a fault then costs the whole run so far. See journal/recover-origin.md.
     ORIGIN = "origin"
+    LOSSY = (
+        "lossy"  # As `LATEST`, even if no worker is left with the data that the program carries.
+    )
 
 
 class Policy(Record, frozen=True):
@@ -173,7 +176,7 @@ class StateCheck(Record, frozen=True):
     digest: int
     part_digests: bytes  # Two bytes for each part of the state, laid out as `Commit.key_digests`.
     nans: tuple[str, ...]  # The state's keys that hold a NaN.
-    unsaved: tuple[str, ...] = ()  # Data that the program carries from pass to pass, outside it.
+    unsaved: tuple[str, ...] = ()  # What the program carries outside it. See `core.carried`.
     tidy: bool = False  # Whether look-ups in an optimizer's state are left out. 1f57569 kept them.
     mixed_modes: bool = False  # The ranks' train or eval modes differed, and no body followed.
 

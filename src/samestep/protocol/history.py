@@ -311,6 +311,8 @@ class History:
             self.finished &= self.limit == self.cursor
 
     def _note_progress(self) -> None:
+        if self.edited:
+            self.checks.note_edit()
         self.start = self._proven = self.last_recorded
         self.edited = self.refuted = self._change_refuted = self.may_lack_commits = False
         self._clean_halt = None

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from samestep.core.carried import is_needed
 from samestep.core.entries import StateCheck
 
 
@@ -22,12 +23,27 @@ class StateChecks:
         self.provable = 0
         self.tidy_from = 0  # The step after the last one whose recorded state is not `tidy`.
         self.unsaved: list[str] = []  # The data that the program carries outside `state`, by name.
+        self.bare = 0  # The last step on entering which it carried nothing that is `needed`.
+        self._outdated = False  # Whether `unsaved` is that of a program that has been edited since.
         self.nans: list[TurnedNan] = []
         self._nan_names: set[str] | None = None  # Every key of the state that has held a NaN.
 
+    @property
+    def needed(self) -> list[str]:
+        """Those of `unsaved` on which training may depend."""
+        return list(filter(is_needed, self.unsaved))
+
+    def note_edit(self) -> None:
+        """An edited program has proved itself. Its workers' next report replaces `unsaved`."""
+        self._outdated = True
+
     def note(self, step: int, state: StateCheck, last_run: int) -> None:
         """`last_run` is the last step that was committed and not skipped."""
+        if self._outdated:
+            self.unsaved, self._outdated = [], False
         self.unsaved += (name for name in state.unsaved if name not in self.unsaved)
+        if not self.needed:
+            self.bare = max(self.bare, step)
         if self._nan_names is None:
             # NaNs that the first state has are taken to be on purpose.
             self._nan_names = set(state.nans)

@@ -213,6 +213,7 @@ class LoopProgress(Record, frozen=True):
     exited: bool = False  # Every worker has exited 0.
     passing: tuple[int, ...] = ()  # Ranks that are in a pass.
     owing: bool = False  # A worker that follows alone has passes that it has yet to begin.
+    since: int | None = None  # The earliest step from which a worker here has run every pass.
 
 
 class Following(Record, frozen=True):

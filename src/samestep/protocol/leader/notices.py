@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from samestep.core.carried import is_needed
 from samestep.core.entries import Entry, Policy, Recover, Start, StateSource, Trial, View
 from samestep.core.reduce.spec import spell
 from samestep.protocol.agreement import changes
@@ -16,19 +17,32 @@ class Notices:
 
     def __init__(self, history: History) -> None:
         self._history = history
-        self._nans, self._unsaved = len(history.checks.nans), len(history.checks.unsaved)
+        self._nans, self._unsaved = len(history.checks.nans), set(history.checks.unsaved)
 
     def about(self, entry: Entry) -> Iterator[str]:
         """Call with each entry, once the history has applied it."""
         history = self._history
         yield from _about_entry(history, entry)
         yield from map(_turned_nan, history.checks.nans[self._nans :])
-        if fresh := history.checks.unsaved[self._unsaved :]:
-            yield (
-                f"the program carries {listed(fresh)} from one pass to the next, outside `state`. "
-                "A worker that is restarted begins such data afresh"
-            )
-        self._nans, self._unsaved = len(history.checks.nans), len(history.checks.unsaved)
+        if fresh := [name for name in history.checks.unsaved if name not in self._unsaved]:
+            yield _about_carried(history, fresh)
+        self._nans = len(history.checks.nans)
+        self._unsaved.update(fresh)
+
+
+def _about_carried(history: History, names: list[str]) -> str:
+    words = (
+        f"the program carries {listed(names)} from one pass to the next, outside `state`. "
+        "A worker that is restarted begins such data afresh"
+    )
+    needed, policy = list(filter(is_needed, names)), history.view and history.view.policy
+    if not needed or (policy and policy.recover is not Recover.LATEST):
+        return words
+    return (
+        f"{words}. Once the job has run for a minute, it will not resume without {listed(needed)}: "
+        "move that into `state` now, or else resume with --recover origin, which replays every "
+        "step, or with --recover lossy, which accepts the loss"
+    )
 
 
 def _about_entry(history: History, entry: Entry) -> Iterator[str]:
@@ -83,11 +97,8 @@ def _about_replay(history: History, view: View) -> Iterator[str]:
         if view.start == history.origin:
             yield f"the job replays from its first step, as --recover origin asks ({view.reason})"
     elif names and view.start == history.origin:
-        yield (
-            f"the job replays from its first step, to rebuild what `state` lacks: {names}. A job "
-            "that had run for over a minute would lose it"
-        )
-    elif names:
+        yield f"the job replays from its first step, to rebuild what `state` lacks: {names}"
+    elif names and (view.start > history.checks.bare or not history.checks.needed):
         yield (
             f"the job goes on from step {view.start}, without what `state` lacks: {names}. "
             "--recover origin would rebuild it, by a replay from the first step"

@@ -23,6 +23,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from enum import Enum, auto
 from itertools import takewhile
 
+from samestep.core.carried import unmarked
 from samestep.core.entries import Commit, Policy, Restart, StateSource, Trial, View
 from samestep.core.errors import Exit, without_traceback
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Trust
@@ -173,7 +174,7 @@ def explained(exit_order: ExitOrder, history: History) -> str:
 
 
 def listed(names: Sequence[str]) -> str:
-    return ", ".join(f"`{name}`" if " " not in name else name for name in names)
+    return ", ".join(f"`{name}`" if " " not in name else name for name in map(unmarked, names))
 
 
 def refuted(history: History, step: int, what: str, heartbeats: Sequence[Heartbeat]) -> MustHalt:

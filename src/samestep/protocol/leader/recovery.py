@@ -9,12 +9,11 @@ from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.layout import may_leave_one
+from samestep.protocol.leader import carried
 from samestep.protocol.leader.proofs import least_trust
 
 _MAX_DONORS = 16
-# How much may be replayed to rebuild data that the program keeps outside `state`. That data may
-# well be harmless, so it is worth less than a halt for other bits, which shows that some is not.
-_REBUILD_S = 60.0
+# How much may be replayed after a halt for other bits, which shows that something was lost.
 _AFTER_HALT_STEPS, _AFTER_HALT_S = 1000, 600.0
 
 
@@ -62,6 +61,8 @@ def reason_to_go_back(
     if view.source is StateSource.LIVE:
         if policy.recover is Recover.ORIGIN and least_trust(heartbeats) < Trust.TRUSTED:
             return "a worker was lost during the roll call"
+        if carried.is_lost(history, policy, view.start, heartbeats):
+            return "the last worker with all the program's data was lost during the roll call"
         missed_break = view.start == history.broke_at and _must_break_again(history, heartbeats)
         lost_pass = missed_break or any(heartbeat.loop.rewind for heartbeat in heartbeats)
         return "a worker ended during the roll call, and its pass must run again" * lost_pass
@@ -86,7 +87,7 @@ def _begins_again(history: History, policy: Policy) -> bool:
     young = history.cursor - history.origin <= _AFTER_HALT_STEPS or history.run_s <= _AFTER_HALT_S
     return (
         policy.recover is Recover.ORIGIN
-        or (bool(history.checks.unsaved) and history.run_s < _REBUILD_S)
+        or carried.is_cheap_to_rebuild(history)
         or (history.refuted and young)
     )
 
@@ -158,7 +159,9 @@ def plan_recovery(
         return plan(last, StateSource.FRESH, None, [machines[0]])
     if history.cursor and (patient or any(each.process.disk_trouble for each in answers)):
         return None
-    if not (history.edited or history.refuted or history.trial or policy.recover is Recover.ORIGIN):
+    rebuilds = _begins_again(history, policy) and bool(history.checks.needed)
+    must_prove = history.edited or history.refuted or history.trial
+    if not (must_prove or rebuilds or policy.recover is Recover.ORIGIN):
         found = newest_checkpoint(history, heartbeats, last, latest_start(history, policy))
     if found:
         checkpoint, keepers = found
@@ -214,4 +217,7 @@ def _live_state(
         if heartbeat.holds is not None and heartbeat.holds <= last
     ]
     live = max(steps, default=-1)
-    return live, [heartbeat.machine for heartbeat in answers if heartbeat.holds == live]
+    holders = [heartbeat for heartbeat in answers if heartbeat.holds == live]
+    if carried.is_lost(history, policy, live, holders):
+        return -1, []
+    return live, [heartbeat.machine for heartbeat in holders]

@@ -21,6 +21,7 @@ from samestep.core.reduce.spec import spell
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import first_job_id
 from samestep.protocol.layout import ranks_by_place
+from samestep.protocol.leader import carried
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.leavers import Leavers, reason_to_stay
 from samestep.protocol.leader.proofs import least_trust, rank_to_restart
@@ -120,7 +121,12 @@ class RollCall:
         if recovery is None:
             self._wait_for("a machine that holds a checkpoint")
             return None
-        if recovery.source is StateSource.LIVE and (ranks := self._passing_leavers(machines)):
+        answers = (roster.heartbeats.get(each.id) for each in machines)
+        kept = [each for each in answers if each and each.step == recovery.start]
+        is_live = recovery.source is StateSource.LIVE  # Such a plan has been checked.
+        if not is_live and carried.is_lost(self._history, roster.policy, recovery.start, kept):
+            raise carried.refusal(self._history, self._full_reason())
+        if is_live and (ranks := self._passing_leavers(machines)):
             self.waiting_for = f"the loop's pass of rank {spell(ranks)}"
             return None
         leavers = self._dismissed(machines, recovery) if resize else []

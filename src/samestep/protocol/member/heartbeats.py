@@ -165,6 +165,7 @@ class Heartbeats:
             exited=bool(workers) and not self.failure and all(each.exited for each in workers),
             passing=tuple(each.rank for each in workers if each.in_pass and not each.exited),
             owing=any(each.backlog for each in workers),
+            since=min((x.since for x in workers if x.trust and x.since is not None), default=None),
         )
 
     def _catching_up(self) -> bool:

@@ -89,6 +89,7 @@ class Worker:
         self.exited = False
         self.start: Start | None = None  # What it passed to `join`.
         self.step: int | None = None  # The step whose state it has, once it is admitted.
+        self.since: int | None = None  # The step at which it was admitted.
         self.absent = False  # It is new, and the current step does not wait for it.
         self.run: WorkerRun | None = None
         self.ran: int | None = None  # The last step whose body it has begun.
@@ -112,7 +113,7 @@ class Worker:
 
     def admit(self, step: int, evidence: Evidence) -> None:
         self._move(Event.ADMITTED)
-        self.step = step
+        self.step = self.since = step
         self.weigh(evidence)
 
     def commit(self, step: int, *, voted: bool) -> None:

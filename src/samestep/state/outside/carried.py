@@ -2,23 +2,29 @@
 
 A *scope* is a set of named values: a running function's variables, a module's globals, or the
 attributes of an object or a class. The scopes that the program's own code can reach are sampled now
-and then, and a name whose data has changed is reported. Nothing judges what the data is for.
+and then, and a name whose data has changed is reported. A job does not go on without such
+data, unless `harmless.py` shows that it cannot change the state.
 """
 
 import gc
 from collections import deque
 from contextlib import suppress
 from itertools import islice
-from types import GeneratorType
+from types import FrameType, GeneratorType
 from typing import Any
 
+from samestep.core.carried import as_harmless, is_needed
 from samestep.state.outside.frames import running_frames, temporaries, variables_of
-from samestep.state.outside.samples import Sample, Sampler, Scope
+from samestep.state.outside.harmless import Source
+from samestep.state.outside.hooks import global_hooks, hooks_on
+from samestep.state.outside.samples import HOOKS, Sample, Sampler, Scope
 from samestep.state.outside.saved import Saved
+from samestep.state.tensors import is_tensor
 from samestep.system.own_code import is_own
 
-_MOST_NAMED = 8
+_MOST_NAMED, _MOST_HARMLESS = 8, 4
 _MOST_NAMES_IN_A_SCOPE = 1000
+_MOST_WRAPPED = 200  # The objects between a counter and the loop, with all that they hold.
 _MOST_VALUES = 20_000  # A look begins no further scope once it has sampled so many.
 
 
@@ -29,12 +35,14 @@ class Carried:
         self._values, self._names = values, _counters_around_the_loop()
         # By scope, the first sample under each name. It is None for a value that was not sampled.
         self._first: dict[int, dict[str, Sample | None]] = {}
+        self._harmless: set[tuple[int, str]] = set()  # Each with its scope's id.
         self._chances = 0
         self.look(surely=True)
 
     @property
     def names(self) -> tuple[str, ...]:
-        return tuple(sorted(self._names[:_MOST_NAMED]))
+        harmless = [name for name in self._names if not is_needed(name)][:_MOST_HARMLESS]
+        return tuple(sorted([*filter(is_needed, self._names), *harmless][:_MOST_NAMED]))
 
     def look(self, *, surely: bool) -> None:
         """Call while the loop waits for a step. It looks at once, or ever more seldom.
@@ -43,13 +51,15 @@ class Carried:
         """
         self._chances += 1
         gap = 1 << (self._chances // 8).bit_length()
-        if len(self._names) < _MOST_NAMED and (surely or self._chances % gap == 0):
+        is_full = sum(map(is_needed, self._names)) >= _MOST_NAMED
+        if not is_full and (surely or self._chances % gap == 0):
             self._look()
 
     def _look(self) -> None:
         saved, scopes, seen = Saved(self._values), deque(_running_scopes()), set()
         sampler = Sampler(saved, scopes)
         scopes.append(Scope(id(self._values), "", saved.code.copy))
+        scopes.append(Scope(id(self), "", lambda: _hooks_on_no_layer(saved)))
         while scopes and sampler.count < _MOST_VALUES:
             if (scope := scopes.popleft()).id not in seen:
                 seen.add(scope.id)
@@ -63,7 +73,8 @@ class Carried:
         now: dict[str, Sample | None] = dict.fromkeys(scope.temporary)
         for key, value in list(islice(scope.read().items(), _MOST_NAMES_IN_A_SCOPE)):
             name = scope.prefix + key
-            if not (key in now or key.startswith("__") or name in self._names):
+            is_named = name in self._names or (scope.id, key) in self._harmless
+            if not (key in now or key.startswith("__") or is_named):
                 now[key] = None
                 with suppress(Exception):
                     now[key] = sampler.sample(value, name)
@@ -72,16 +83,42 @@ class Carried:
             if (old := first.get(key, Sample(set(), set()))) is None:
                 first[key] = sample
             elif sample and sample.differs_from(old):
-                self._names.append(scope.prefix + key)
+                name = scope.prefix + key
+                if _is_harmless(scope, key):
+                    self._harmless.add((scope.id, key))
+                    name = as_harmless(name)
+                self._names.append(name)
+
+
+def _is_harmless(scope: Scope, variable: str) -> bool:
+    sources = [_source(frame) for frame in _own_frames() if _scope_id(frame) == scope.id]
+    return bool(sources) and all(source.is_harmless(variable) for source in sources)
+
+
+def _source(frame: FrameType) -> Source:
+    return Source(frame, variables_of(frame) or {})
+
+
+def _own_frames() -> list[FrameType]:
+    return [frame for frame in running_frames() if is_own(frame.f_code)]
+
+
+def _scope_id(frame: FrameType) -> int:
+    return id(frame.f_globals if frame.f_code.co_name == "<module>" else frame.f_code)
+
+
+def _hooks_on_no_layer(saved: Saved) -> dict[str, Any]:
+    bare = {k: x for k, x in saved.sources.items() if k not in saved.owners and is_tensor(x)}
+    return {f"torch.{HOOKS}": global_hooks()} | {
+        f"{name}.{HOOKS}": hooks_on(tensor) for name, tensor in bare.items()
+    }
 
 
 def _running_scopes() -> list[Scope]:
-    frames = [frame for frame in running_frames() if is_own(frame.f_code)]
-    scopes = []
+    frames, scopes = _own_frames(), []
     for frame in frames:
         code, variables = frame.f_code, variables_of(frame) or {}
-        owner = frame.f_globals if code.co_name == "<module>" else code
-        scopes.append(Scope(id(owner), "", variables.copy, temporaries(code, frame.f_lasti)))
+        scopes.append(Scope(_scope_id(frame), "", variables.copy, temporaries(code, frame.f_lasti)))
     return scopes + [Scope(id(frame.f_globals), "", frame.f_globals.copy) for frame in frames]
 
 
@@ -89,10 +126,18 @@ def _counters_around_the_loop() -> list[str]:
     """No variable holds the count of an `enumerate` that the `for` itself has made."""
 
     def wraps_the_loop(counter: Any) -> bool:
-        inner = gc.get_referents(counter)
-        inner += gc.get_referents(*(each for each in inner if type(each) is tuple))
-        return any(type(each) is GeneratorType and each.gi_running for each in inner)
+        inner = [counter]
+        for each in islice(inner, _MOST_WRAPPED):
+            if type(each) is GeneratorType:
+                if each.gi_running:
+                    return True
+            elif type(each) in (tuple, dict) or hasattr(type(each), "__next__"):
+                inner += gc.get_referents(each)[:_MOST_WRAPPED]
+        return False
 
     kinds = enumerate, islice, zip
-    found = {type(x) for x in gc.get_objects() if type(x) in kinds and wraps_the_loop(x)}
-    return [f"the count in {kind.__name__}()" for kind in kinds if kind in found]
+    found = [type(x) for x in gc.get_objects() if type(x) in kinds and wraps_the_loop(x)]
+    names = {kind: f"the count in {kind.__name__}()" for kind in kinds if kind in found}
+    if found.count(enumerate) == 1 and any(_source(x).count_is_harmless() for x in _own_frames()):
+        names[enumerate] = as_harmless(names[enumerate])
+    return list(names.values())

@@ -34,7 +34,11 @@ def variables_of(frame: FrameType) -> dict[str, Any] | None:
     kept = frame.f_locals
     variables = dict(kept)
     if sys.getrefcount(kept) == 3:  # The frame, this function and this call.
-        kept.clear()
+        code = frame.f_code
+        for name in (*code.co_varnames, *code.co_cellvars, *code.co_freevars):
+            kept.pop(
+                name, None
+            )  # Any other name is from `exec` or a debugger, and lives only here.
     return variables
 
 

@@ -7,6 +7,7 @@ calls none of the program's properties, iterators or operators.
 
 import gc
 import random
+import re
 from argparse import Namespace
 from array import ArrayType
 from collections import UserDict, deque
@@ -28,6 +29,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from samestep.state import generators
+from samestep.state.outside.hooks import derived_by_hooks, hooks_on
 from samestep.state.outside.kinds import (
     attributes_of,
     has_state_dict,
@@ -36,13 +38,18 @@ from samestep.state.outside.kinds import (
     is_scratch,
 )
 from samestep.state.outside.saved import Saved
-from samestep.state.tensors import as_array, imported_torch
+from samestep.state.tensors import as_array, imported_torch, is_optimizer
 from samestep.state.torch.modules import unsaved_attributes
+from samestep.state.tree import is_array
 from samestep.system.own_code import is_own
 
 _PLAIN = int, float, complex, str, bytes, np.number, np.bool_, date, timedelta, Decimal, Fraction
 _CONTAINERS = dict, list, tuple, deque, set, frozenset, bytearray, ArrayType
 _POSITIONS: set[type] = {count, *map(type, map(iter, ([], (), range(1), np.empty(0))))}
+HOOKS = "(hooks)"
+# What torch itself keeps on any optimizer, for its hooks and for its schedulers' warnings.
+_OF_TORCH = re.compile("_opt_called|_step_count|_warned_.*|_optimizer_.*_hooks")
+_NOTHING_SAVED = Saved({})
 _END_ITEMS = 32  # From each end of a container.
 _MOST_VALUES = 256  # Under one name.
 _RUNS, _RUN_LENGTH = 16, 1024  # The elements of a large array that are read.
@@ -110,10 +117,12 @@ class Sampler:
 
     def container(self, value: Any, name: str) -> None:
         if self._saved.has(value):
+            self._saved_container(value, name)
             return
         base: Any = next(kind for kind in _CONTAINERS if is_a(value, kind))
         items, length = dict.values(value) if base is dict else value, base.__len__(value)
-        kind, before = type(items) if base is dict else base, len(self._sample.outside)
+        kind = type(items) if base is dict else base
+        outside, saved = len(self._sample.outside), len(self._sample.saved)
         sampled = list(islice(kind.__iter__(items), _END_ITEMS))
         if hasattr(kind, "__reversed__"):
             sampled += islice(kind.__reversed__(items), min(length - len(sampled), _END_ITEMS))
@@ -121,8 +130,19 @@ class Sampler:
         for place, item in enumerate(sampled):
             key = keys[place][:40] if type(keys.get(place)) is str else place
             self._visit(item, f"{name}[{key!r}]")
-        if len(self._sample.outside) > before:  # A list of threads is no more data than one thread.
-            self._note(name, length)
+        # A list of threads is no more data than one thread.
+        if len(self._sample.outside) > outside or len(self._sample.saved) > saved:
+            self._note(name, length, saved=len(self._sample.outside) == outside)
+
+    def _saved_container(self, value: Any, name: str) -> None:
+        """The state may take up a constant, such as a group's `betas`, or let go of it."""
+        as_if = Sampler(_NOTHING_SAVED, deque())
+        as_if._sample, as_if._limit, as_if._root = Sample(set(), set()), _MOST_VALUES, self._root
+        if type(value) in _CONTAINERS and len(value) <= _END_ITEMS:
+            items = value.values() if type(value) is dict else value
+            if not any(has_state_dict(type(x)) or is_array(x) for x in items):
+                as_if.container(value, name)
+        self._sample.saved |= as_if._sample.outside
 
     def ndarray(self, value: Any, name: str) -> None:
         owner = array = np.ndarray.view(value, np.ndarray)
@@ -188,11 +208,18 @@ class Sampler:
             self.code(base, base.__name__)
         if torch and is_a(value, torch.nn.Module):
             inner, found = attributes["_modules"], unsaved_attributes(value)
+            found = {k: x for k, x in found.items() if k not in derived_by_hooks(value)}
+            found[HOOKS] = hooks_on(value)
             for label, parameter in attributes["_parameters"].items():
+                if parameter is not None:
+                    found[f"{label}.{HOOKS}"] = hooks_on(parameter)
                 added = attributes_of(parameter).items()
                 found |= {f"{label}.{key}": x for key, x in added if not key.startswith("_")}
         elif has_state_dict(type(value)):
             inner, found = attributes, _unlisted(attributes, value.state_dict())
+            if is_optimizer(value):
+                found = {k: x for k, x in found.items() if not _OF_TORCH.fullmatch(k)}
+                found[HOOKS] = hooks_on(value)
         else:
             return attributes
         for key, item in inner.items():

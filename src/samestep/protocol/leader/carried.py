@@ -1,0 +1,42 @@
+"""A job never goes on once every rank has lost data that its program carries outside `state`.
+
+A worker has that data if it has run every pass since before the data first changed. If none has,
+the job replays from its first step where that is cheap, and otherwise halts until the user chooses.
+"""
+
+from collections.abc import Iterable
+
+from samestep.core.entries import Policy, Recover
+from samestep.core.errors import Exit
+from samestep.core.messages.agents import Heartbeat
+from samestep.protocol.halt import MustHalt
+from samestep.protocol.history import History
+from samestep.protocol.leader.proofs import listed
+
+REBUILD_S = 60.0  # How much is replayed unasked. The data may well be harmless.
+
+
+def is_cheap_to_rebuild(history: History) -> bool:
+    return bool(history.checks.unsaved) and history.run_s < REBUILD_S
+
+
+def is_lost(history: History, policy: Policy, start: int, kept: Iterable[Heartbeat]) -> bool:
+    """Whether the job would lack it from `start` on, with only these machines' old workers.
+
+    A rerun, as for `samestep replay`, commits nothing and is compared with the ledger.
+    """
+    if not history.checks.needed or policy.recover is Recover.LOSSY:
+        return False
+    starts = [start, *(each.loop.since for each in kept if each.loop.since is not None)]
+    return policy.replay_from is None and min(starts) > max(history.checks.bare, history.origin)
+
+
+def refusal(history: History, reason: str) -> MustHalt:
+    return MustHalt(
+        Exit.USAGE,
+        f"no worker is left that has {listed(history.checks.needed)}, which the program carries "
+        f"from pass to pass outside `state` ({reason}). Without it the job could end in another "
+        "model. Resume with --recover origin to rebuild it, which replays "
+        f"{history.cursor - history.origin:,} steps that took {history.run_s:,.0f} s. If training "
+        "does not depend on it, resume with --recover lossy",
+    )

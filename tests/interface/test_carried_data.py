@@ -1,0 +1,78 @@
+"""A job does not go on once every rank has lost data that it has named as carried."""
+
+import shutil
+
+import pytest
+
+from .small_jobs import result, run, status, write
+
+pytestmark = pytest.mark.slow
+
+COUNT = "count += 1\nif count == 10: state['w'] += 100\n"
+
+
+def test_a_long_job_is_refused_until_the_user_chooses(shell):
+    """Its one slow step takes a real minute, so all the cases share it."""
+    before = """
+        def gradient(part):
+            if once("slept"): time.sleep(61)
+            return {"g": np.ones(2) * len(part.ids)}
+        count = 0
+    """
+    write(shell, before=before, loop=COUNT)
+    options = "--keep-every", 2
+    first = run(shell, *options, "--until", 6, workers=1, code=75)
+    assert "it will not resume without `count`" in first.err
+
+    was = status(shell)
+    error = run(shell, *options, workers=1, code=2).err
+    assert "no worker is left that has `count`" in error
+    assert "--recover origin" in error and "--recover lossy" in error
+    now = status(shell)
+    assert all(now[key] == was[key] for key in ("state", "committed_steps", "checkpoints"))
+    shell.run("replay", "--dir", "run", "--step", 5)
+
+    for copy in "lossy", "edited":
+        shutil.copytree(shell.folder / "run", shell.folder / copy)
+    assert result(run(shell, "--recover", "origin", workers=1)) == 112
+    assert result(run(shell, "--recover", "lossy", workers=1, folder="lossy")) == 12
+
+    # Once it carries only what it prints, the job needs the option no more.
+    write(shell, before=before, loop="count += 1; print(count)")
+    run(shell, "--recover", "lossy", "--until", 9, workers=1, folder="edited", code=75)
+    last = run(shell, workers=1, folder="edited")
+    assert (result(last), "without what `state` lacks: `count`" in last.err) == (12, True)
+
+
+def test_a_count_of_enumerate_around_the_real_loop_is_rebuilt(shell):
+    write(shell, loop="if i == 9: state['w'] += 100")
+    script = shell.folder / "train.py"
+    counted = "for i, (step, total) in enumerate(map(tuple, job.map_reduce(gradient))):"
+    script.write_text(
+        script.read_text().replace("for step, total in job.map_reduce(gradient):", counted)
+    )
+    assert "resume without the count in enumerate()" in run(shell, "--until", 6, code=75).err
+    assert result(run(shell)) == 112
+
+
+def test_ranks_that_are_lost_one_after_the_other_lose_it_too(shell):
+    kills = "if (n, job.rank) in [(3, 0), (7, 1)]: die_once(f'died-{n}')"
+    write(shell, before="count = 0", loop=COUNT + kills)
+    done = run(shell)
+    assert (result(done), done.err.count("replays from its first step")) == (112, 1)
+
+
+@pytest.mark.parametrize("hook", ["lambda _, x: 2 * x[0]", "lambda *_: print('called')"])
+def test_a_hook_that_a_pass_adds_is_there_after_the_only_worker_is_killed(shell, hook):
+    pytest.importorskip("torch")
+    before = "import torch; layer = state['layer'] = torch.nn.Identity()"
+    loop = f"""
+        if n == 2: layer.register_forward_pre_hook({hook})
+        if n == 8: die_once()
+        if n == 10: state["w"] += layer(100)
+    """
+    write(shell, before=before, loop=loop)
+    done = run(shell, "--keep-every", 3, workers=1)
+    assert (result(done), "called" in done.out) == (
+        (112, True) if "print" in hook else (212, False)
+    )
