@@ -128,7 +128,8 @@ class Referee:
                     self.passes.require_none_dropped()
                     limit = self._job.end
                     require(history.finished and history.cursor == limit, "the job ended early")
-                    left = {(limit, rank) for rank in range(history.view.world_size)}
+                    size = history.view.world_size
+                    left = {(limit, rank, size) for rank in range(size)}
                     require(left <= self._finishers, "a rank never reached the end of its program")
         history.apply(index, entry)
 
@@ -171,7 +172,7 @@ class Referee:
             require(step == self._finished_at == self._job.end, "left the loop early")
             took_break = worker.left or self.history.broke_at is None or self.history.view.unproven
             require(took_break, "a worker went past a `break` that it had not taken")
-            self._finishers.add((step, task.rank))
+            self._finishers.add((step, task.rank, task.world_size))
         sure = self._job.habits.forgets != "update" or task.action is Action.FINISH
         if self._sound and sure and step:  # A fresh initial state is on trial until step 0 passes.
             require(_same(worker.state, self._states[step]), f"wrong state at step {step}")

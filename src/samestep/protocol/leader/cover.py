@@ -7,7 +7,8 @@
     contributes, and is awaited the step needs every rank                in either way
 
 A step needs every rank if it ends the loop or saves a checkpoint that a pass could be lost behind.
-A follower is also awaited if it is at work, and no more results can be kept for it.
+A follower is also awaited if it is at work, and no more results can be kept for it, or if it will
+never catch up. See `laggards.py`.
 """
 
 from collections.abc import Collection, Sequence
@@ -16,6 +17,7 @@ from samestep.core.entries import Machine, Policy, Recover, StateSource, View
 from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.protocol.history import History
 from samestep.protocol.layout import contributors
+from samestep.protocol.leader.laggards import Laggards
 from samestep.protocol.leader.lateness import Lateness
 from samestep.protocol.leader.roster import Roster
 
@@ -42,6 +44,7 @@ class Cover:
         self.lateness = Lateness(history)
         self._history, self._roster = history, roster
         self._needs_all_at: int | None = None
+        self._laggards = Laggards()
         self._late_at: dict[int, int] = {}  # The step at which each was lately found late.
         self._check_until = -1
         self._put_off_at: float | None = None  # Since when a checkpoint has waited for a follower.
@@ -98,7 +101,7 @@ class Cover:
         needed = {each: _first_needed(heartbeats.get(each)) for each in before}
         awaited = [at for each, at in needed.items() if at <= step - kept and self._at_work(each)]
         self.keep_from = min([max(min([step - 1, *needed.values()]), step - kept), *awaited])
-        if needs_all or awaited:
+        if needs_all or awaited or not self._laggards.awaited.keys().isdisjoint(before):
             self.need_all(step)
         if self.is_on(step):
             self.following = tuple(each for each in before if not self._caught_up(each, step))
@@ -158,6 +161,16 @@ class Cover:
         rest = [each for each in self.contributors if each.id not in agents]
         trusted = any(Trust.TRUSTED in each.trust for each in self._heartbeats(rest))
         return trusted and len(rest) >= (self._roster.policy.min_machines or 1)
+
+    def watch_followers(self, step: int, now: float) -> None:
+        """Call between two steps, before `next_step`."""
+        heard = (self._fresh(agent) for agent in self.following)
+        steps = {x.machine.id: x.step for x in heard if x and any(x.trust)}
+        self._laggards.review(steps, step, now, self._roster.policy.machine_timeout_s)
+
+    def is_awaited(self, agent: int) -> bool:
+        """Whether covering this machine for being late is known to be of no use."""
+        return agent in self._laggards.awaited and self._fresh(agent) is not None
 
     def _judge_guesses(self, step: int) -> None:
         """Catching up may take long, so it is enough that a late machine has moved on."""

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from samestep.core.entries import Policy
-from samestep.core.messages.agents import Heartbeat
+from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.core.reduce.spec import spell
 
 _STARTING_GRACE_S = 10.0  # Extra time for a new worker to import its modules.
@@ -43,9 +43,8 @@ class Deadlines:
         waited_s = max((heartbeat.activity.waited_s for heartbeat in heartbeats), default=0.0)
         # Some work has no deadline, such as an evaluation. The time spent waiting for it must not
         # count against the step that follows.
-        if waited_s < self._excused_s or any(
-            heartbeat.activity.unhurried for heartbeat in heartbeats
-        ):
+        unhurried = any(heartbeat.activity.unhurried for heartbeat in heartbeats)
+        if waited_s < self._excused_s or unhurried or _all_in_a_pass(heartbeats):
             self._excused_s = waited_s
         for heartbeat in heartbeats:
             agent = heartbeat.machine.id
@@ -102,3 +101,9 @@ class Deadlines:
 
     def _deadline_s(self, policy: Policy) -> float:
         return policy.deadline_s * 2.0**self._misses
+
+
+def _all_in_a_pass(heartbeats: Sequence[Heartbeat]) -> bool:
+    """Whether every worker with a state is at work in a pass. None lags, though new ones wait."""
+    holders = sum(trust is not Trust.NO_STATE for each in heartbeats for trust in each.trust)
+    return 0 < holders == sum(len({*x.loop.passing} & {*x.activity.busy}) for x in heartbeats)

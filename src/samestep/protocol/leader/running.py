@@ -126,6 +126,7 @@ class Running:
         if term.balances:
             size = sum(spec.result_bytes for spec in self._tally.outcomes if not spec.members)
             overdue = cover.has_held_up_checkpoint(date, due=due)
+            cover.watch_followers(step, term.port.now())
             cover.next_step(step, size, needs_all=overdue or self._needs_all(step))
         if (due or self._saves_replay(step, date)) and not cover.owes_passes:
             term.checkpoint_schedule.begin(step, date, essential=False)
