@@ -35,6 +35,7 @@ loops = [
     )
     for name, headers in [
         ("samestep/core/order/_permute", []),
+        ("samestep/system/_forks", []),
         ("samestep/data/_records", ["src/samestep/data/_scan.h"]),
     ]
 ]

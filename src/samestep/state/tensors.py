@@ -152,6 +152,15 @@ def tensor_copy(array: NDArray[Any], *, device: bool = False) -> Any:
     return tensor
 
 
+def read_only_copy(array: NDArray[Any]) -> NDArray[Any]:
+    """It is aligned alike in every process, so that it gives the same bits in each."""
+    block = np.empty(array.nbytes + ALIGNMENT, np.uint8)
+    copy = np.ndarray(array.shape, array.dtype, block, -block.ctypes.data % ALIGNMENT)
+    copy[...] = array
+    copy.flags.writeable = block.flags.writeable = False
+    return copy
+
+
 def empty_tensor(shape: tuple[int, ...], dtype: np.dtype[Any]) -> Any:
     """Like `torch.empty`, but a large tensor reuses the memory of one that has been dropped."""
     nbytes = math.prod(shape) * dtype.itemsize

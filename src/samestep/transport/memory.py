@@ -19,6 +19,7 @@ import numpy as np
 
 from samestep.core.errors import UsageError
 from samestep.core.reduce.combine import Bytes as Bytes
+from samestep.system import _forks
 from samestep.system.linux import memfd_create
 from samestep.system.written_pages import Writes, can_tell_writes
 
@@ -246,7 +247,13 @@ class Pool:
             free = self._free.setdefault(_whole_pages(size), deque())
             used = free.pop()[1] if free else None
         region = used or Region.create(size, huge=size >= HUGE_PAGE_BYTES and huge_pages_work())
-        return region.lend(size, Lease(lambda: free.append((self._step, region))))
+        forks = _forks.count()
+
+        def give_back() -> None:
+            if _forks.count() == forks:  # Otherwise a child may still be looking at it.
+                free.append((self._step, region))
+
+        return region.lend(size, Lease(give_back))
 
     def age(self) -> None:
         """Call once a step."""

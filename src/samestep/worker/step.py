@@ -18,6 +18,7 @@ from samestep.data.feed import Feed
 from samestep.state.tensors import as_dtype, empty_like, is_torch_dtype
 from samestep.worker.body.run import MAX_KEY_LENGTH, BodyRun
 from samestep.worker.body.subtrees import PartialSum
+from samestep.worker.compilers import forget_history
 from samestep.worker.group import Group
 from samestep.worker.prepare.preparers import Place, Preparers
 from samestep.worker.seeding import part_seed, seed_generators
@@ -43,13 +44,14 @@ class Step:
         """Numbers by name. The ledger records those that are here when the loop's pass ends."""
         self.parts = Parts(run, order.seed, feed, preparers)
         self._run, self._order = run, order
+        forget_history()  # The program may have imported torch only after `join`.
 
     @property
     def epoch(self) -> int:
         return self._order.epoch(self.number)
 
     def result(self, key: str, *, group: Group | None = None) -> Any:
-        """Waits for a reduction. An array is read-only, and a tensor is this rank's own copy."""
+        """Waits for a reduction, and returns this rank's own copy. An array is read-only."""
         name = name_of(key, group)
         if group is not None and not any(slot in group for slot in self._run.all_slots()):
             raise UsageError(
@@ -57,6 +59,17 @@ class Step:
             )
         self._run.wait_for(name)
         return self._run.result(name)
+
+    def lent_result(self, key: str) -> Any:
+        """Like `result`, but an array is not copied. This is for `samestep.torch`."""
+        self._run.wait_for(("", key))
+        return self._run.result(("", key), lent=True)
+
+    def noted(self, topic: str) -> NDArray[Any]:
+        """Waits for what was given to `Part.note` or `Part.note_from_all`."""
+        self._run.wait_for((topic, ""))
+        array: NDArray[Any] = self._run.result((topic, ""))
+        return array
 
 
 class Parts(Sequence["Part"]):
@@ -161,6 +174,14 @@ class Part:
 
     def finish_draft(self, draft: PartialSum) -> None:
         self._run.finish_draft(draft)
+
+    def note(self, topic: str, array: NDArray[Any]) -> None:
+        """Gives all ranks slot 0's array, outside the digest. This is for `samestep.torch`."""
+        self._give((topic, ""), array, "broadcast", None, range(1))
+
+    def note_from_all(self, topic: str, array: NDArray[Any]) -> None:
+        """Like `note`, but every slot gives an array, and they are stacked."""
+        self._give((topic, ""), array, "gather", None)
 
     def gather(self, key: str, array: Any, *, group: Group | None = None) -> None:
         """The result stacks every slot's array, by rising slot."""

@@ -20,7 +20,10 @@ TensorKind = bool | Literal["cuda"]
 """False for an array, True for a tensor on the CPU, and otherwise a tensor's kind of device."""
 
 Name = tuple[str, str]
-"""A group's name and a key. The group of all ranks has the empty name."""
+"""A group's name and a key. The group of all ranks has the empty name.
+
+The key is empty only in a note of the library's own, whose topic takes the group's place.
+"""
 
 KEY_LIST: Name = ("", "")
 """Where `map_reduce` lists its keys for ranks that have no records."""
@@ -45,7 +48,7 @@ class Spec(Record, frozen=True, cache_hash=True, dict=True):
     @property
     def internal(self) -> bool:
         """Whether the library made it for its own ends, so that no digest includes it."""
-        return self.name == KEY_LIST or self.op == "agree"
+        return not self.key or self.op == "agree"
 
     @property
     def leaf_bytes(self) -> int:

@@ -7,7 +7,6 @@ messages, and a rank that waits has sent all its keys.
 
 from collections import deque
 from typing import Any
-from weakref import WeakValueDictionary
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,15 +17,11 @@ from samestep.core.reduce.spec import Name, TensorKind
 from samestep.transport.memory import Bytes, Pool
 
 _PACK_BYTES = 4 << 20  # With this limit, one pack is being summed while the next is filled.
-# A smaller result is copied out of its pack. That is cheap, and programs often keep these.
-_OWN_COPY_BYTES = 16 << 10
 _MAX_REMEMBERED = 1024
 
 # The size that each pack had last time, by its first key. It is a guess of how much to allocate,
 # and a wrong guess only costs a copy.
 _sizes: dict[str, int] = {}
-# By step and name, the packs' results that the program still refers to.
-_in_use: WeakValueDictionary[tuple[int, Name], Bytes] = WeakValueDictionary()
 
 
 class _Open:
@@ -89,22 +84,10 @@ class Packer:
         self.ended.append((slot, pack, ended.data))
 
 
-def unpack(pack: Pack, data: Bytes, step: int) -> dict[Name, tuple[NDArray[Any], TensorKind]]:
-    """Each key's result, and whether it is to be a tensor.
-
-    A result that is a view keeps its whole pack in memory. So once the program is seen to keep such
-    a view, it gets copies instead. Small results then hold on to at most two steps' packs.
-    """
-    least_shared = _OWN_COPY_BYTES
-    if len(pack.places) > 1 and len(data) > least_shared:
-        if any(older < step - 1 for older, _ in _in_use):
-            least_shared = max(len(data) // 2, least_shared)
-        else:
-            _in_use[step, pack.spec.name] = data
-    values, found = data.view(pack.spec.result_dtype), {}
-    for name, (spec, start, stop) in pack.places.items():
-        piece = values[start:stop]
-        if piece.nbytes < least_shared:
-            piece = np.frombuffer(piece.tobytes(), piece.dtype)
-        found[name] = piece.reshape(spec.shape), spec.tensor
-    return found
+def unpack(pack: Pack, data: Bytes) -> dict[Name, tuple[NDArray[Any], TensorKind]]:
+    """A view of each key's result, and whether it is to be a tensor."""
+    values = data.view(pack.spec.result_dtype)
+    return {
+        name: (values[start:stop].reshape(spec.shape), spec.tensor)
+        for name, (spec, start, stop) in pack.places.items()
+    }

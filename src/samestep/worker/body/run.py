@@ -32,7 +32,7 @@ from samestep.core.reduce.packing import SMALL_BYTES
 from samestep.core.reduce.spec import Name, Op, Spec, TensorKind, label
 from samestep.core.reduce.tree import Span
 from samestep.core.reduce.work import Work
-from samestep.state.tensors import as_array, tensor_copy, tensor_kind, view_of
+from samestep.state.tensors import as_array, read_only_copy, tensor_copy, tensor_kind, view_of
 from samestep.transport import memory
 from samestep.transport.memory import Bytes
 from samestep.worker.body.crossing import Crossing, DeviceSubtrees, crosses
@@ -217,12 +217,19 @@ class BodyRun:
         self._sorter.end_all()
         self._send_packs()
 
-    def result(self, name: Name) -> Any:
+    def result(self, name: Name, *, lent: bool = False) -> Any:
+        """The program's own copy of a result.
+
+        With `lent`, an array stays in the agent's memory, which a later step reuses. The library
+        may read that, but must not let the program have it: a forked child could not keep it.
+        """
         array, tensor = self._results[name]
         if tensor == "cuda":
             with self._lock:
                 return self._crossing.take(name, array)
-        return tensor_copy(array) if tensor else array[()] if not array.shape else array
+        if tensor:
+            return tensor_copy(array)
+        return array if lent else read_only_copy(array) if array.shape else array[()]
 
     def finish(self, findings: Findings, busy_s: float) -> None:
         """Says that the body has returned, and waits for the commit."""
@@ -339,7 +346,7 @@ class BodyRun:
         """Stores a result. A pack is unpacked right away, since the rank is waiting anyway."""
         spec = result.spec
         if spec.packed:
-            self._results |= unpack(packing.described(result.listing), data, self.assignment.step)
+            self._results |= unpack(packing.described(result.listing), data)
             return
         array = data.view(spec.result_dtype).reshape(spec.result_shape)
         self._results[spec.name] = array, spec.tensor

@@ -69,8 +69,8 @@ class StandIn(BodyRun):
     def take_results(self) -> None:
         self._real.take_results()
 
-    def result(self, name: Name) -> Any:
-        return self._real.result(name)
+    def result(self, name: Name, *, lent: bool = False) -> Any:
+        return self._real.result(name, lent=lent)
 
     def _sender(self, spec: Spec, listing: bytes) -> Callable[[Span, Bytes], None]:
         return partial(self.sent.add_sent, spec, listing)

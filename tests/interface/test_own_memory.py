@@ -1,0 +1,54 @@
+"""What a program is given is its own: it keeps its values in any process, and for any time."""
+
+import resource
+
+import pytest
+
+PROGRAM = """
+import ctypes, os, numpy as np, samestep
+
+def body(step):
+    for part in step.parts:
+        buffer = part.buffer("sum", {size}, np.float32)
+        buffer[:] = step.number
+        part.contribute("sum", buffer)
+        part.gather("gather", np.full({size}, step.number, np.float32))
+    return dict(buffer=buffer, sum=step.result("sum"), gather=step.result("gather"))
+
+kept, (waiting, go) = [], os.pipe()
+manifest = samestep.Manifest.from_counts([{steps}])
+with samestep.join(manifest, seed=1, global_batch=1, state=None) as job:
+    for step, arrays in job.steps(body):
+{loop}
+{after}
+"""
+FORKS = """
+        if step.number == 3 and not (child := {fork}()):
+            os.read(waiting, 1)
+            os._exit(not (arrays[{name!r}] == 3).all())
+"""
+
+
+def run(shell, *, size, steps, loop, after, **options):
+    program = PROGRAM.format(size=size, steps=steps, loop=loop, after=after)
+    (shell.folder / "train.py").write_text(program)
+    shell.run("run", "--dir", "run", "--coordinators", 1, "train.py", **options)
+
+
+@pytest.mark.parametrize("fork", ["os.fork", "ctypes.PyDLL(None).fork"])
+@pytest.mark.parametrize("size", [30_000, 600_000], ids=["packed", "alone"])
+@pytest.mark.parametrize("name", ["sum", "buffer"])
+def test_a_forked_child_keeps_the_values_of_its_step(shell, name, size, fork):
+    after = "os.write(go, b'!'); assert os.waitpid(child, 0)[1] == 0"
+    run(shell, size=size, steps=12, loop=FORKS.format(fork=fork, name=name), after=after)
+
+
+def test_kept_results_use_no_descriptors(shell):
+    run(
+        shell,
+        size=5000,
+        steps=300,
+        loop="        kept.append((arrays['sum'], arrays['gather']))",
+        after="assert all((each == n).all() for n, pair in enumerate(kept) for each in pair)",
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (200, 200)),
+    )
