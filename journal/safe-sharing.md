@@ -120,3 +120,10 @@ one thing is to blame. The digest of the whole state at every step adds 0.8, the
 model that is never shared now divides whole buckets. The others find wrong results, so they stay.
 That change came after the table. It gave 8.8 (8.4 to 11.7) against 14.1 (11.8 to 15.1) just before
 it, which is more than it can explain: the host was busier in the slower runs.
+
+## Weights no longer move
+
+What was assumed above did not hold: see `bugs/15-data-ptr-goes-stale.md` and
+`bugs/15-child-of-c-fork-sees-updates.md`. The row "Weights never move" is now the design, and a
+handler in C has replaced the lock around forks. A loop that clears only some gradients is now
+caught, as `bugs/15-grad-set-to-none-is-ignored.md` describes.

@@ -46,7 +46,7 @@ def stop_message(shell, changes, workers=2, code=2):
     [("0.weight", (0, 0), 5), ("0.bias", 0, 6), ("0.bias", 1, 7), ("1.bias", 0, 39)],
 )
 def test_one_nan_is_named_with_its_step(shell, name, index, step):
-    """The three ranks' shares part after the first element of 0.bias, and step 39 is the last."""
+    """Step 39 is the last."""
     spoil = f"model.get_parameter({name!r}).data[{index}] = torch.nan"
     update = f"optimizer.step()\n        if step.number == {step}: {spoil}"
     for _ in range(2):  # Running the job again must not get past it.
@@ -110,3 +110,25 @@ def test_accumulation_is_refused_after_steps_that_overflowed(shell):
         "update": "state['next'] += 1\n        if step.number % 4 == 3: optimizer.step()",
     }
     assert "do not add up across steps" in stop_message(shell, changes)
+
+
+def test_a_rank_that_trains_in_eval_mode_between_two_comparisons_is_named(shell):
+    before = "state['ballast'] = torch.zeros(1 << 23)"  # The state is compared every 64 steps.
+    update = "optimizer.step(); model.train(step.rank > 0 or not 10 <= step.number < 20)"
+    message = stop_message(shell, {"before": before, "update": update}, code=4)
+    assert "before step 11: model (train or eval mode) differs" in message
+
+
+def test_a_gradient_from_a_backward_pass_of_the_loss_functions_own_is_not_used_unsummed(shell):
+    changes = {
+        "before": "state['teacher'] = teacher = nn.Linear(1, 1)",
+        "forward": "teacher(x).sum().backward()",
+        "update": "optimizer.step(); teacher.bias.data -= teacher.bias.grad",
+    }
+    assert "uses the gradient of 'teacher.bias'" in stop_message(shell, changes)
+
+
+def test_a_sparse_buffer_that_the_loss_changes_is_named(shell):
+    before = "first.register_buffer('graph', torch.eye(2).to_sparse())"
+    message = stop_message(shell, {"before": before, "forward": "first.graph *= 2"})
+    assert "changed the sparse buffer 'graph' of 0" in message

@@ -51,3 +51,25 @@ def test_train_records_what_the_plain_loop_would_at_another_size(shell, width, c
         listed.append(list(csv.DictReader(io.StringIO(text))))
     assert listed[0] == listed[1]
     assert [float(row["grad_norm"]) > 0 for row in listed[0]] == [True] * 5
+
+
+LATE_SLOT = """
+import torch, samestep, samestep.torch
+
+model = torch.nn.Linear(1, 1)
+
+def mean_loss(part):
+    mean = model(torch.ones(1)).sum()
+    return (mean, {"rare": 5}) if part.slot == 2049 else mean
+
+data, state = samestep.Manifest.from_counts([2050]), dict(model=model)
+with samestep.join(data, seed=0, global_batch=2050, slots=2050, state=state) as job:
+    for step, _ in samestep.torch.backward(job, model, mean_loss):
+        model.zero_grad()
+        assert step.metrics["rare"] == 5
+"""
+
+
+def test_a_sum_counts_whichever_slot_returns_it(shell):
+    (shell.folder / "train.py").write_text(LATE_SLOT)
+    shell.run("run", "--workers", 2, "--dir", "run", "train.py")

@@ -33,9 +33,8 @@ def shared(job):
     return int(count)
 
 
-def in_one_copy(job, ranks=r"\d+"):
-    """The ranks that match must agree."""
-    [count] = set(re.findall(rf"\[rank {ranks}\] .*in one copy: (\d+)", job.out))
+def in_one_copy(job):
+    [count] = set(re.findall(r"in one copy: (\d+)", job.out))
     return int(count)
 
 
@@ -65,12 +64,13 @@ def test_workers_with_threads(shell):
         ("Sparse", 0, 0),
         ("HookOnOneRank", ALL, ALL),
         ("Clamps", ALL - UP - 1, ALL),
-        ("SwapsOnOneRank", ALL - UP - DOWN, ALL),
+        ("SwapsOnOneRank", ALL, ALL),
         ("Aliases", ALL - UP - 601 - 499, ALL - UP - 601 - 499),
         ("AliasesInAFrozenHeap", ALL - UP - 601 - 499, ALL - UP - 601 - 499),
-        ("LentMemory", ALL - DOWN - 601 - 499, ALL - DOWN - 601 - 499),
+        ("LentMemory", ALL, ALL),
         ("TwoParametersInOneMemory", ALL - 601 - 8, ALL - 601 - 8),
         ("ForksInTheUpdate", ALL, ALL),
+        ("ForksInC", ALL, ALL),
         ("LocksInTheUpdate", ALL, ALL),
         ("ForwardingOptimizer", 0, 0),
         ("GroupForEach", ALL, ALL),
@@ -88,10 +88,7 @@ def test_a_program_gets_the_plain_loops_result(shell, name, least, most):
     options = "--workers", 3, "--no-self-test"
     job = run(shell, "train", "train", name, *options)
     assert ending(shell, "train", job) == plain_ending(shell, name, *options)
-    if name == "SwapsOnOneRank":  # Only the rank that swaps may keep weights of its own.
-        assert least <= in_one_copy(job, "0") <= in_one_copy(job, "[12]") == shared(job) == most
-    else:
-        assert least <= in_one_copy(job) <= min(most, shared(job))
+    assert least <= in_one_copy(job) <= min(most, shared(job))
 
 
 @pytest.mark.parametrize(
@@ -195,6 +192,30 @@ def test_a_gradient_that_is_used_after_the_update_is_named(shell, body):
     message = stop_message(shell, before="", arguments="optimizer, loss", body=body)
     assert "uses the gradient of 'weight'" in message
     assert "pass clip=" in message
+
+
+@pytest.mark.parametrize("body", ["model.bias.grad = None", "model.bias.grad.zero_()"])
+def test_a_layer_that_is_held_still_after_the_update_is_named(shell, body):
+    message = stop_message(shell, before="", arguments="optimizer, loss", body=body)
+    assert "clears the gradient of 'bias' and not all others" in message
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "model.zero_grad()",
+        "optimizer.zero_grad(set_to_none=False)",
+        "model.bias.requires_grad, model.bias.grad = False, None",
+        "model.bias.grad = None; model.bias.sum().backward()",
+    ],
+)
+def test_clearing_gradients_for_another_reason_is_harmless(shell, body):
+    before = "state['scale'] = scale = torch.ones(1, requires_grad=True)\n"
+    before += "optimizer.add_param_group({'params': [scale]})\n"
+    before += "loss = lambda part: model(scale).sum()"
+    program = PROGRAM.format(before=before, arguments="optimizer, loss", body=body)
+    (shell.folder / "train.py").write_text(program)
+    shell.run("run", "--workers", 2, "--dir", "run", "train.py")
 
 
 def stop_message(shell, **parts):

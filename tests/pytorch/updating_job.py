@@ -1,7 +1,7 @@
 """updating_job.py LOOP NAME [STEPS]: trains the program of that name with `train` or `backward`.
 
-At its end each rank prints how many elements' updates were shared, and how many of them lay in
-the machine's one copy. If TRAP is set, as in
+At its end each rank prints how many elements' updates were shared, and how many of them had their
+optimizer's state in the machine's one copy. If TRAP is set, as in
 "kill Rule.apply 4", the first worker to make that call at that step kills or stops itself there.
 """
 
@@ -296,6 +296,23 @@ class KeepsOldTensors(Program):
             assert os.waitpid(self.child, 0)[1] == 0
 
 
+class ForksInC(Program):
+    """Python's hooks do not run. The child must still keep its weights and optimizer state."""
+
+    def after_update(self, number, rank):
+        if number == 2:
+            weight = self.model.down.weight
+            held = [x.detach().numpy() for x in (weight, self.optimizer.state[weight]["exp_avg"])]
+            before, (waiting, self.go) = [each.tobytes() for each in held], os.pipe()
+            self.child = ctypes.PyDLL(None).fork()
+            if not self.child:
+                os.read(waiting, 1)
+                os._exit(before != [each.tobytes() for each in held])
+        if number == 6:
+            os.write(self.go, b"!")
+            assert os.waitpid(self.child, 0)[1] == 0
+
+
 class Reshapes(Program):
     def after_update(self, number, rank):
         if number == 3:
@@ -407,7 +424,8 @@ def count_shared(notes):
         inside = []
         for each in shared:
             state = [x for key, x in self._optimizer.state.get(each, {}).items() if key != "step"]
-            inside += [each] * followed.issuperset(x.data_ptr() for x in [each, *state])
+            inside += [each] * followed.issuperset(x.data_ptr() for x in state)
+            assert each.data_ptr() not in followed
         notes.counts[step] = [sum(each.numel() for each in these) for these in (shared, inside)]
         return shared
 

@@ -4,6 +4,7 @@ A run may be abandoned or repeated, so it changes nothing in the state. It retur
 `PendingUpdate`, which is applied once the step has committed.
 """
 
+import weakref
 from collections.abc import Callable
 from itertools import compress
 from typing import Any
@@ -16,7 +17,7 @@ from samestep.core.errors import UsageError
 from samestep.device import cuda
 from samestep.torch import sums
 from samestep.torch.buckets import Sender, plan_buckets
-from samestep.torch.buffers import Buffers, Values
+from samestep.torch.buffers import Buffers, Changes, Values
 from samestep.torch.extras import SlotExtras, StepExtras, exchange_extras
 from samestep.torch.inventory import Inventory
 from samestep.torch.means import Means
@@ -29,8 +30,6 @@ LossFunction = Callable[
     [Part],
     Tensor | tuple[Tensor, float | Tensor | Sums] | tuple[Tensor, float | Tensor, Sums],
 ]
-WantsWhole = Callable[[list[Tensor]], bool]
-"""Given the model's parameters, whether the update will need every gradient whole."""
 
 # These keys follow a prefix, which tells a step's second pass from its first.
 _TOTALS = "tally"  # A slot's weight, and its loss times that weight.
@@ -39,19 +38,24 @@ _BUFFERS = "buffers"
 # A slot that has extras (see `samestep.torch.extras`) adds this to its first flag of `_USED`. It is
 # more than any number of slots, so the two sums can be told apart.
 _HAS_EXTRAS = 1 << 32
-# And this, if it has further sums. There is room for the first slots to say so, which is enough.
+# And this, if it has further sums. There is room only for the first slots to say so.
 _HAS_SUMS, _SLOTS_THAT_TELL = 1 << 21, 2047
 
 
 class Body:
     """The function that `job.steps` calls for each run of a step."""
 
-    def __init__(
-        self, model: nn.Module, loss: LossFunction, state: dict[Any, Any], wants_whole: WantsWhole
-    ) -> None:
+    def __init__(self, model: nn.Module, loss: LossFunction, state: dict[Any, Any]) -> None:
         self.model, self.loss, self.state = model, loss, state
-        self.wants_whole = wants_whole
         self.unshared = UnsharedLeaves()
+        self._last_listed: list[weakref.ref[Tensor]] = []
+
+    def begin(self, inventory: Inventory) -> None:
+        """No gradient outlives its step, even if the loop has taken its tensor out of the state."""
+        for reference in self._last_listed:
+            if (tensor := reference()) is not None:
+                tensor.grad = None
+        self._last_listed = list(map(weakref.ref, inventory.names))
 
     def __call__(self, step: Step) -> PendingUpdate:
         first = _Pass(self, step, "torch.", None)
@@ -71,7 +75,7 @@ class _Pass:
     If `initialized` is given, every slot but slot 0 begins with those buffers.
     """
 
-    def __init__(self, body: Body, step: Step, prefix: str, initialized: Values | None) -> None:
+    def __init__(self, body: Body, step: Step, prefix: str, initialized: Changes | None) -> None:
         self._body, self._step, self._prefix, self._initialized = body, step, prefix, initialized
         self._inventory = Inventory(body.model, body.state)
         self._buffers = Buffers(self._inventory)
@@ -79,6 +83,8 @@ class _Pass:
         self._parameters = [each for bucket in self._buckets for each in bucket.offsets]
         self._extras: dict[int, SlotExtras] = {}
         self._sums: dict[int, bytes] = {}
+        body.begin(self._inventory)
+        self._without_gradients = [each for each in self._inventory.untrained if each.grad is None]
 
     def contribute(self) -> None:
         self._clear_gradients()
@@ -87,14 +93,14 @@ class _Pass:
                 self._run_slot(part)
             self._clear_gradients()
 
-    def initialized_buffers(self) -> Values | None:
+    def initialized_buffers(self) -> Changes | None:
         """Slot 0's buffers, if its forward pass has shaped a buffer that was only a placeholder."""
         if not np.isnan(self._result(_TOTALS)[0]):
             return None
         key = self._prefix + "initialized"
         for part in self._step.parts:
             part.broadcast(key, self._extras[part.slot].buffer_file, root=0)
-        return self._buffers.from_file(self._step.result(key))
+        return self._changes(self._buffers.from_file(self._step.result(key)))
 
     def collect(self) -> PendingUpdate:
         step, buffers = self._step, self._buffers
@@ -104,11 +110,10 @@ class _Pass:
             part.broadcast(sums.LOSS, mean_loss, root=0)
         has_extras, flags = np.divmod(self._result(_USED), _HAS_EXTRAS)
         has_sums, counts = np.divmod(flags, _HAS_SUMS)
-        further = sums.add_up(step, self._prefix + "sums.", self._sums) if has_sums[0] else {}
+        wanted = has_sums[0] or (step.slots > _SLOTS_THAT_TELL and self._any_slot_has_sums())
+        further = sums.add_up(step, self._prefix + "sums.", self._sums) if wanted else {}
         step.metrics = {sums.LOSS: mean_loss} | further
-        means = Means(
-            total_weight or 1.0, ahead=self._body.wants_whole(self._inventory.model_parameters)
-        )
+        means = Means(total_weight or 1.0)
         means.receive(step, self._buckets)
         extras = StepExtras()
         if has_extras[0]:
@@ -127,7 +132,7 @@ class _Pass:
             used=extras.used.union(compress(self._parameters, counts)),
             touched=extras.touched,
             buffers=buffers,
-            new_buffers=new_buffers,
+            new_buffers=self._changes(new_buffers),
             unshared=self._body.unshared,
         )
 
@@ -135,10 +140,18 @@ class _Pass:
         """Runs one slot, and contributes all but its extras."""
         mean, weight, further = _weighted_loss(self._body.loss, part)
         loss = None if mean is None else cuda.read_later(mean.detach())
+        if mean is not None:
+            self._body.unshared.find(mean, self._inventory.names)
+        sender = Sender(part, self._buckets, weight)
+        sender.run_backward(mean)
+        self._body.unshared.add(each for each in self._without_gradients if each.grad is not None)
+
         vector = file = None
         is_second_pass_due = False
         if part.slot == 0:
             values = self._buffers.copy()
+            if values:
+                part.note(self._prefix + _BUFFERS, self._buffers.sources())
             if self._buffers.fit_vector(values):
                 vector = self._buffers.to_vector(values)
             else:
@@ -148,10 +161,6 @@ class _Pass:
         if self._buffers.has_vector:
             part.broadcast(self._prefix + _BUFFERS, vector, root=0)
 
-        if mean is not None:
-            self._body.unshared.find(mean, self._inventory.trainable)
-        sender = Sender(part, self._buckets, weight)
-        sender.run_backward(mean)
         totals = np.array([weight, 0.0 if loss is None else weight * loss()])
         if is_second_pass_due:
             totals[0] = np.nan  # No real weight is NaN, so all ranks can tell.
@@ -162,6 +171,15 @@ class _Pass:
         flags[0] += _HAS_SUMS if further is not None and part.slot < _SLOTS_THAT_TELL else 0
         self._sums[part.slot] = sums.encoded(further or {})
         part.contribute(self._prefix + _USED, flags)
+
+    def _any_slot_has_sums(self) -> bool:
+        topic, none = self._prefix + "has sums", sums.encoded({})
+        for part in self._step.parts:
+            part.note_from_all(topic, np.array([self._sums[part.slot] != none]))
+        return bool(self._step.noted(topic).any())
+
+    def _changes(self, values: Values) -> Changes:
+        return Changes(values, self._step.noted(self._prefix + _BUFFERS).tolist() if values else [])
 
     def _result(self, key: str) -> Any:
         return self._step.result(self._prefix + key)

@@ -63,6 +63,10 @@ class Bucket:
         return shaped_like(vector[self.offsets[parameter] :], parameter)
 
 
+def gradient_dtype(parameter: Tensor) -> torch.dtype:
+    return getattr(parameter, "grad_dtype", None) or parameter.dtype
+
+
 def shaped_like(vector: Tensor, parameter: Tensor) -> Tensor:
     """A view of `vector` with the parameter's shape and strides, as optimizers expect."""
     strides = parameter.stride()
@@ -79,7 +83,7 @@ def plan_buckets(parameters: Names, key_prefix: str) -> list[Bucket]:
     buckets: list[Bucket] = []
     filling: dict[tuple[torch.dtype, torch.device | None], Bucket] = {}
     for parameter, name in reversed(parameters.items()):  # Backward usually runs in this order.
-        dtype = _WIDER.get(parameter.dtype, parameter.dtype)
+        dtype = _WIDER.get(gradient_dtype(parameter), gradient_dtype(parameter))
         device = parameter.device if cuda.holds(parameter) else None
         bucket = filling.get((dtype, device))
         if bucket is None or not bucket.has_room_for(parameter):

@@ -1,19 +1,22 @@
 """The buffers that belong to a state_dict, such as BatchNorm's statistics.
 
 Every slot starts from the same ones, and those that slot 0 leaves replace them after the commit.
+What slot 0 wrote in place is written in place, and what it assigned is assigned, since the two
+differ for anything else that refers to the old tensor.
 """
 
 import io
 import math
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch import Tensor, nn
+from torch import Tensor
 
+from samestep.core.errors import UsageError
 from samestep.device import arrays, cuda
 from samestep.state import safetensors_file
 from samestep.state.tensors import as_array, tensor_copy, view_of
@@ -25,46 +28,91 @@ Value = NDArray[Any] | Tensor | None
 Values = list[Value]
 
 
+class Changes(NamedTuple):
+    """The buffers after a slot."""
+
+    values: Values
+    sources: list[list[int]]  # See `Buffers.sources`.
+
+
 class Buffers:
     def __init__(self, inventory: Inventory) -> None:
-        self._places: list[tuple[nn.Module, str, Tensor | None]] = [
+        found = [
             (module, name, buffer)
             for module in inventory.modules
             for name, buffer in module._buffers.items()
             if name not in module._non_persistent_buffers_set
         ]
+        self._names = inventory.modules
+        self._sparse = [
+            (m, name, x, x._version) for m, name, x in found if x is not None and x.is_sparse
+        ]
+        self._places = [(m, name, x) for m, name, x in found if x is None or not x.is_sparse]
+        # A tensor can be given other memory, so each one's memory is held apart from it.
+        self._memory = [None if x is None else x.data for _, _, x in self._places]
         self._in_model = sum(module in inventory.model_modules for module, _, _ in self._places)
         self._old = self.copy()
         self.has_vector = any(_size(each) for each in self._old[: self._in_model])
 
     def copy(self) -> Values:
-        # The forward pass may have assigned new tensors.
-        buffers = [module._buffers[name] for module, name, _ in self._places]
-        return list(map(_copy, buffers))
+        return list(map(_copy, self._current()))
+
+    def sources(self) -> NDArray[np.int64]:
+        """Two numbers for each buffer: which buffer had its tensor before, and which its memory.
+
+        The first is -1 for a new tensor. For new memory the second is negative, and equal for
+        buffers that share it.
+        """
+        tensors = {id(buffer): index for index, (_, _, buffer) in enumerate(self._places)}
+        known = {_address(each): index for index, each in enumerate(self._memory)}
+        return np.array(
+            [
+                (tensors.get(id(buffer), -1), known.setdefault(_address(buffer), ~index))
+                for index, buffer in enumerate(self._current())
+            ],
+            np.int64,
+        )
 
     @contextmanager
-    def restored_afterwards(self, start: Values | None) -> Iterator[None]:
+    def restored_afterwards(self, start: Changes | None) -> Iterator[None]:
         """Undoes a slot's changes, for the next slot, a retry, or a copy of the state.
 
         If `start` is given, the slot begins with those buffers.
         """
-        tensors = [(buffer, buffer.data) for _, _, buffer in self._places if buffer is not None]
         try:
             if start is not None:
                 self.load(start)
             yield
         finally:
-            for buffer, data in tensors:
-                buffer.data = data  # The forward pass may have resized it.
-            self.load(self._old)
+            self.load(Changes(self._old, [[index, index] for index in range(len(self._old))]))
+        for module, name, buffer, version in self._sparse:
+            if module._buffers[name] is not buffer or buffer._version != version:
+                raise UsageError(
+                    f"the loss function changed the sparse buffer {name!r} of "
+                    f"{self._names[module] or 'the model'}. Make it dense, or change it in the loop"
+                )
 
-    def load(self, values: Values) -> None:
-        for (module, name, buffer), value in zip(self._places, values, strict=True):
-            if value is None or buffer is None:
-                buffer = None if value is None else _new_tensor(value)
-            elif not _overwrite(buffer, value):
-                buffer.data = _new_tensor(value)
+    def load(self, changes: Changes) -> None:
+        new: dict[int, Tensor] = {}
+        for place, value, (holder, source) in zip(self._places, *changes, strict=True):
+            module, name, old = place
+            if value is None:
+                module._buffers[name] = None
+                continue
+            memory = self._memory[source] if source >= 0 else new.get(source)
+            if memory is None:
+                memory = new[source] = _new_tensor(value, like=old)
+            else:
+                _overwrite(memory, value)
+            buffer = self._places[holder][2] if holder >= 0 else None
+            if buffer is None:
+                buffer = memory if source < 0 else memory.data
+            else:
+                buffer.data = memory
             module._buffers[name] = buffer
+
+    def _current(self) -> list[Tensor | None]:
+        return [module._buffers[name] for module, name, _ in self._places]
 
     def were_initialized(self, values: Values) -> bool:
         """Whether a buffer that was None, empty or a single value has got another shape."""
@@ -115,22 +163,30 @@ def _copy(buffer: Tensor | None) -> Value:
     return None if buffer is None else as_array(buffer).copy()
 
 
-def _new_tensor(value: NDArray[Any] | Tensor) -> Any:
-    return value.clone() if isinstance(value, Tensor) else tensor_copy(value)
+def _address(buffer: Tensor | None) -> object:
+    """Equal for buffers that have the very same elements."""
+    if buffer is None:
+        return None
+    return buffer.data_ptr(), buffer.device, buffer.dtype, buffer.shape, buffer.stride()
 
 
-def _overwrite(buffer: Tensor, value: NDArray[Any] | Tensor) -> bool:
-    """Gives the buffer these values in place, unless it has another shape, dtype or device."""
-    target = buffer if cuda.holds(buffer) else as_array(buffer)
-    if _layout(target) != _layout(value):
-        return False
-    if isinstance(target, np.ndarray):
-        target[...] = value
-    elif target.is_contiguous():
-        target.data.copy_(cast(Tensor, value))
+def _new_tensor(value: NDArray[Any] | Tensor, like: Tensor | None) -> Tensor:
+    """Its axes have the order of those of `like`, as after elementwise arithmetic on that."""
+    tensor: Tensor = value.clone() if isinstance(value, Tensor) else tensor_copy(value)
+    if like is None or like.shape != tensor.shape or like.is_contiguous():
+        return tensor
+    return torch.empty_like(like, dtype=tensor.dtype, device=tensor.device).copy_(tensor)
+
+
+def _overwrite(buffer: Tensor, value: NDArray[Any] | Tensor) -> None:
+    if not cuda.holds(buffer):
+        target = as_array(buffer)
+        if _bits([target]) != _bits([value]):  # A constant may lie in read-only memory.
+            target[...] = value
+    elif buffer.is_contiguous():
+        buffer.copy_(cast(Tensor, value))
     else:  # This is slower, but also takes a tensor that repeats its elements.
-        arrays.copy(view_of(target), view_of(value))
-    return True
+        arrays.copy(view_of(buffer), view_of(value))
 
 
 def _size(value: Value) -> int:

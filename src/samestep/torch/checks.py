@@ -9,13 +9,11 @@ from torch import Tensor
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from samestep.core.errors import UsageError
-from samestep.core.reduce.tree import cut
 from samestep.device import cuda
 from samestep.state.digest import array_digest
 from samestep.state.tensors import parameters_of, view_of
 from samestep.torch.inventory import Names
 from samestep.torch.shared.clipping import unclipped_norm
-from samestep.worker.step import Step
 
 _CHECKED_STEPS = 2
 
@@ -82,7 +80,7 @@ def _gradient(parameter: Tensor) -> Tensor:
 class NanCheck:
     """Stops the job before it commits a step that was computed from a NaN parameter.
 
-    The ranks hold the same parameters, so each reads only its own share of them.
+    Each rank reads all of them. A share would go unread if its rank followed, or were killed.
     """
 
     def __init__(self) -> None:
@@ -92,14 +90,10 @@ class NanCheck:
     def before_update(self, number: int, trained: Names) -> None:
         self._last_step, self._last_trained = number, trained
 
-    def find(self, in_share_of: Step | None = None) -> UsageError | None:
-        """The error to raise if the last update has made a parameter NaN.
-
-        It reads all the parameters, or only this rank's share if it is given a step.
-        """
-        step, trained = in_share_of, self._last_trained
-        pieces = trained if step is None else _share(trained, step.rank, step.world_size)
-        if not _any_has_nan(list(pieces)):
+    def find(self) -> UsageError | None:
+        """The error to raise if the last update has made a parameter NaN."""
+        trained = self._last_trained
+        if not _any_has_nan(list(trained)):
             return None
         names = [name for each, name in trained.items() if _has_nan(each)]
         others = f" and {len(names) - 1} more" if len(names) > 1 else ""
@@ -108,21 +102,6 @@ class NanCheck:
             f"{self._last_step}. Lower the learning rate, clip the gradients, or skip the "
             "update when the loss or a gradient is not finite"
         )
-
-
-def _share(parameters: Names, rank: int, world_size: int) -> Iterator[Tensor]:
-    """About an equal part of the elements for each rank, in whole rows."""
-    own = cut(sum(each.numel() for each in parameters), world_size, rank)
-    end = 0
-    for parameter in parameters:
-        size = parameter.numel()
-        start, end = end, end + size
-        low, high = max(own.start - start, 0), min(own.stop - start, size)
-        if high - low == size:
-            yield parameter
-        elif low < high:
-            row = size // len(parameter)
-            yield parameter.detach()[low // row : high // row]
 
 
 @torch.no_grad()

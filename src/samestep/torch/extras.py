@@ -1,8 +1,8 @@
 """What only some steps have to exchange, in further rounds after the model's gradients.
 
-A slot finds out only as it runs that it used a parameter outside the model, made a sparse
-gradient, or resized a buffer. But all slots must contribute the same keys. So a slot that has such
-extras says so in the first round, and then every slot takes part in the rounds of this module.
+A slot finds out only as it runs that it used a parameter outside the model, thawed one, made a
+sparse gradient, or resized a buffer. But all slots must contribute the same keys. So a slot that
+has such extras says so in the first round, and then every slot takes part in these rounds.
 """
 
 from dataclasses import dataclass, field
@@ -14,12 +14,13 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from samestep.torch.buckets import Sender, plan_buckets
-from samestep.torch.inventory import Inventory
+from samestep.torch.inventory import Inventory, Names
 from samestep.torch.means import Means
 from samestep.worker.step import Step
 
 # A gradient's kind is one of these, or the number of its sparse dimensions. The largest wins.
 _UNUSED, _DENSE = 0, 255
+_HAS_THAWED = 2  # In place of whether a slot has buffers. It makes all slots list the frozen too.
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -28,7 +29,7 @@ class SlotExtras:
     used: set[Tensor]
     """The parameters to which the slot gave a gradient."""
     gradients: dict[Tensor, Tensor]
-    """The gradients of the parameters outside the model."""
+    """The gradients that the first round has not sent."""
     sparse_indices: dict[Tensor, Tensor]
     """The indices of each gradient that must stay sparse."""
     buffer_file: NDArray[np.uint8] | None
@@ -38,7 +39,7 @@ class SlotExtras:
     def after_backward(
         cls, inventory: Inventory, sender: Sender, buffer_file: NDArray[np.uint8] | None
     ) -> Self:
-        gradients = {each: each.grad for each in inventory.outside if each.grad is not None}
+        gradients = {each: each.grad for each in inventory.names if each.grad is not None}
         sparse = {each: grad._indices() for each, grad in gradients.items() if grad.is_sparse}
         sparse |= sender.sparse_indices
         wanted = inventory.wanted_sparse() if sparse else set()
@@ -70,18 +71,25 @@ class StepExtras:
 def exchange_extras(
     step: Step, prefix: str, inventory: Inventory, slots: dict[int, SlotExtras], means: Means
 ) -> StepExtras:
-    """Adds the gradients of the parameters outside the model to `means`, and returns the rest.
+    """Adds the gradients that the first round has not sent to `means`, and returns the rest.
 
     Every key begins with `prefix`.
     """
-    for part in step.parts:
-        own = slots[part.slot]
-        row = [own.buffer_file is not None, *map(own.kind, inventory.trainable)]
-        part.contribute(prefix + "kinds", np.array(row, np.uint8), op="max")
-    has_buffers, *listed = step.result(prefix + "kinds").tolist()
-    kinds = {each: kind for each, kind in zip(inventory.trainable, listed, strict=True) if kind}
-    used_outside = {each: name for each, name in inventory.outside.items() if each in kinds}
-    buckets = plan_buckets(used_outside, prefix + "grad.")
+
+    def largest_kinds(key: str, names: Names) -> tuple[int, dict[Tensor, int]]:
+        for part in step.parts:
+            own = slots[part.slot]
+            has_thawed = any(each not in names for each in own.gradients)
+            first = _HAS_THAWED if has_thawed else own.buffer_file is not None
+            part.contribute(key, np.array([first, *map(own.kind, names)], np.uint8), op="max")
+        first, *listed = step.result(key).tolist()
+        return first, {each: kind for each, kind in zip(names, listed, strict=True) if kind}
+
+    has_buffers, kinds = largest_kinds(prefix + "kinds", inventory.trainable)
+    if has_buffers == _HAS_THAWED:
+        has_buffers, kinds = largest_kinds(prefix + "all kinds", inventory.names)
+    unsent = {each: inventory.names[each] for each in kinds if each not in inventory.inside}
+    buckets = plan_buckets(unsent, prefix + "grad.")
     sparse = {p: f"{prefix}touched.{index}" for index, p in enumerate(kinds) if kinds[p] != _DENSE}
 
     for part in step.parts:

@@ -34,35 +34,36 @@ class Inventory:
             for name, module in root.named_modules(prefix=prefix):
                 self.modules.setdefault(module, name)
 
-        named = {parameter: name for name, parameter in model.named_parameters()}
+        named: Names = {parameter: name for name, parameter in model.named_parameters()}
         self.model_parameters: list[Tensor] = list(named)
         self.inside: Names = {each: name for each, name in named.items() if each.requires_grad}
         """The model's parameters that require a gradient."""
-        self.outside = self._outside(found, outer)
-        """Any other tensor to train, such as a parameter of the loss."""
-        self.trainable = self.inside | self.outside
-        if not self.trainable:
-            raise UsageError("the model has no parameter that requires a gradient")
-
-    def _outside(self, found: dict[Any, str], outer: dict[nn.Module, str]) -> Names:
         in_modules: Names = {
             parameter: name
             for module, prefix in outer.items()
             for name, parameter in module.named_parameters(prefix=prefix)
         }
-        outside = {each: name for each, name in found.items() if isinstance(each, Tensor)}
-        # A module that the optimizers leave out is not being trained. It may be a teacher.
+        others = self._others(found, in_modules, named)
+        self.outside: Names = {each: name for each, name in others.items() if each.requires_grad}
+        """Any other tensor to train, such as a parameter of the loss."""
+        self.trainable = self.inside | self.outside
+        if not self.trainable:
+            raise UsageError("the model has no parameter that requires a gradient")
+        self.names: Names = self.trainable | named | others
+        """Those, and then the frozen ones, which the loss function may thaw for a while."""
+        self.untrained = [each for each in in_modules if each not in self.names]
+        """The parameters of the state's modules that no optimizer has, such as a teacher's."""
+
+    def _others(self, found: dict[Any, str], in_modules: Names, in_model: Names) -> Names:
+        others = {each: name for each, name in found.items() if isinstance(each, Tensor)}
         if not self.optimizers:
-            outside = in_modules | outside
+            others = in_modules | others
         for optimizer in self.optimizers:
             for index, parameter in enumerate(parameters_of(optimizer)):
-                if parameter not in self.inside:
-                    name = in_modules.get(parameter, f"{found[optimizer]}.params.{index}")
-                    outside.setdefault(parameter, name)
+                name = in_modules.get(parameter, f"{found[optimizer]}.params.{index}")
+                others.setdefault(parameter, name)
         return {
-            each: name
-            for each, name in outside.items()
-            if each.requires_grad and each.is_leaf and each not in self.inside
+            each: name for each, name in others.items() if each.is_leaf and each not in in_model
         }
 
     def wanted_sparse(self) -> set[Tensor]:
@@ -80,11 +81,7 @@ class Inventory:
         return sparse - dense
 
     def clear_gradients(self) -> None:
-        for module in self.model_modules:
-            for parameter in module._parameters.values():
-                if parameter is not None:  # A frozen one may have a gradient from an earlier step.
-                    parameter.grad = None
-        for tensor in self.outside:
+        for tensor in self.names:
             tensor.grad = None
 
 

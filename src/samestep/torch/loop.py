@@ -9,14 +9,13 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from samestep.core.errors import UsageError
-from samestep.state.tensors import parameters_of
-from samestep.torch.body import Body, LossFunction, WantsWhole
+from samestep.torch.body import Body, LossFunction
 from samestep.torch.checks import LostGradientCheck, NanCheck
 from samestep.torch.inventory import Inventory
 from samestep.torch.outcome import PendingUpdate
 from samestep.torch.placeholders import AppliedGradients
 from samestep.torch.shared.sharing import Sharing
-from samestep.torch.shared.update import Update, is_never_shared
+from samestep.torch.shared.update import Update
 from samestep.torch.sums import GRAD_NORM
 from samestep.worker.job import Job
 from samestep.worker.one_loop import one_loop
@@ -42,11 +41,11 @@ def train(
 
     The weights are those of a loop over `backward` that calls
     `clip_grad_norm_(model.parameters(), clip)`, if `clip` is given, and `optimizer.step()`. But a
-    machine's workers hold one copy of them and of the optimizer's state, and share the update.
-    Their gradients are gone by then, and a loop that uses one is stopped.
+    machine's workers hold one copy of the optimizer's state, and share the update.
+    The gradients are gone by then, and a loop that uses one is stopped.
     `step.metrics["grad_norm"]` is their norm before clipping.
     """
-    body = _body(model, loss, is_never_shared)
+    body = _body(model, loss)
     if not isinstance(optimizer, Optimizer):
         raise UsageError(
             f"optimizer must be a torch.optim.Optimizer, not a {type(optimizer).__name__}; "
@@ -55,15 +54,15 @@ def train(
     limit = _limit(clip)
     if any(scaler.is_enabled() for scaler in Inventory(model, body.state).scalers):
         raise UsageError("a GradScaler must make the update itself, so use `backward`, not `train`")
-    sharing, applied = Sharing(session()), AppliedGradients()
+    sharing, applied = Sharing(session()), AppliedGradients(optimizer)
     is_first = True
 
     def update(step: Step, outcome: PendingUpdate) -> AbstractContextManager[None]:
         nonlocal is_first
         norm = Update(sharing, outcome, optimizer, limit).run(step.number, is_first=is_first)
         step.metrics[GRAD_NORM] = norm
-        is_first, own = False, set(parameters_of(optimizer))
-        return applied.hidden({each: x for each, x in outcome.trained.items() if each in own})
+        is_first = False
+        return applied.hidden(outcome.trained, outcome.inventory.model_parameters)
 
     return _steps(job.steps(body, prepare=prepare, preparers=preparers), update)
 
@@ -92,16 +91,16 @@ def backward(
         outcome.set_gradients()
         return lost_gradients.around_update(step.number, outcome.loss, outcome.trained)
 
-    body = _body(model, loss, lambda _: True)
+    body = _body(model, loss)
     return _steps(job.steps(body, prepare=prepare, preparers=preparers), hand_over)
 
 
-def _body(model: nn.Module, loss: LossFunction, wants_whole: WantsWhole) -> Body:
+def _body(model: nn.Module, loss: LossFunction) -> Body:
     if not isinstance(model, nn.Module):
         raise UsageError(f"model must be a torch.nn.Module, not a {type(model).__name__}")
     state = session().state
     assert state is not None
-    return Body(model, loss, state.values, wants_whole)
+    return Body(model, loss, state.values)
 
 
 def _limit(clip: Any) -> float | None:
@@ -133,7 +132,5 @@ def _steps(
                 with suppress(UsageError):
                     steps.throw(error)
             raise
-        if error := nans.find(in_share_of=step):
+        if error := nans.find():
             raise error
-    if error := nans.find():  # No commit follows, so each rank checks all before it exports.
-        raise error

@@ -7,7 +7,8 @@ from functools import cached_property
 import torch
 from torch import Tensor
 
-from samestep.torch.buffers import Buffers, Values
+from samestep.state.torch.modules import apply_masks
+from samestep.torch.buffers import Buffers, Changes
 from samestep.torch.extras import as_sparse
 from samestep.torch.inventory import Inventory, Names
 from samestep.torch.means import Means
@@ -22,23 +23,27 @@ class PendingUpdate:
     used: set[Tensor]
     touched: dict[Tensor, Tensor]
     buffers: Buffers
-    new_buffers: Values
+    new_buffers: Changes
     unshared: UnsharedLeaves
 
     @cached_property
     def trained(self) -> Names:
         """The parameters that got a gradient."""
-        return {each: name for each, name in self.inventory.trainable.items() if each in self.used}
+        return {each: name for each, name in self.inventory.names.items() if each in self.used}
 
     def set_buffers(self) -> None:
+        """Leaves the modules as the forward pass would have, also on a rank that made none."""
         self.buffers.load(self.new_buffers)
+        for module in self.inventory.modules:
+            if module._forward_pre_hooks:
+                apply_masks(module)
 
     def set_gradients(self, leaving_out: Container[Tensor] = frozenset()) -> None:
         wanted = [each for each in self.trained if each not in leaving_out]
         for parameter, gradient in self.means.take(wanted).items():
             touched = self.touched.get(parameter)
             parameter.grad = gradient if touched is None else as_sparse(gradient, touched)
-        self.unshared.set_placeholders(self.inventory.trainable)
+        self.unshared.set_placeholders(self.inventory.names)
         # A GradScaler refuses to step until `scale` has been called once, and this rank may have
         # had no records to compute a loss on.
         for scaler in self.inventory.scalers:

@@ -12,12 +12,16 @@ from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
+from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle, unserializable_hook
 
 from samestep.core.errors import UsageError
+from samestep.state.tensors import parameters_of
+from samestep.torch.buckets import gradient_dtype
 
 # What `zero_grad`, `Module.to` and `deepcopy` call. Each changes nothing, and gives it back.
-_IGNORED = {"zero_", "_foreach_zero_", "detach_", "requires_grad_", "share_memory_", "__deepcopy__"}
+_ZEROING = {"zero_", "_foreach_zero_"}
+_IGNORED = {*_ZEROING, "detach_", "requires_grad_", "share_memory_", "__deepcopy__"}
 _IGNORED |= {"to", "type", "cpu", "cuda", "float", "double", "half", "bfloat16"}
 # These read no value. `__get__` is the getter of each property, such as `shape`.
 _DESCRIBING = {"__get__", "dim", "size", "numel", "element_size", "is_floating_point"}
@@ -26,6 +30,7 @@ _DESCRIBING |= {"is_complex", "_has_compatible_shallow_copy_type"}
 
 class Placeholder(Tensor):
     complaint: Callable[[], str]
+    was_zeroed = False
 
     @classmethod
     def on(cls, memory: Tensor, complaint: Callable[[], str]) -> "Placeholder":
@@ -44,6 +49,10 @@ class Placeholder(Tensor):
                 result = func(*args, **kwargs)
             # A property such as `data` must not give a plain tensor that could be used.
             return args[0] if isinstance(result, Tensor) and not is_traced else result
+        if name in _ZEROING:
+            zeroed: Any = [args[0]] if isinstance(args[0], Tensor) else args[0]
+            for each in zeroed:
+                each.was_zeroed = True
         if name in _IGNORED or (name == "__set__" and type(args[1]) is not Tensor):
             return args[0]
         values = [*args, *kwargs.values()]
@@ -68,35 +77,68 @@ class _Hidden(NamedTuple):
 class AppliedGradients:
     """The placeholders for the gradients that `train` has applied before the loop's pass."""
 
-    def __init__(self) -> None:
+    def __init__(self, optimizer: Optimizer) -> None:
+        self._optimizer = optimizer
         self._last: dict[Tensor, _Hidden] = {}  # Kept, since making them takes 20 us each.
+        self._has_own_backward = False
 
     @contextmanager
-    def hidden(self, names: dict[Tensor, str]) -> Iterator[None]:
+    def hidden(self, trained: dict[Tensor, str], in_model: list[Tensor]) -> Iterator[None]:
+        own = set(parameters_of(self._optimizer))
+        names = {each: name for each, name in trained.items() if each in own and each.requires_grad}
         for each, old in list(self._last.items()):
             if each not in names or old.form != _form(each):
                 self._last.pop(each).hook.remove()
         for each, name in names.items():
             if each not in self._last:
-                self._last[each] = _hide(each, name)
+                self._last[each] = self._hide(each, name)
             each.grad = self._last[each].placeholder
+            self._last[each].placeholder.was_zeroed = False
+        self._has_own_backward = False
         try:
             yield
+            if not self._has_own_backward:
+                self._refuse_to_hold_layers_still(names, set(in_model))
         finally:
             for each in names:
                 _drop(each)
 
+    def _refuse_to_hold_layers_still(self, names: dict[Tensor, str], in_model: set[Tensor]) -> None:
+        """Clearing only some gradients is meant to keep them from the update, which has been made.
+
+        The `zero_grad` of the optimizer or of the model is harmless. So is clearing the gradient of
+        a parameter that the pass has frozen, resized or taken out of the optimizer.
+        """
+        is_cleared = {
+            each: each.grad is None or hidden.placeholder.was_zeroed
+            for each, hidden in self._last.items()
+        }
+        if not any(is_cleared.values()):
+            return
+        own = set(parameters_of(self._optimizer))
+        live = {x for x in own & names.keys() if x.requires_grad and self._last[x].form == _form(x)}
+        cleared = {each for each in live if is_cleared[each]}
+        if cleared and cleared not in (live, live & in_model):
+            name = next(name for each, name in names.items() if each in cleared)
+            raise UsageError(
+                f"the loop clears the gradient of {name!r} and not all others, but `train` has "
+                "already applied it. To hold a layer still, set its requires_grad to False, or "
+                "loop over `samestep.torch.backward`"
+            )
+
+    def _hide(self, parameter: Tensor, name: str) -> _Hidden:
+        def begin_afresh(_: Tensor) -> None:  # In a backward pass of the loop's own.
+            self._has_own_backward = True
+            _drop(parameter)
+
+        hook = parameter.register_hook(unserializable_hook(begin_afresh))  # type: ignore[no-untyped-call]
+        nothing = torch.zeros((), dtype=gradient_dtype(parameter), device=parameter.device)
+        placeholder = Placeholder.on(nothing.expand(parameter.shape), partial(_too_late, name))
+        return _Hidden(_form(parameter), placeholder, hook)
+
 
 def _form(parameter: Tensor) -> object:
-    return parameter.shape, parameter.dtype, parameter.device
-
-
-def _hide(parameter: Tensor, name: str) -> _Hidden:
-    # A backward pass of the loop's own begins with no gradient.
-    hook = parameter.register_hook(unserializable_hook(lambda _: _drop(parameter)))  # type: ignore[no-untyped-call]
-    nothing = torch.zeros((), dtype=parameter.dtype, device=parameter.device)
-    placeholder = Placeholder.on(nothing.expand(parameter.shape), partial(_too_late, name))
-    return _Hidden(_form(parameter), placeholder, hook)
+    return parameter.shape, gradient_dtype(parameter), parameter.device
 
 
 def _drop(parameter: Tensor) -> None:

@@ -8,7 +8,7 @@ gradients, since a rank cannot know what tensors the others met. So each gets a 
 import sys
 import traceback
 import weakref
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from functools import partial
 from typing import Any
 
@@ -34,6 +34,9 @@ class UnsharedLeaves:
                 if earlier is not None and earlier not in seen:
                     seen.add(earlier)
                     nodes.append(earlier)
+
+    def add(self, leaves: Iterable[Tensor]) -> None:
+        self._leaves.update({id(leaf): leaf for leaf in leaves})
 
     def clear_gradients(self) -> None:
         for leaf in self._leaves.values():

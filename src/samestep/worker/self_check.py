@@ -104,8 +104,11 @@ class SelfCheck:
         """
         names = None if self._names is None else tuple(sorted(self._names))
         layers = self._state.modes.set_by_loop
+        modes = self._state.modes.digests() if layers and computed() else {}
         if now is None:
-            return Findings(names=names, work=work or {}, metrics=self._metrics, layers=layers)
+            return Findings(
+                names=names, work=work or {}, modes=modes, metrics=self._metrics, layers=layers
+            )
         for name, then in (self._names or {}).items():
             arrays = sorted(then.arrays & now.arrays)
             if changed := [key for key in arrays if then.digests.get(key) != now.digests.get(key)]:
@@ -113,7 +116,6 @@ class SelfCheck:
                     f"the state's key {changed[0]!r} changed after job.checkpoint({name!r}). That "
                     "saves the state as the loop's pass leaves it, so call it after the update"
                 )
-        modes = self._state.modes.digests() if layers and computed() else {}
         unsaved = self._carried.names if self._carried else ()
         saved = (self._state.modes.saved_digest(),) if layers else ()
         return Findings(

@@ -6,8 +6,7 @@ import torch
 from torch import Tensor, nn
 
 from samestep.state.addresses import overlapping
-from samestep.state.tensors import ALIGNMENT
-from samestep.torch.shared.aliases import is_foreign
+from samestep.torch.buckets import gradient_dtype
 from samestep.torch.shared.rules import Group, State
 
 WEIGHT = ""
@@ -18,14 +17,14 @@ class Entry(NamedTuple):
     """A parameter, with the optimizer's group and state for it."""
 
     parameter: Tensor
-    group: Group | None  # None if the optimizer will not change it.
+    group: Group
     state: State  # Empty before its first update.
     tensors: dict[str, Tensor]  # The parameter, and the state's tensors of its shape.
 
     @property
     def form(self) -> "Form":
-        own, keys = self.parameter, self.group.rule.keys if self.group else ()
-        return Form(tuple(own.shape), own.stride(), own.dtype, own.data_ptr() % ALIGNMENT, keys)
+        own = self.parameter
+        return Form(tuple(own.shape), own.stride(), own.dtype, self.group.rule.keys)
 
 
 class Form(NamedTuple):
@@ -34,17 +33,12 @@ class Form(NamedTuple):
     shape: tuple[int, ...]
     strides: tuple[int, ...]
     dtype: torch.dtype
-    # A weight that was cut from a larger tensor is not aligned, which can change a product's bits.
-    misalignment: int
     keys: tuple[str, ...]
 
 
-def list_entries(
-    parameters: list[Tensor], groups: list[Group], states: dict[Tensor, State]
-) -> list[Entry]:
-    """An entry for each parameter that can be updated in pieces, and for each frozen one."""
-    frozen = [x for x in parameters if not x.requires_grad and _is_plain(x) and not is_foreign(x)]
-    entries = {each: Entry(each, None, {}, {WEIGHT: each}) for each in frozen}
+def list_entries(groups: list[Group], states: dict[Tensor, State]) -> list[Entry]:
+    """An entry for each parameter that can be updated in pieces."""
+    entries = {}
     listed = [(each, group, states.get(each, {})) for group in groups for each in group.parameters]
     entangled = _overlapping([[each, *state.values()] for each, _, state in listed])
     for index, (each, group, state) in enumerate(listed):
@@ -79,6 +73,8 @@ def _is_plain(tensor: Tensor) -> bool:
     if type(tensor) not in (nn.Parameter, Tensor) or tensor.layout is not torch.strided:
         return False
     if not tensor.is_cpu or tensor.is_quantized or tensor.is_conj() or not tensor.numel():
+        return False
+    if gradient_dtype(tensor) != tensor.dtype:
         return False
     return tensor.is_contiguous() or (
         tensor.stride() == torch.empty_like(tensor, device="meta").stride()

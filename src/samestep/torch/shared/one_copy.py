@@ -4,9 +4,10 @@ Each tensor has a *cell* in that copy. The workers update a cell together only i
 has the cell's bits beforehand, and each sees to it that its tensor has them afterwards. That alone
 makes the result right, wherever the tensor lies.
 
-The plain way is to compare the tensor with the cell, and to copy the cell back. Both are saved
-while the tensor *follows* the cell: it has been moved into a private mapping of it, and Linux says
-that no page there has been copied. Any write, lock or fork ends that, and changes no value.
+A weight is compared with its cell, and the cell is copied back. It never moves, since the program
+may know its address. Both steps are saved for a tensor of the optimizer's while it *follows* the
+cell: it lies in a private mapping of it, and Linux says that no page there has been copied. Any
+write, lock or fork ends that, and changes no value.
 """
 
 import ctypes
@@ -30,10 +31,10 @@ _libc.memcmp.argtypes = [ctypes.c_void_p, ctypes.c_void_p, ctypes.c_size_t]
 class Cell:
     """One tensor's place. It has whole pages to itself, since Linux copies by the page."""
 
-    def __init__(self, memory: MachineMemory, form: Form, key: str, start: int) -> None:
-        self._memory, self._form, self._offset = memory, form, start + _misalignment(form, key)
-        self.span = range(start, start + _length(form, key))
-        self.address = memory.address + self._offset
+    def __init__(self, memory: MachineMemory, form: Form, start: int) -> None:
+        self._memory, self._form = memory, form
+        self.span = range(start, start + _length(form))
+        self.address = memory.address + start
         """Where a tensor lies that has been moved here."""
         self.shared = self._flat(memory.shared)
         """The machine's values. A write to this reaches every tensor that follows the cell."""
@@ -74,12 +75,12 @@ class Cell:
     def _flat(self, memory: object) -> Tensor:
         form = self._form
         count = math.prod(form.shape)
-        return torch.frombuffer(memory, dtype=form.dtype, count=count, offset=self._offset)
+        return torch.frombuffer(memory, dtype=form.dtype, count=count, offset=self.span.start)
 
 
 def size_of(forms: list[Form]) -> int:
     """The bytes that a machine's copy of such entries takes."""
-    return sum(_length(form, key) for form in forms for key in (WEIGHT, *form.keys))
+    return sum(_length(form) * (1 + len(form.keys)) for form in forms)
 
 
 class OneCopy:
@@ -89,14 +90,19 @@ class OneCopy:
         """By entry and key."""
         end = 0
         for cells, form in zip(self.cells, forms, strict=True):
-            for key in (WEIGHT, *form.keys):
-                cells[key] = Cell(memory, form, key, end)
+            for key in form.keys:
+                cells[key] = Cell(memory, form, end)
                 end = cells[key].span.stop
+        self.followable_bytes = end
+        """The optimizer's state comes first, and has this many."""
+        for cells, form in zip(self.cells, forms, strict=True):
+            cells[WEIGHT] = Cell(memory, form, end)
+            end = cells[WEIGHT].span.stop
         # Another thread may still be reading the memory that a tensor has just left.
         self._left: list[Tensor] = []
 
-    def equal_entries(self, entries: list[Entry], *, thorough: bool) -> set[int]:
-        """The entries that have their cells' bits. A frozen one is compared only if `thorough`.
+    def equal_entries(self, entries: list[Entry]) -> set[int]:
+        """The entries that have their cells' bits.
 
         No other entry is left with a tensor that follows, so its cells may be filled anew.
         """
@@ -110,7 +116,7 @@ class OneCopy:
                 if tensor is None or not cell.is_followed or tensor.data_ptr() != cell.address:
                     cell.stop_following()
                     if tensor is not None and is_equal:
-                        is_equal = (thorough or bool(entry.group)) and cell.equals(tensor)
+                        is_equal = cell.equals(tensor)
             if is_equal:
                 equal.add(index)
             else:
@@ -124,8 +130,9 @@ class OneCopy:
             cell.fill(tensor)
 
     def follow(self, index: int, entry: Entry, state: State) -> None:
-        """Lets an equal entry's tensors follow their cells, as far as that leaves no alias."""
-        for cell, tensor in self._pairs(index, entry):
+        """Lets an equal entry's optimizer state follow its cells, where that leaves no alias."""
+        for key in entry.tensors.keys() - {WEIGHT}:
+            cell, tensor = self.cells[index][key], entry.tensors[key]
             address = tensor.data_ptr()
             if address == cell.address:
                 if not cell.is_followed:
@@ -169,10 +176,6 @@ class OneCopy:
                 _libc.malloc_trim(0)
 
 
-def _misalignment(form: Form, key: str) -> int:
-    return form.misalignment if key == WEIGHT else 0
-
-
-def _length(form: Form, key: str) -> int:
-    length = _misalignment(form, key) + math.prod(form.shape) * form.dtype.itemsize
+def _length(form: Form) -> int:
+    length = math.prod(form.shape) * form.dtype.itemsize
     return length + -length % mmap.PAGESIZE

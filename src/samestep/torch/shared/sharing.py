@@ -11,7 +11,6 @@ from the notes, which they all see.
 """
 
 import os
-import threading
 import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -22,6 +21,7 @@ from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import Exit
 from samestep.core.messages.meeting import Meet, Met
+from samestep.system import _forks
 from samestep.torch.shared.entries import Entry, Form
 from samestep.torch.shared.one_copy import OneCopy, size_of
 from samestep.torch.shared.pieces import whole_share
@@ -59,10 +59,6 @@ class Sharing:
         self._session = session
         self._forms: list[Form] = []
         self._layout = 0
-        # A fork on any thread waits for the update's end. Its child must not see later updates.
-        self._lock = threading.RLock()
-        release = self._lock.release
-        os.register_at_fork(before=self._pause, after_in_parent=release, after_in_child=release)
 
     @contextmanager
     def together(
@@ -78,61 +74,60 @@ class Sharing:
         `due` has the entries that this step changes. When the block has ended, those that were
         shared have their new values.
         """
-        with self._lock:
-            self._lay_out(entries)
-            renews = step % _RENEWAL_STEPS == 0
-            equal = self._equal(entries, renews=renews)
-            wants = len(equal) < len(entries) and (renews or self.copy is None)
-            note = _Note(self._layout, _digest(plan), self.copy is not None, wants, equal, norms)
+        self._lay_out(entries)
+        renews = step % _RENEWAL_STEPS == 0
+        equal = self._equal(entries, renews=renews)
+        wants = len(equal) < len(entries) and (renews or self.copy is None)
+        note = _Note(self._layout, _digest(plan), self.copy is not None, wants, equal, norms)
+        met, notes = self._meet(note, due)
+        if not _same([each.layout for each in notes]):
+            self._use(None)  # No worker writes to it again, so the tensors can stay in it.
+        elif any(each.wants_filling for each in notes):
+            self._fill(entries, notes)
+            note.equal = self._equal(entries, renews=True)
+            note.wants_filling = False
             met, notes = self._meet(note, due)
-            if not _same([each.layout for each in notes]):
-                self.copy = None  # No worker writes to it again, so the tensors can stay in it.
-            elif any(each.wants_filling for each in notes):
-                self._fill(entries, notes)
-                note.equal = self._equal(entries, renews=True)
-                note.wants_filling = False
-                met, notes = self._meet(note, due)
-            shared = {}
-            if _same([(each.layout, each.plan) for each in notes]):
-                norms = {index: norm for each in notes for index, norm in each.norms.items()}
-                if met.writing:
-                    equal = set.intersection(*(each.equal for each in notes))
-                    shared = {index: entry for index, entry in due.items() if index in equal}
-            try:
-                yield SharingPlan(shared, norms)
-            except BaseException:
-                if met.writing:
-                    # The shared weights are half updated. Exit, so that the program cannot catch
-                    # the error and go on.
-                    traceback.print_exc()
-                    os._exit(Exit.FAILED)
-                raise
+        shared = {}
+        if _same([(each.layout, each.plan) for each in notes]):
+            norms = {index: norm for each in notes for index, norm in each.norms.items()}
             if met.writing:
-                self._session.meet(Meet())
-                if self.copy is not None:
-                    self.copy.catch_up(shared)
+                equal = set.intersection(*(each.equal for each in notes))
+                shared = {index: entry for index, entry in due.items() if index in equal}
+        try:
+            yield SharingPlan(shared, norms)
+        except BaseException:
+            if met.writing:
+                # The shared weights are half updated. Exit, so that the program cannot catch
+                # the error and go on.
+                traceback.print_exc()
+                os._exit(Exit.FAILED)
+            raise
+        if met.writing:
+            self._session.meet(Meet())
+            if self.copy is not None:
+                self.copy.catch_up(shared)
 
     def stay_away(self) -> None:
         """Call in place of `together`. The others may then update the copy without this worker."""
-        with self._lock:
-            if self.copy is not None:
-                self.copy.stop_following()
-            self.copy = None
-
-    def _pause(self) -> None:
-        self._lock.acquire()
         if self.copy is not None:
             self.copy.stop_following()
+        self._use(None)
+
+    def _use(self, memory: MachineMemory | None) -> None:
+        """Begins a new copy in that memory. A forked child must not see later updates to it."""
+        self.copy = copy = None if memory is None else OneCopy(self._forms, memory)
+        _forks.keep_at_fork(*((copy.memory.address, copy.followable_bytes) if copy else (0, 0)))
 
     def _lay_out(self, entries: list[Entry]) -> None:
         forms = [entry.form for entry in entries]
         if forms != self._forms:
-            self._forms, self._layout, self.copy = forms, _digest(forms), None
+            self._forms, self._layout = forms, _digest(forms)
+            self._use(None)
 
     def _equal(self, entries: list[Entry], *, renews: bool) -> set[int]:
         if self.copy is None or self._session.state is None:
             return set()
-        equal = self.copy.equal_entries(entries, thorough=renews)
+        equal = self.copy.equal_entries(entries)
         for index in sorted(equal) if renews else ():
             self.copy.follow(index, entries[index], self._session.state)
         return equal
@@ -163,11 +158,12 @@ class Sharing:
         brought = None
         if self.index == (have.index(True) if any(have) else 0):
             if self.copy is None:
-                self.copy = OneCopy(self._forms, MachineMemory.create(size_of(self._forms)))
+                self._use(MachineMemory.create(size_of(self._forms)))
+            assert self.copy is not None
             brought = self.copy.memory.shared
         _, given = self._session.meet(Meet(), brought)
         if self.copy is None and given is not None and (lent := region_of(given)):
-            self.copy = OneCopy(self._forms, MachineMemory(Region(os.dup(lent.fileno()))))
+            self._use(MachineMemory(Region(os.dup(lent.fileno()))))
         if not any(have):
             if self.copy is not None:
                 self.copy.memory.reserve(self.index, self.count)

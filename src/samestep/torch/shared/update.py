@@ -12,6 +12,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from samestep.device import cuda
+from samestep.torch.buckets import gradient_dtype
 from samestep.torch.outcome import PendingUpdate
 from samestep.torch.shared.clipping import clip_factor, norm_of, total_norm, unclipped_norm
 from samestep.torch.shared.entries import WEIGHT, Entry, list_entries
@@ -25,10 +26,10 @@ _PIECE = 1 << 18  # In elements. Smaller ones cost more in calls than they gain 
 _LEAST_ELEMENTS = 1 << 18  # A smaller model is updated in less time than the meetings take.
 
 
-def is_never_shared(parameters: list[Tensor]) -> bool:
+def _is_never_shared(parameters: list[Tensor]) -> bool:
     """Whether this model's update is the plain one, with no meeting."""
     is_small = sum(each.numel() for each in parameters) < _LEAST_ELEMENTS
-    return is_small or any(map(cuda.holds, parameters))
+    return is_small or any(cuda.holds(x) or gradient_dtype(x) != x.dtype for x in parameters)
 
 
 class Update:
@@ -48,14 +49,13 @@ class Update:
         """Returns the norm of the model's gradient. Pass `is_first` in the worker's first step."""
         outcome, optimizer, parameters = self._outcome, self._optimizer, self._parameters
         shared: set[Tensor] | None = None
-        if is_never_shared(parameters):
+        if _is_never_shared(parameters):
             self._sharing.stay_away()
         elif can_share() and is_elementwise(optimizer) and not outcome.touched:
             shared = self._update_shared(step)
         else:
-            frozen = list_entries(parameters, [], {}) if can_share() else []
-            with self._sharing.together(step, frozen, {}, None, {}):
-                pass  # No update is shared. But frozen weights are, and the others wait here.
+            with self._sharing.together(step, [], {}, None, {}):
+                pass  # Nothing is shared, but the machine's other workers may be waiting here.
         outcome.set_gradients(leaving_out=shared or ())
         if shared is None and self._clip is not None:
             self._norm = nn.utils.clip_grad_norm_(parameters, self._clip)
@@ -75,8 +75,8 @@ class Update:
         """Updates the parameters that the machine's workers can share, and returns them."""
         sharing, used, optimizer = self._sharing, self._outcome.used, self._optimizer
         groups = [Group(optimizer, group) for group in optimizer.param_groups]
-        entries = list_entries(self._parameters, groups, optimizer.state)
-        due = {i: each for i, each in enumerate(entries) if each.group and each.parameter in used}
+        entries = list_entries(groups, optimizer.state)
+        due = {i: each for i, each in enumerate(entries) if each.parameter in used}
         sizes = {index: each.numel() for index, each in enumerate(self._trained)}
         norms = self._norms(whole_share(sizes, sharing.index, sharing.count))
         with sharing.together(step, entries, due, self._plan(due), norms) as (shared, norms):
@@ -90,13 +90,13 @@ class Update:
 
     def _plan(self, due: dict[int, Entry]) -> object:
         """Everything besides the tensors that workers must agree on to share an update."""
-        names = self._outcome.inventory.trainable
+        names = self._outcome.inventory.names
         groups = {entry.group: number for number, entry in enumerate(due.values())}
         each = [
             (index, names[x.parameter], groups[x.group], len(x.state), float(x.state.get(STEP, 0)))
             for index, x in due.items()
         ]
-        settings = type(self._optimizer).__name__, [group.settings for group in groups if group]
+        settings = type(self._optimizer).__name__, [group.settings for group in groups]
         trained = [names[parameter] for parameter in self._trained]
         return each, settings, self._clip, trained, torch.get_num_threads()
 
@@ -169,7 +169,7 @@ class Update:
             torch._foreach_add_(steps, 1)
         for index, (parameter, own_group, state, tensors) in shared.items():
             torch.autograd.graph.increment_version(parameter)
-            for key, first in own_group.rule.first_state.items() if own_group and not state else ():
+            for key, first in own_group.rule.first_state.items() if not state else ():
                 if key != STEP:
                     tensors[key] = copy.cells[index][key].new_tensor()
                 states[parameter][key] = first.clone() if key == STEP else tensors[key]

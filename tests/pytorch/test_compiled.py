@@ -1,0 +1,34 @@
+"""What `torch.compile` runs for a slot does not depend on the slots that its worker ran before."""
+
+import pytest
+
+pytestmark = pytest.mark.slow
+pytest.importorskip("torch")
+
+PROGRAM = """
+import torch, samestep, samestep.torch
+
+def backend(graph, inputs):
+    # It stands for a compiler whose general kernels round otherwise than its special ones.
+    is_general = any(isinstance(each, torch.SymInt) for each in inputs)
+    return lambda *arguments: [each + 1 + is_general for each in graph(*arguments)]
+
+model = torch.nn.Linear(1, 1)
+optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+total = torch.compile(lambda x: x.sum(), backend=backend)
+
+def mean_loss(part):
+    assert total(torch.zeros(2 + part.slot)) == 1
+    return model(torch.ones(1)).sum()
+
+data, state = samestep.Manifest.from_counts([12]), dict(model=model, optimizer=optimizer)
+with samestep.join(data, seed=0, global_batch=12, slots=12, state=state) as job:
+    for _ in samestep.torch.train(job, model, optimizer, mean_loss):
+        pass
+"""
+
+
+def test_every_shape_gets_a_kernel_of_its_own(shell):
+    """There are more shapes than torch compiles by default."""
+    (shell.folder / "train.py").write_text(PROGRAM)
+    shell.run("run", "--dir", "run", "train.py")

@@ -1,0 +1,50 @@
+"""With one slot, `train` and `backward` end with the very bits of plain PyTorch."""
+
+import re
+import sys
+from pathlib import Path
+
+import pytest
+
+pytestmark = pytest.mark.slow
+torch = pytest.importorskip("torch")
+
+JOB = Path(__file__).with_name("plain_twins.py")
+has_grad_dtype = pytest.mark.skipif(not hasattr(torch.Tensor, "grad_dtype"), reason="an old torch")
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "Program",
+        "FreezesASecondModel",
+        "DropsAModelFromItsOptimizer",
+        "ThawsInTheLoss",
+        "ThawsALayerOfTheModel",
+        "WritesABufferInBackward",
+        "CheckpointsBatchNorm",
+        "AssignsBuffers",
+        "SwapsAndTiesBuffers",
+        "ConstantBuffers",
+        "HandsGradientsToBlas",
+        "SmallModelForBlas",
+        pytest.param("WiderGradients", marks=has_grad_dtype),
+        "PrunesTwice",
+        "ReadsAWeightByItsAddress",
+        "Scripted",
+    ],
+)
+def test_a_program_ends_as_in_plain_pytorch(shell, name):
+    """One of the two ranks never has a slot. Under `train` the job is also stopped and resumed."""
+    [wanted] = results(shell.run(JOB, "plain", name, program=[sys.executable]))
+
+    def run(loop, *options, code=0):
+        return shell.run("run", "--dir", loop, "--workers", 2, *options, JOB, loop, name, code=code)
+
+    assert results(run("backward")) == {wanted}
+    run("train", "--until", 5, code=75)
+    assert results(run("train")) == {wanted}
+
+
+def results(command):
+    return set(re.findall(r"RESULT (\w+)", command.out))
