@@ -320,6 +320,112 @@ class OwnGenerator(Program):
         self.model[1].bias.data += torch.rand(4, generator=self.noise)
 
 
+class LayerIsReplacedByOneOfItsClass(Program):
+    def prepare(self):
+        self.model.append(Scaled(1.0))
+
+    def change(self, step):
+        if step in (1, 3):
+            self.model[4] = Scaled(1 / (step + 1))
+
+
+class ConvolutionTakesAPoolsIndex(Program):
+    def prepare(self):
+        self.model.append(nn.MaxPool1d(2))
+
+    def change(self, step):
+        if step == 1:
+            self.model.insert(4, nn.Conv1d(8, 8, 3, padding=1))
+        if step == 3:
+            self.model[4].dilation, self.model[4].padding = (2,), (2,)
+
+
+class RateComesFromNumpy(Program):
+    def change(self, step):
+        self.model[2].p = np.linspace(0.1, 0.9, STEPS)[step]
+
+
+class SettingIsTurnedBack(Program):
+    def before_loop(self):
+        self.model[2].p = 0.1
+
+    def change(self, step):
+        if step == 1:
+            self.model[2].p = 0.5
+
+
+class BareTensorIsThawed(BareTensorIsTrainedLater):
+    def prepare(self):
+        self.values["scale"] = self.scale = nn.Parameter(torch.ones(()), requires_grad=False)
+        self.optimizer.add_param_group({"params": [self.scale]})
+
+    def change(self, step):
+        self.scale.requires_grad_(step in (1, 2))
+
+
+class ParameterContainersGrow(Program):
+    def prepare(self):
+        self.values["listed"] = self.listed = nn.ParameterList()
+        self.values["named"] = self.named = nn.ParameterDict()
+
+    def loss(self):
+        return super().loss() * sum([1, *self.listed, *self.named.values()])
+
+    def change(self, step):
+        self.listed.append(torch.ones(()))
+        self.named[f"task {step}"] = torch.ones(())
+
+
+class BackboneIsMadeForInference(Program):
+    def prepare(self):
+        with torch.inference_mode():
+            self.values["backbone"] = nn.Linear(2, 2).requires_grad_(False)
+
+
+class ExpandedBufferIsAssigned(Program):
+    def prepare(self):
+        self.model.register_buffer("mean", torch.zeros(1).expand(3))
+
+    def change(self, step):
+        if step:
+            self.model.mean = self.model.mean + torch.rand(3)
+
+
+class ProgramKeepsTheFirstTensors(Program):
+    def prepare(self):
+        torch.manual_seed(0)
+        self.model[1].reset_parameters()
+        self.prior, self.anchor = torch.ones(5), self.model[1].bias.detach()
+        self.model.register_buffer("mean", self.prior)
+
+    def loss(self):
+        return super().loss() * self.prior.sum() * self.anchor.sum()
+
+    def update(self, step):
+        if step == 0:
+            self.model[1].bias.data = self.anchor.clone()
+        self.model.mean = self.model.mean + 1
+        return super().update(step)
+
+
+class SecondStage(Program):
+    """The groups that are added later get the new optimizer's defaults."""
+
+    def prepare(self):
+        self.begin_stage(0.1)
+
+    def begin_stage(self, rate):
+        self.values["optimizer"] = self.optimizer = optim.Adam(self.model[1].parameters(), rate)
+        self.values["scheduler"] = schedules.LambdaLR(self.optimizer, lambda step: 1 / (step + 1))
+
+    def change(self, step):
+        self.values["scheduler"].step() if step < 3 else None
+        if step == 1:
+            self.begin_stage(0.01)
+        if step == 3:
+            self.optimizer.add_param_group({"params": self.model[3].parameters()})
+
+
 def run(kind, saved=None, start=0):
     """The snapshot before each step, and that step's loss."""
     program = kind()
@@ -374,6 +480,7 @@ def hooked():
         (lambda p: p.values.update(optimizer=optim.SGD(p.model.parameters())), "'optimizer'.*SGD"),
         (lambda p: p.train(nn.Linear(7, 7)), r"'optimizer' .* shape \[7, 7\]"),
         (lambda p: nn.utils.spectral_norm(p.model[1]), "'model.1' .* SpectralNorm"),
+        (lambda p: setattr(p.model[2], "p", torch.tensor(0.1)), "'model.2' .* 'p'"),
         (lambda p: p.model.append(hooked()), "'model.4' .* hook print"),
         (lambda p: p.model.append(Scaled(torch.ones(1))), "'model.4' .* 'factor'"),
     ],
@@ -385,3 +492,27 @@ def test_what_cannot_be_rebuilt_is_refused_when_it_appears(change, message):
     change(program)
     with pytest.raises(UsageError, match=message):
         state.end_pass()
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda p, n: schedules.LambdaLR(p.optimizer, lambda step: n),
+        lambda p, n: schedules.CyclicLR(
+            p.optimizer, 0, 1, scale_fn=lambda x: n, cycle_momentum=False
+        ),
+        lambda p, n: optim.swa_utils.AveragedModel(
+            p.model, multi_avg_fn=optim.swa_utils.get_ema_multi_avg_fn(n)
+        ),
+    ],
+)
+def test_a_replacement_with_another_function_is_refused_when_it_appears(make):
+    program = Program()
+    program.values["helper"] = make(program, 0.5)
+    state = State(program.values)
+    state.begin_loop()
+    program.values["helper"] = make(program, 0.5)
+    state.check()
+    program.values["helper"] = make(program, 0.9)
+    with pytest.raises(UsageError, match=r"'helper' was replaced by .* that differs in"):
+        state.check()

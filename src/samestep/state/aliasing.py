@@ -9,12 +9,13 @@ the snapshot's record says otherwise. The record is empty for most states, and h
     left    name -> whether anything still refers to the home that it has left.
     orders  name -> its axes from the slowest to the fastest, where that has changed.
 
-Homes are followed only for arrays that began with another name or another reference, since
-nothing can tell what became of the others.
+Homes are followed only for arrays that began with another name or another reference, and for
+the tensors of objects. Nothing can tell what became of the others.
 """
 
 import sys
 import weakref
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -71,8 +72,10 @@ class _Home:
 class Aliasing:
     """Records how the state's arrays share memory, and lays them out so again in a restore."""
 
-    def __init__(self, sources: dict[str, Any]) -> None:
+    def __init__(self, sources: dict[str, Any], in_objects: Iterable[str]) -> None:
         held = _held_by_program(sources)
+        # A module lists detached tensors, which say nothing of who refers to their memory.
+        held.update(name for name in in_objects if name in sources and is_tensor(sources[name]))
         arrays = views_of(sources)
         shared = {name for group in overlapping(arrays) if len(group) > 1 for name in group}
         self._orders = {name: order_of(array) for name, array in arrays.items()}
@@ -162,11 +165,14 @@ class Aliasing:
         whole.sort(key=lambda name: name not in self._orders)
         return ("array", whole[0], min(lows)) if whole else ("block", keys[0][1], min(lows))
 
-    def fill(self, record: Record, saved: Arrays, current: Arrays, kinds: Kinds) -> Arrays:
+    def fill(
+        self, record: Record, saved: Arrays, current: Arrays, kinds: Kinds, spared: set[str]
+    ) -> Arrays:
         """Lays out memory as the record says, copies `saved` into it, and returns the arrays.
 
         `current` has the state's arrays as they are now, which are reused where possible. `kinds`
         says what each is to be. If it names no device, they stay wherever the program put them.
+        The `spared` ones lie in a container that the state has left to the program.
         """
         views, left = record.get("views", {}), record.get("left", {})
         self._forgotten = {name for name, is_live in left.items() if not is_live}
@@ -179,6 +185,7 @@ class Aliasing:
             name: old
             for name, old in current.items()
             if name in saved and not left.get(name) and _alike(old, saved[name])
+            if name not in spared or name in self._homes
         }
         if "cuda" in kinds.values():
             free = {name: x for name, x in free.items() if on_device(x) == (kinds[name] == "cuda")}

@@ -1,6 +1,6 @@
 """Finds the objects and arrays inside a value, including those that no `state_dict` lists."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from types import ModuleType
 from typing import Any, NamedTuple
 
@@ -55,11 +55,22 @@ def array_holders(owner: Any, skipped: set[int]) -> Iterator[tuple[Any, Any]]:
 
     It leaves out other objects whose ids are in `skipped`.
     """
+    return _holders(owner, is_array, skipped)
+
+
+def holders_of(owner: Any, value: Any) -> list[tuple[Any, Any]]:
+    """Each container and key under which `owner` keeps that very value, at any depth."""
+    return list(_holders(owner, lambda item: item is value, set()))
+
+
+def _holders(
+    owner: Any, is_wanted: Callable[[Any], bool], skipped: set[int]
+) -> Iterator[tuple[Any, Any]]:
     todo, seen = [owner], skipped | {id(owner)}
     for value in todo:
-        holder = value if type(value) in CONTAINERS else vars(value)
+        holder = value if type(value) in CONTAINERS else getattr(value, "__dict__", {})
         for key, item in items_of(holder) if len(holder) <= _LONGEST_ATTRIBUTE else ():
-            if is_array(item):
+            if is_wanted(item):
                 yield holder, key
             elif id(item) not in seen and (type(item) in CONTAINERS or _has_attributes(item)):
                 seen.add(id(item))

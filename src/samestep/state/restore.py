@@ -1,6 +1,7 @@
 """Loads a snapshot's tree into the arrays, containers and objects that the program refers to."""
 
-from contextlib import suppress
+from collections.abc import Container
+from contextlib import nullcontext, suppress
 from typing import Any
 
 from numpy.typing import NDArray
@@ -11,6 +12,7 @@ from samestep.state.addresses import MemoryPlace, place_of
 from samestep.state.aliasing import Arrays
 from samestep.state.bulk import copy_changed
 from samestep.state.contents import array_holders
+from samestep.state.identities import fits, refill
 from samestep.state.tensors import (
     imported_torch,
     is_module,
@@ -18,29 +20,67 @@ from samestep.state.tensors import (
     is_trainable,
     tensor_on_storage,
 )
-from samestep.state.tree import Builder, Flattener, Node, array_of, is_stateful
+from samestep.state.torch.modules import writable
+from samestep.state.tree import (
+    MAPPINGS,
+    Builder,
+    Flattener,
+    Node,
+    array_of,
+    is_stateful,
+    unique_name,
+)
 
 
 class Restorer(Builder):
     """A `Builder` that reuses the program's own containers, objects and arrays.
 
     `targets` already hold the saved values, and `sources` are the program's arrays as they were
-    before the restore. `first_names` maps each later name of a container to its first.
+    before the restore. `first_places` maps each later place of a container or a generator to its
+    first. `claims` has the one to fill at a first place, and `reserved` the ids of all that may be
+    filled only so.
     """
 
     def __init__(
-        self, arrays: Arrays, targets: Arrays, sources: dict[str, Any], first_names: dict[str, str]
+        self,
+        arrays: Arrays,
+        targets: Arrays,
+        sources: dict[str, Any],
+        *,
+        first_places: dict[str, str],
+        claims: dict[str, Any],
+        reserved: set[int],
     ) -> None:
         super().__init__(arrays)
-        self._targets, self._sources, self._first_names = targets, sources, first_names
+        self._targets, self._sources = targets, sources
+        self._first_places, self._claims, self._reserved = first_places, claims, reserved
         self._by_place: dict[tuple[MemoryPlace, bool], Any] = {}
         for name, source in sources.items():
             self._by_place.setdefault((place_of(array_of(source, name)), is_tensor(source)), source)
-        self._containers: dict[str, Any] = {}
-        self._used: set[int] = set()
+        self.made: dict[str, Any] = {}
+        """By their first places, the containers outside objects and the generators."""
+        self._places: set[str] = set()
         # How many objects enclose the node. Inside one, containers come from `state_dict` and are
         # not reused.
         self._depth = 0
+
+    def build(self, node: Node, current: Any = None, name: str = "") -> Any:
+        if not _is_mutable(node):
+            return super().build(node, current, name)
+        self._places.add(place := unique_name(name, self._places))
+        first, is_generator = self._first_places.get(place, place), node[0] == "generator"
+        built = super().build(node, None if is_generator else current, name)
+        if self._depth and not is_generator:
+            # The object gets a copy, since it may clear its own before it reads this one.
+            if hasattr(current, "_metadata") and type(built) is type(current):
+                built._metadata = current._metadata  # The layers' versions, which loading consults.
+            return built
+        if first not in self.made:
+            target = self._claims.get(first)
+            if target is None and is_generator and id(current) not in self._reserved:
+                self._reserved.add(id(target := current))
+            self.made[first] = refill(target, built) if fits(target, built) else built
+        return self.made[first]
 
     def build_array(self, stored: str, source: NDArray[Any], tensor: bool) -> Any:
         target, old = self._targets[stored], self._sources.get(stored)
@@ -55,23 +95,6 @@ class Restorer(Builder):
             self._by_place[place, tensor] = _wrap(target, old, tensor)
         return self._by_place[place, tensor]
 
-    def build_container(
-        self, tag: str, items: list[Node], option: list[Any], current: Any, name: str
-    ) -> Any:
-        if not self._depth and self._first_names.get(name) in self._containers:
-            return self._containers[self._first_names[name]]
-        reuse = not self._depth and id(current) not in self._used
-        self._used.add(id(current))
-        built = super().build_container(tag, items, option, current, name)
-        if hasattr(current, "_metadata") and type(built) is type(current):
-            built._metadata = current._metadata  # The layers' versions, which loading consults.
-        if reuse and type(built) is type(current) and hasattr(current, "clear"):
-            current.clear()
-            (current.update if isinstance(current, dict | set) else current.extend)(built)
-            built = current
-        self._containers[name] = built
-        return built
-
     def build_object(self, node: Node, frozen: list[str], current: Any, name: str) -> Any:
         if not is_stateful(current):
             raise UsageError(
@@ -79,17 +102,19 @@ class Restorer(Builder):
                 "such object to load it into; put the object in the state before calling join"
             )
         for label, parameter in current.named_parameters() if is_module(current) else ():
-            parameter.requires_grad = label not in frozen
+            if parameter.requires_grad == (label in frozen):
+                parameter.requires_grad = label not in frozen
         self._depth += 1
         saved = self.build(node, current.state_dict(), name)
         self._depth -= 1
         try:
-            current.load_state_dict(saved)
+            with writable(current) if is_module(current) else nullcontext():
+                current.load_state_dict(saved)
         except (RuntimeError, ValueError, KeyError) as error:
             raise UsageError(f"state {name!r} does not fit the saved one: {error}") from error
         return current
 
-    def rebind(self, loaded: Flattener, wanted: set[str], saved: Arrays) -> None:
+    def rebind(self, loaded: Flattener, wanted: Container[str], saved: Arrays) -> None:
         """Puts the intended arrays where a `load_state_dict` has put copies or kept its own.
 
         That matters for the `wanted` names, and where the copy has another dtype: torch rounds an
@@ -127,6 +152,16 @@ class Restorer(Builder):
             old.data = new.detach()
         else:
             holder[key] = new
+
+
+def _is_mutable(node: Node) -> bool:
+    """Whether the `Flattener` that made the node counted it so."""
+    match node:
+        case ["tuple", items]:
+            return any(type(each) is list and each[0] in ("array", "tensor") for each in items)
+        case [tag, *_]:
+            return tag in MAPPINGS or tag in ("list", "deque", "set", "bytearray", "generator")
+    return False
 
 
 def _wrap(target: NDArray[Any], old: Any, tensor: bool) -> Any:

@@ -4,8 +4,8 @@ After `restore(snapshot)`, the state gives that same snapshot again, byte for by
 object's `load_state_dict` breaks this, the restore fails rather than train on other values.
 
 A snapshot of version 1 holds values alone. One of version 2 also holds a record of modes, layouts,
-shared memory and the tensors that lay on a device. A state that needs no such record is written
-as version 1.
+identities, shared memory and the tensors that lay on a device. A state that needs no such record is
+written as version 1.
 """
 
 import json
@@ -24,14 +24,26 @@ from samestep.state import safetensors_file
 from samestep.state.aliasing import Aliasing, Arrays, Kinds, views_of
 from samestep.state.bulk import scan_all
 from samestep.state.contents import Content, parts
+from samestep.state.identities import Identities
+from samestep.state.objects import Objects
 from samestep.state.outside.guard import Guard
 from samestep.state.restore import Restorer
-from samestep.state.tensors import is_module, is_optimizer
+from samestep.state.sets import settle_sets
+from samestep.state.tensors import is_module, is_optimizer, is_tensor
 from samestep.state.torch import modules
 from samestep.state.torch.modes import Modes
 from samestep.state.torch.optimizers import Lookups, lay_out_like_parameters, optimizer_kept
 from samestep.state.torch.structure import Structure
-from samestep.state.tree import Builder, Flattener, Node, array_of, child_name, is_array, items_of
+from samestep.state.tree import (
+    CONTAINERS,
+    Builder,
+    Flattener,
+    Node,
+    array_of,
+    child_name,
+    is_array,
+    items_of,
+)
 
 Record = dict[str, Any]
 
@@ -47,15 +59,18 @@ class State:
                 'write state={"model": model, "optimizer": optimizer}, for example'
             )
         self.values = {} if user_state is None else user_state
-        found = list(parts(self.values))
         self._lookups: Lookups | None = None
         self._tidy_from = 0
-        flat = self._flatten()[1]  # Refuses at once what could not be saved later.
+        self._flatten()  # Refuses at once what could not be saved later.
+        settle_sets(self.values)
+        self._identities, self._objects = Identities(self.values), Objects(self.values)
+        found, flat = list(parts(self.values)), self._flatten()[1]
         # Training may add keys and grow arrays, so a snapshot's contents cannot show whether it
         # came from another program. How the state began can, so every snapshot carries that.
         self._declared = _outline(self.values, "")
         flat.arrays.clear()  # `Aliasing` counts the references to each array.
-        self.memory = Aliasing(flat.sources)
+        flat.mutable.clear()
+        self.memory, self._flags = Aliasing(flat.sources, flat.owners), _gradient_flags(flat)
         self._layout, self.modes = Structure(found, flat.code), Modes(found)
         self._guard: Guard | None = None
         self._check_s, self._pass_ended_at = 0.0, time.monotonic()
@@ -78,6 +93,7 @@ class State:
         """Call after each pass of the loop, before any snapshot of `step`, which follows it."""
         self.memory.end_pass()
         self.modes.note()
+        settle_sets(self.values)
         self._tidy(step)
         self._is_checked = False
         before, self._pass_ended_at = self._pass_ended_at, time.monotonic()
@@ -102,10 +118,13 @@ class State:
         """Writes the state as a safetensors file, into the buffer from one call of `allocate`."""
         tree, flat = self._flatten()
         record: Record = {
-            "layout": self._checked_layout(flat),
-            "modes": self.modes.changed,
+            **self._checked_layout(flat),
+            "requires_grad": {
+                name: flag
+                for name, flag in _gradient_flags(flat).items()
+                if flag != self._flags.get(name, False)
+            },
             "memory": self.memory.describe(views_of(flat.sources)),
-            "containers": _first_names(flat.containers),
             "device": [name for name in flat.sources if on_device(flat.arrays[name])],
         }
         record = {key: value for key, value in record.items() if value}
@@ -130,9 +149,11 @@ class State:
                     f"state {name!r} is {ours} in this program, but was {saved} when the job "
                     "began; give every rank and every restart the same state, or start a new run"
                 )
-        homes = self.memory.live_homes()  # This keeps them from being freed meanwhile.
+        # These keep the arrays and objects that began in the state from being freed meanwhile.
+        kept = self.memory.live_homes(), [part.get() for part in parts(self.values)]
         self._load(tree, arrays, record)
-        del homes
+        del kept
+        settle_sets(self.values)
         self.modes.follow(list(parts(self.values)))
         self.modes.restore(record.get("modes", {}), rebuilt="layout" in record)
         our_tree, flat = self._flatten()
@@ -144,6 +165,12 @@ class State:
                 f"state {wrong[0]!r} differs from the saved one after a restore; check that its "
                 "dtypes are unchanged and that load_state_dict restores all that state_dict returns"
             )
+        flags = _gradient_flags(flat)
+        for name, flag in record.get("requires_grad", {}).items():
+            if flags.get(name, flag) != flag:
+                flat.sources[name].requires_grad_(flag)
+        self._identities.restored(record, flat)
+        self._objects.restored(record.get("objects", {}))
         self.memory.restored(record.get("memory", {}), views_of(flat.sources))
 
     def _tidy(self, step: int) -> None:
@@ -153,6 +180,10 @@ class State:
             self._lookups = Lookups(list(parts(self.values)))
 
     def _load(self, tree: Node, arrays: Arrays, record: Record) -> None:
+        # Objects are moved in a copy of the containers, since the program may keep one as it is.
+        spared = self._identities.spared_arrays(record)
+        self.values.update(_scratch_copy(self.values))
+        self._objects.arrange(record.get("objects", {}))
         groups = self._layout.rebuild(record.get("layout", {}), list(parts(self.values)))
         objects = {id(part.get()): part.get() for part in parts(self.values)}.values()
         optimizers = list(filter(is_optimizer, objects))
@@ -161,12 +192,23 @@ class State:
         kinds: Kinds = {name: name in tensors for name in saved}
         if cuda.is_present():  # Otherwise what lay on a device comes back on the CPU.
             kinds |= dict.fromkeys(record.get("device", ()), "cuda")
-        targets = self.memory.fill(memory, saved, views_of(sources), kinds)
-        restorer = Restorer(arrays, targets, sources, record.get("containers", {}))
+        names = {name for name, source in sources.items() if id(source) in spared}
+        targets = self.memory.fill(memory, saved, views_of(sources), kinds, names)
+        restorer = Restorer(
+            arrays,
+            targets,
+            sources,
+            first_places=record.get("containers", {}),
+            claims=self._identities.claims(record),
+            reserved=self._identities.followed(),
+        )
+        # A `load_state_dict` that copies in place must not reach memory that the state has left.
+        restorer.rebind(self._flatten()[1], memory.get("left", {}).keys(), saved)
         with ExitStack() as stack:
             for optimizer in optimizers:
                 stack.enter_context(optimizer_kept(optimizer, groups.get(optimizer)))
             restorer.build(tree, self.values)
+        self._identities.rejoin(record, self._flatten()[1], restorer.made)
         restorer.rebind(self._flatten()[1], self.memory.placed(memory), saved)
         for optimizer in optimizers if "orders" not in memory else ():
             lay_out_like_parameters(optimizer)
@@ -176,11 +218,12 @@ class State:
     def _checked_layout(self, flat: Flattener) -> Record:
         found: list[Content] = list(parts(self.values))
         self.modes.follow(found)
-        layout = self._layout.describe(found, flat.code)
+        record = {"layout": self._layout.describe(found, flat.code), "modes": self.modes.saved()}
+        record |= {"objects": self._objects.describe(), **self._identities.describe(flat)}
         if self._guard is not None:
             self._guard.check()
         self._is_checked = True
-        return layout
+        return record
 
     def _flatten(self) -> tuple[Node, Flattener]:
         flattener = Flattener()
@@ -219,11 +262,18 @@ def _differing(saved: Arrays, ours: Arrays) -> list[str]:
     return [name for name, left, right in zip(saved, *scans, strict=True) if left != right]
 
 
-def _first_names(containers: dict[str, Any]) -> dict[str, str]:
-    """For each list, dict or set that the state holds twice, maps its later names to its first."""
-    first: dict[int, str] = {}
-    names = {name: first.setdefault(id(value), name) for name, value in containers.items()}
-    return {name: other for name, other in names.items() if other != name}
+def _gradient_flags(flat: Flattener) -> dict[str, bool]:
+    """Whether each tensor requires a gradient. A module's `state_dict` has only detached ones."""
+    tensors = {name: each for name, each in flat.sources.items() if is_tensor(each)}
+    return {name: each.requires_grad for name, each in tensors.items() if each.is_leaf}
+
+
+def _scratch_copy(value: Any) -> Any:
+    """New dicts and lists, with the same keys and leaves as the value's containers."""
+    if type(value) not in CONTAINERS:
+        return value
+    items = {key: _scratch_copy(item) for key, item in items_of(value)}
+    return items if isinstance(value, dict) else list(items.values())
 
 
 def _outline(value: Any, name: str) -> dict[str, str]:

@@ -8,6 +8,7 @@ function in an object's `state_dict` is only marked, and a restore keeps the pro
 import math
 import struct
 from collections import Counter, OrderedDict, defaultdict, deque
+from collections.abc import Container, Iterable
 from functools import cache, partial
 from itertools import islice
 from types import BuiltinFunctionType, FunctionType, MethodType
@@ -52,7 +53,28 @@ def class_name(kind: type) -> str:
 
 
 def child_name(name: str, key: object) -> str:
+    key = key if type(key) in (str, int) else _rebuilt(key)
     return f"{name}.{key}" if name else str(key)
+
+
+def unique_name(name: str, taken: Container[str]) -> str:
+    """Keys may print alike, as 1 and "1" do."""
+    unique, count = name, 1
+    while unique in taken:
+        unique, count = f"{name}#{count}", count + 1
+    return unique
+
+
+def in_one_order(members: Iterable[Any]) -> list[Any]:
+    """A set's members, in an order that does not depend on how it or they were made."""
+    return sorted(members, key=lambda member: repr(_rebuilt(member)))
+
+
+def _rebuilt(key: Any) -> Any:
+    """As a restore makes it. A frozenset prints in an order that depends on how it was made."""
+    if type(key) is frozenset:
+        return frozenset(map(_rebuilt, in_one_order(key)))
+    return tuple(map(_rebuilt, key)) if type(key) is tuple else key
 
 
 def items_of(container: Any) -> list[tuple[Any, Any]]:
@@ -86,12 +108,15 @@ class Flattener:
         # The program's own values, by name.
         self.sources: dict[str, Any] = {}  # The array or tensor that each of `arrays` views.
         self.code: dict[str, Any] = {}  # Objects and functions, which a restore cannot make.
-        self.containers: dict[str, Any] = {}  # Mutable containers outside any object.
+        # What a restore may fill in place: containers, generators, and tuples that hold an array.
+        self.mutable: dict[str, Any] = {}
+        self.mutable_owners: dict[str, str] = {}  # Like `owners`, for those.
         # For each array in an object, the innermost such object's name.
         self.owners: dict[str, str] = {}
         self.opaque: set[str] = set()  # Those of `arrays` that are no arrays to the program.
         self.has_plain_nan = False  # Whether a number outside the arrays is NaN.
         self._objects: list[str] = []
+        self._in_generator = False
 
     def flatten(self, value: Any, name: str) -> Node:
         kind = type(value)
@@ -116,6 +141,7 @@ class Flattener:
         if kind is complex:
             return ["complex", struct.pack("<dd", value.real, value.imag).hex()]
         if kind in (bytes, bytearray):
+            self._note_mutable(value, name, kind is bytearray)
             node = [kind.__name__, *self._store(np.frombuffer(value, np.uint8), name)]
             self.opaque.add(node[1])
             return node
@@ -133,21 +159,26 @@ class Flattener:
             stored = [self._store(array_of(x, name), f"{name}.{key}") for key, x in parts.items()]
             return ["sparse", stored, list(value.shape), value.is_coalesced()]
         if (generator := generators.kind_of(value)) is not None:
-            before = len(self.arrays)
-            node = ["generator", generator, self.flatten(generators.get_state(value), name)]
-            self.opaque.update(islice(reversed(self.arrays), len(self.arrays) - before))
-            return node
+            return ["generator", generator, self._flatten_generator(value, name)]
         return self._flatten_container(value, name)
+
+    def _flatten_generator(self, value: Any, name: str) -> Node:
+        self._note_mutable(value, name, True)
+        before, self._in_generator = len(self.arrays), True
+        node = self.flatten(generators.get_state(value), name)
+        self._in_generator = False
+        self.opaque.update(islice(reversed(self.arrays), len(self.arrays) - before))
+        return node
 
     def _flatten_container(self, value: Any, name: str) -> Node:
         kind = type(value)
-        if not self._objects and hasattr(kind, "clear"):
-            self.containers[name] = value
+        holds_array = kind is tuple and any(map(is_array, value))
+        self._note_mutable(value, name, holds_array or hasattr(kind, "clear"))
         if kind in SEQUENCES.values():
             items = [self.flatten(item, child_name(name, i)) for i, item in enumerate(value)]
             return [kind.__name__, items, *([value.maxlen] if kind is deque else [])]
         if kind in _SETS.values():
-            return [kind.__name__, [self.flatten(item, name) for item in sorted(value, key=repr)]]
+            return [kind.__name__, [self.flatten(item, name) for item in in_one_order(value)]]
         if kind in MAPPINGS.values():
             items = [
                 [self.flatten(key, name), self.flatten(item, child_name(name, key))]
@@ -161,6 +192,12 @@ class Flattener:
             f"state {name!r} is a {class_name(kind)}, which cannot be saved; "
             "use arrays, tensors, plain values, or an object with state_dict and load_state_dict"
         )
+
+    def _note_mutable(self, value: Any, name: str, is_mutable: bool) -> None:
+        if is_mutable and not self._in_generator:
+            self.mutable[place := unique_name(name, self.mutable)] = value
+            if self._objects:
+                self.mutable_owners[place] = self._objects[-1]
 
     def _store(self, array: NDArray[Any], name: str) -> list[Any]:
         unique, count = name, len(self.arrays)

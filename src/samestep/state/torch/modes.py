@@ -11,14 +11,17 @@ them in different modes.
 """
 
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
+import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from samestep.core.messages.agents import Layers, LayerSettings
+from samestep.state import settings
 from samestep.state.contents import Content
 from samestep.state.tensors import is_module
-from samestep.state.tree import child_name
+from samestep.state.torch.modules import unrestorable
+from samestep.state.tree import Builder, child_name
 
 Settings = dict[str, dict[str, Any]]  # By the name of the module, and then of the attribute.
 
@@ -26,12 +29,19 @@ _PLAIN = (bool, int, float, str, type(None))
 _FROZEN, _CLASS = "(frozen)", "(class)"
 
 
+class _Other(NamedTuple):
+    """A setting that can change in place, or that no snapshot can hold."""
+
+    node: Any  # As a snapshot holds it, or None.
+    digest: str
+
+
 class Modes:
     def __init__(self, parts: list[Content]) -> None:
         self.changed: Settings = {}
         self.set_by_loop: Layers = {}
         self._roots = [part for part in parts if is_module(part.get())]
-        self._first = self._before_pass = self._read()
+        self._first, self._before_pass = self._read(), self._read()
         self._originals = {name: module for name, module, _ in self._modules()}
         self._rebuilt = False
 
@@ -45,23 +55,39 @@ class Modes:
 
         If they were applied now, a `model.train()` between `join` and the loop would undo them.
         """
-        self.changed, self._rebuilt = changed, rebuilt
+        build = Builder({}).build
+        self.changed = {
+            name: {key: x if key == _FROZEN else _kept(build(x)) for key, x in own.items()}
+            for name, own in changed.items()
+        }
+        self._rebuilt, self._before_pass = rebuilt, self._read()
+
+    def saved(self) -> Settings:
+        """`changed` as a snapshot holds it. Raises `UsageError` if none can."""
+        return {
+            name: {key: _node(name, key, value) for key, value in own.items()}
+            for name, own in self.changed.items()
+        }
 
     def begin(self) -> None:
         """Call when the loop begins. Notes each module's mode, and applies restored settings."""
+        now = self._read()
+        self._note_setting("the code before the loop", self._before_pass, now)
+        prepared = _changes(self._before_pass, now, but=_CLASS)
         for name, module in self._originals.items():
-            self._first[name]["training"] = module.training
+            self._first[name] |= prepared.get(name, {}) | {"training": module.training}
         self._originals = {}
-        self._note_setting("the code before the loop", self._first, self._read())
         for name, module, _ in self._modules():
             # A rebuilt model may have another module under a name whose settings are unchanged.
             first = self._first.get(name, {}) if self._rebuilt else {}
+            first = {k: x for k, x in first.items() if k == _FROZEN or _are_plain(x, now[name], k)}
             for key, value in (first | self.changed.get(name, {})).items():
                 if key == _FROZEN:
                     for label, parameter in module.named_parameters(recurse=False):
                         parameter.requires_grad = label not in value
                 elif key == "training" or key in vars(module):
-                    setattr(module, key, value)
+                    is_other = type(value) is _Other
+                    setattr(module, key, Builder({}).build(value.node) if is_other else value)
 
     def begin_pass(self) -> None:
         self._before_pass = self._read()
@@ -101,7 +127,7 @@ class Modes:
             own = vars(module)
             # torch's layers list their constructor's settings in `__constants__`.
             keys = getattr(type(module), "__constants__", ())
-            found[name] = {key: own[key] for key in keys if type(own.get(key, ...)) in _PLAIN}
+            found[name] = {key: _kept(own[key]) for key in keys if key in own}
             found[name] |= {"training": module.training, _CLASS: type(module).__name__}
             # A snapshot's tree lists frozen parameters only for a module that is not inside another
             # object.
@@ -116,6 +142,27 @@ class Modes:
             if is_module(root.get()):
                 for label, module in root.get().named_modules(seen):
                     yield child_name(root.name, label) if label else root.name, module, root
+
+
+def _kept(value: Any) -> Any:
+    """A value that can be compared with a later one."""
+    items = value if type(value) is tuple else [value]
+    if all(type(each) in _PLAIN or isinstance(each, np.generic) for each in items):
+        return value
+    return _Other(settings.plain_node(value), settings.setting_of(value).whole)
+
+
+def _node(name: str, key: str, value: Any) -> Any:
+    if type(value) in _PLAIN or key == _FROZEN:
+        return value
+    if (node := value.node if type(value) is _Other else settings.plain_node(value)) is None:
+        raise unrestorable(name, f"was given a setting {key!r} that is no plain value")
+    return node
+
+
+def _are_plain(value: Any, others: dict[str, Any], key: str) -> bool:
+    """Only such settings are in the snapshots of every release."""
+    return type(value) in _PLAIN and type(others.get(key, ...)) in _PLAIN
 
 
 def _digest(value: object) -> int:

@@ -4,13 +4,14 @@ A new module is made without its constructor, from a class that the program has 
 """
 
 import importlib
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import cache
 from typing import Any
 
 from samestep.core.errors import UsageError
+from samestep.state import settings
 from samestep.state.tensors import imported_torch, is_tensor
-from samestep.state.tree import Builder, Flattener, class_name
+from samestep.state.tree import Builder, class_name, is_array
 
 Description = dict[str, Any]
 
@@ -33,11 +34,37 @@ class Model:
         """
         return {k: n for k, n in _sizes(module).items() if (self._sizes.get(k), n) in resized}
 
+    def difference(self, module: Any) -> settings.Difference:
+        """How a module that has taken this one's place was made otherwise."""
+        now = _attributes(module)
+        found = settings.difference(settings.settings_of(self.attributes), now)
+        # Its numbers may describe a cache, and would be wrong without it.
+        return settings.Difference({}, {}) if any(map(_holds_arrays, now.values())) else found
+
+
+def _holds_arrays(value: Any) -> bool:
+    items = value.values() if isinstance(value, dict) else value
+    return any(map(is_array, items if isinstance(value, dict | list | tuple) else [value]))
+
+
+def counts(module: Any) -> dict[str, Any]:
+    """Where torch's containers of parameters list their entries, as a snapshot holds that."""
+    nn = imported_torch().nn
+    keys = {"_size": nn.ParameterList, "_keys": nn.ParameterDict}
+    listed = [key for key, kind in keys.items() if isinstance(module, kind)]
+    return {key: settings.plain_node(vars(module)[key]) for key in listed}
+
 
 def unrestorable(name: str, what: str) -> UsageError:
     return UsageError(
         f"state {name.lstrip('+')!r} {what} during training, and a restarted worker could not do "
         "the same; set it up before join, and let the loop decide when to use it"
+    )
+
+
+def replaced(name: str, new: Any, attribute: str) -> UsageError:
+    return unrestorable(
+        name, f"was replaced by a {type(new).__name__} that differs in {attribute!r}"
     )
 
 
@@ -85,12 +112,9 @@ def describe_new(label: str, module: Any, models: dict[str, Model]) -> Descripti
     if hooks := _hooks(module):
         raise unrestorable(label, f"was added with the hook {hooks[0]}")
     for key, value in _attributes(module).items():
-        flattener = Flattener()
-        with suppress(UsageError):
-            node = flattener.flatten(value, key)
-            if not flattener.arrays and not flattener.code:
-                plain.append([key, node])
-                continue
+        if (node := settings.plain_node(value)) is not None or value is None:
+            plain.append([key, node])
+            continue
         lenders = (name for name, x in models.items() if _equal(x.attributes.get(key), value))
         if (lender := next(lenders, None)) is None:
             raise unrestorable(label, f"was added with an attribute {key!r} that cannot be saved")
@@ -163,6 +187,7 @@ def arrange(module: Any, layout: Description, found: dict[str, Any]) -> None:
         getattr(module, field).update(dict.fromkeys(layout["keys"][field]) | values)
     if _is_parametrized(module):
         parametrize._inject_new_class(module)
+    vars(module).update({k: Builder({}).build(x) for k, x in layout.get("settings", {}).items()})
     for path, size in layout.get("sizes", {}).items():
         holder, _, key = path.rpartition(".")
         vars(getattr(module, holder) if holder else module)[key] = size
@@ -180,6 +205,12 @@ def finish(module: Any, layout: Description) -> None:
         module.register_forward_pre_hook(hook)
 
 
+def writable(root: Any) -> AbstractContextManager[object]:
+    """Inside this block, `load_state_dict` can copy into each of the module's tensors."""
+    is_inference = any(each.is_inference() for each in (*root.parameters(), *root.buffers()))
+    return imported_torch().inference_mode() if is_inference else nullcontext()
+
+
 def apply_masks(module: Any) -> None:
     """Computes its pruned tensors, as a forward pass would."""
     for hook in _pruning_hooks(module).values():
@@ -190,11 +221,11 @@ def unsaved_attributes(module: Any) -> dict[str, Any]:
     """Its attributes and caches that no snapshot holds, less the last pass's activations."""
     if type(module).get_extra_state is not imported_torch().nn.Module.get_extra_state:
         return {}  # It may save any of them.
-    settings, tensor = getattr(type(module), "__constants__", ()), imported_torch().Tensor
+    constants, tensor = getattr(type(module), "__constants__", ()), imported_torch().Tensor
     return {
         key: value
         for key, value in _attributes(module).items()
-        if key not in settings and (type(value) is not tensor or value.grad_fn is None)
+        if key not in constants and (type(value) is not tensor or value.grad_fn is None)
     }
 
 

@@ -33,6 +33,7 @@ class Structure:
                 if is_module(value):
                     self._models[name] = modules.Model(value)
         self._began = self._describe(parts)
+        self._playing: set[str] = set()  # The modules that a restore has given another's settings.
 
     def describe(self, parts: list[Content], code: dict[str, Any]) -> Record:
         """What has changed. Raises `UsageError` if a restore could not rebuild it."""
@@ -51,12 +52,14 @@ class Structure:
         }
         if changed["modules"]:
             self._add_attributes(changed["modules"], now["modules"], parts)
+        self._add_settings(changed["modules"], now["modules"], parts)
         return {kind: found for kind, found in changed.items() if found}
 
     def rebuild(self, record: Record, parts: list[Content]) -> dict[Any, list[list[Any]]]:
         """Rebuilds the modules. Returns the parameters of each group, by optimizer."""
         found: dict[str, Any] = {name: first() for name, first in self._first.items()}
         changed = record.get("modules", {})
+        self._playing = {label for label, layout in changed.items() if "settings" in layout}
         for label, layout in changed.items():
             if label not in found:
                 found[label] = modules.make(layout, self._models, label)
@@ -146,6 +149,20 @@ class Structure:
         for label, model in self._models.items():
             if label in now and (sizes := model.changed_sizes(found[label], resized)):
                 changed[label] = (now | changed)[label] | {"sizes": sizes}
+
+    def _add_settings(self, changed: Record, now: Record, parts: list[Content]) -> None:
+        """Adds the attributes in which a module differs from the one that a restore starts from."""
+        for label, module in self._labels(parts).items():
+            if label not in self._models:
+                continue
+            plain = modules.counts(module) if label in changed else {}
+            if module is not self._first[label]() or label in self._playing:
+                difference = self._models[label].difference(module)
+                if difference.others and module is not self._first[label]():
+                    raise modules.replaced(label, module, next(iter(difference.others)))
+                plain |= difference.plain
+            if plain:
+                changed[label] = (now | changed)[label] | {"settings": plain}
 
 
 def _identity(value: Any) -> Any:
