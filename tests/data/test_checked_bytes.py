@@ -201,3 +201,13 @@ def test_short_rows_give_no_licence_for_a_batch_of_huge_ones(corpus, monkeypatch
     batches = list(parquet._File(str(corpus / "a.parquet")).batches(0, ["text"]))
     assert sum(batch.num_rows for batch in batches) == len(texts)
     assert max(batch.nbytes for batch in batches) < 2 << 20
+
+
+def test_a_footer_that_changes_after_the_first_read_gives_no_other_rows(corpus, indexed):
+    write(path := corpus / "a.feather", pa.table({"left": [1] * 9000, "rite": [2] * 9000}), 3000)
+    reader = Reader(indexed())
+    right, data = reader.read(np.array([0])), path.read_bytes()
+    footer = data[-1000:].replace(b"left", b"----").replace(b"rite", b"left")
+    path.write_bytes(data[:-1000] + footer.replace(b"----", b"rite"))
+    assert reader.read(np.array([3000])) == right
+    reader.close()

@@ -292,3 +292,19 @@ def test_the_hubs_shards_mark_splits_of_any_name(put, corpus, indexed, names):
     for folder in {corpus, (corpus / names.split()[0]).parent}:
         with pytest.raises(UsageError, match="several splits"):
             indexed(folder)
+
+
+@pytest.mark.parametrize(
+    "names", ["wiki.train.tokens wiki.test.tokens", "train/a.en dev/a.en", "ptb.train ptb.valid"]
+)
+def test_names_mark_splits_under_any_ending(put, indexed, names):
+    put(own_names(names.split()))
+    with pytest.raises(UsageError, match="several splits"):
+        indexed(include=["*"])
+    assert indexed(include=names.split()).records == 2
+
+
+def test_a_copy_is_found_under_any_ending(put, indexed):
+    put({"a.tokens": "one", "old/a.tokens": "one"})
+    with pytest.raises(UsageError, match="would count twice"):
+        indexed(include=["*.tokens"])

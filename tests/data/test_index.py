@@ -269,3 +269,13 @@ def test_a_file_system_without_locks_is_named(put, indexed, monkeypatch):
     monkeypatch.setattr(fcntl, "lockf", lockf)
     with pytest.raises(DataError, match="no file locks"):
         indexed()
+
+
+def test_a_manifest_that_moved_alone_names_the_file_that_changed(put, corpus, indexed, everything):
+    put({"a.txt": "one"})
+    indexed()
+    (corpus.parent / "alone").mkdir()
+    moved = shutil.copy(corpus.parent / "corpus.json", corpus.parent / "alone")
+    put({"a.txt": "other"})
+    with pytest.raises(DataError, match=f"{corpus}/a.txt has changed"):
+        everything(Manifest.load(moved))

@@ -303,3 +303,33 @@ def test_a_named_result_of_map_is_not_part_of_its_split(put, corpus, indexed, nu
     (corpus / min(shards)).unlink()
     with pytest.raises(DataError, match="which is missing"):
         indexed()
+
+
+@pytest.mark.parametrize("named", [{}, {"dataset_name": "web"}])
+def test_a_cache_that_lacks_a_shard_is_refused(put, indexed, named):
+    info = named | {"splits": {"train": {"shard_lengths": [2, 2]}}}
+    put({"dataset_info.json": json.dumps(info)})
+    put({"web-train-00000-of-00002.arrow": SHARD.read_bytes()})
+    with pytest.raises(DataError, match=r"web-train-00001-of-00002\.arrow, which is missing"):
+        indexed()
+
+
+@pytest.mark.parametrize("other", ["en/0.0.0/2b", "de/0.0.0/1a"])
+def test_a_caches_revisions_and_configurations_need_a_choice(put, corpus, numbers, other):
+    info = json.dumps({"dataset_name": "web", "splits": {"train": {}}})
+    for number, folder in enumerate(["en/0.0.0/1a", other]):
+        rows = SHARD.with_name(f"data-0000{number}-of-00002.arrow").read_bytes()
+        put({f"{folder}/dataset_info.json": info, f"{folder}/web-train.arrow": rows})
+    with pytest.raises(UsageError, match="several revisions or configurations"):
+        numbers()
+    assert numbers(include=["en/*/1a/*"]) == [0, 1]
+    assert numbers(corpus / "en/0.0.0/1a", corpus / other) == [0, 1, 2, 3]
+
+
+def test_the_hubs_folder_of_snapshots_gives_one_revision(corpus, numbers):
+    write_rows(
+        corpus, {"blobs/0": [0], "snapshots/1a/a.parquet": [1], "snapshots/2b/a.parquet": [2]}
+    )
+    with pytest.raises(UsageError, match="several revisions"):
+        numbers(corpus / "snapshots")
+    assert numbers(corpus / "snapshots/2b") == [2]

@@ -198,7 +198,7 @@ class Manifest:
                 yield from (replace(form, root=_join(folder, form.root)) for form in forms)
 
         def resolve(files: Files) -> Files:
-            found = _likeliest(list(places(files)))
+            found = _likeliest(list(places(files)), insists=bool(moved_to))
             linked_root = found.linked_root and _join(here, found.linked_root)
             table = _follow(files.table, here, stored.folder)
             return replace(found, table=table, linked_root=linked_root)
@@ -339,13 +339,17 @@ def _join(folder: str, relative: str) -> str:
     return os.path.normpath(os.path.join(folder, relative))
 
 
-def _likeliest(places: Sequence[Files]) -> Files:
-    """The first of these that holds the corpus, or else the first, which an error will name."""
+def _likeliest(places: Sequence[Files], *, insists: bool) -> Files:
+    """The first of these that holds the corpus, or else the one that an error should name.
+
+    That is the very first if the user `insists` on it, and otherwise the first that has files.
+    """
     if (file := places[0].telltale) is not None and len({each.root for each in places}) > 1:
         for each in places:
             if whereabouts.may_be(each.original(file), each.sizes[file], each.sample):
                 return each
-    return places[0]
+    present = (each for each in places if os.path.exists(each.original(0)))
+    return places[0] if insists else next(present, places[0])
 
 
 def _follow(relative: str, here: str, saved_in: str) -> str:

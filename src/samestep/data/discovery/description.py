@@ -26,6 +26,8 @@ class Description:
     """By file, the columns that the metadata adds to its rows."""
     options: dict[str, str] = field(default_factory=dict)
     """By file, an option with which the library reads it, and which samestep does not follow."""
+    version_of: str = ""
+    """The name of a dataset, if the library keeps its other versions in other folders."""
 
     @cached_property
     def files(self) -> set[str]:

@@ -40,6 +40,10 @@ UNREAD_DATA = (
     ".xlsx",
     ".warc",
 )
+SOURCE_CODE = re.compile(
+    r"\.(c|cc|cpp|cs|css|cu|go|h|hpp|hs|html|ipynb|java|jl|jsx?|kt|lua|m|md|php|pl|pyi?|r|rb|rs|rst"
+    r"|scala|sh|sql|swift|toml|tsx?|ya?ml)"
+)
 PAPERWORK = re.compile(
     r"(readme|licen[cs]e|copying|notice|changelog|(md5|sha\d+|check)sums?)([-_]\w+)?"
     r"(\.(txt|text|md|rst|json))?"
@@ -100,6 +104,11 @@ def one_format(paths: Sequence[str]) -> str:
 def format_of(path: str) -> str | None:
     """By the name alone, so Megatron's `.bin` files count as tokens."""
     return FORMATS.get(compression.inner_ending(path))
+
+
+def is_source_code(path: str) -> bool:
+    """Among such files "test" marks no split, and equal ones are no mistake."""
+    return bool(SOURCE_CODE.fullmatch(compression.inner_ending(path)))
 
 
 def _named_like(pattern: re.Pattern[str], paths: set[str]) -> set[str]:

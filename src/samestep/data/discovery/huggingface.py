@@ -80,14 +80,15 @@ def prepared_dataset(source: Path) -> Description | None:
         prefix, split, shards = name[1], name[2], int(name[3] or 0)
         if split not in splits:
             continue
-        alike.setdefault(f"{prefix}-{split}", set()).add(str(folder / name[0]))
+        ends = [f"-{number:05}-of-{name[3]}" for number in range(shards)] or [""]
+        series = {str(folder / f"{prefix}-{split}{end}.arrow") for end in ends}
+        alike[f"{prefix}-{split}{ends[-1]}"] = series
         lengths = splits[split].get("shard_lengths") if isinstance(splits[split], dict) else None
         expected = len(lengths) if isinstance(lengths, list) else 1
         if _letters(prefix) == dataset and max(shards, 1) == expected:
-            ends = [f"-{number:05}-of-{name[3]}" for number in range(shards)] or [""]
-            own[split] = {str(folder / f"{prefix}-{split}{end}.arrow") for end in ends}
+            own[split] = series
     # If no file has the dataset's name, the user must say which series of files is the original.
-    return Description(source, own or alike) if alike else None
+    return Description(source, own or alike, version_of=dataset) if alike else None
 
 
 def _letters(name: object) -> str:

@@ -62,6 +62,7 @@ def choose_part(described: Described, selection: Selection) -> None:
     It also refuses a file that its library reads with an option of its own.
     Call this once only data files remain. `selection.py` says what a choice is.
     """
+    _choose_version(described, selection)
     for description, files in described:
         if description.files & selection.listed and not selection.has_patterns:
             _leave_out_unlisted(description, files, selection)
@@ -76,6 +77,17 @@ def choose_part(described: Described, selection: Selection) -> None:
                 f"`{description.options[path]}`, which samestep does not follow. Export the "
                 "records with `datasets`, or name the files to read them as they are"
             )
+
+
+def _choose_version(described: Described, selection: Selection) -> None:
+    for choice in selection.choices:
+        versions = defaultdict[str, dict[str, set[str]]](dict)
+        for each, _ in described:
+            if each.version_of and (chosen := each.files & choice):
+                versions[each.version_of][selection.relative(str(each.source.parent))] = chosen
+        for parts in versions.values():
+            if len(parts) > 1:
+                selection.ask_to_choose("several revisions or configurations of one dataset", parts)
 
 
 def _leave_out_unlisted(description: Description, files: set[str], selection: Selection) -> None:
@@ -131,4 +143,6 @@ def _top(folder: str) -> str:
         root = root.parent
     if root.name == "data" and any(root.parent.glob(ICEBERG)):
         root = root.parent  # Iceberg keeps its files one level down.
+    if root.name == "snapshots" and root.with_name("blobs").is_dir():
+        root = root.parent
     return str(next(filter(huggingface.has_card, (root, *root.parents)), root))

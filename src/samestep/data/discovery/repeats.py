@@ -29,9 +29,11 @@ def check(selection: Selection) -> None:
         _refuse(selection, first, second, "the same file, reached by a link")
     for first, second, *_ in _sharing(statuses, compression.without_suffix):
         _refuse(selection, first, second, "named as one file, compressed in different ways")
+    has_code = any(map(endings.is_source_code, statuses))
     for same_size in _sharing(statuses, lambda path: statuses[path].st_size):
         is_big = statuses[same_size[0]].st_size >= COPY_BYTES
-        suspects = filter(endings.format_of, same_size if is_big else _named_alike(same_size))
+        alike = same_size if is_big else _named_alike(same_size)
+        suspects = (path for path in alike if endings.format_of(path) or not has_code)
         for same_sample in _sharing(suspects, _sample):
             for same in _sharing(same_sample, _digest):
                 copies = same if is_big else in_order(_named_alike(same))

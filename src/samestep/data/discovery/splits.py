@@ -23,12 +23,20 @@ HUB_SHARD = re.compile(r"/data/\w+(\.\w+)*-\d{5}-of-\d{5}[^/]*$")
 
 def check(selection: Selection) -> None:
     for choice in selection.choices:
-        # In source code, which comes in by --include, "test" does not mean a split.
         data = {path for path in choice if endings.format_of(path)}
+        if _has_splits(selection, choice - data):
+            data = choice
         _check_splits(selection, data)
         _check_series(selection, data)
         if not selection.has_patterns:
             _check_set_aside_folders(selection, data)
+
+
+def _has_splits(selection: Selection, files: set[str]) -> bool:
+    """Files of unknown endings may be source code, so one word such as "test" is no sign."""
+    names = {name for path in files for name in selection.relative(path).split(os.sep)}
+    splits = {split for name in names for split in _parse(name)[0]}
+    return len(splits) > 1 and not any(map(endings.is_source_code, files))
 
 
 def _check_splits(selection: Selection, files: set[str]) -> None:
@@ -43,7 +51,8 @@ def _check_splits(selection: Selection, files: set[str]) -> None:
     parse = cache(_parse)
     parts, splits_by_rest = defaultdict(set), defaultdict(set)
     for path in files:
-        stem = os.path.splitext(compression.without_suffix(path.removeprefix(top)))[0]
+        stem = compression.without_suffix(path.removeprefix(top))
+        stem = os.path.splitext(stem)[0] if endings.format_of(path) else stem
         names = [parse(name) for name in stem.split(os.sep)]
         parts[frozenset[str]().union(*(splits for splits, _ in names))].add(path)
         for splits, rest in names:
