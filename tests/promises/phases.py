@@ -113,9 +113,7 @@ def judge(folder, corpus, seed, steps, store=None):
     expect(best[0] == best[1], "the named checkpoint differs")
     verified = subprocess.run([*SAMESTEP, "verify", "--dir", run], capture_output=True, text=True)
     expect(verified.returncode == 0, f"verify said {verified.stdout}{verified.stderr}")
-    # Once a source is mixed with one in the block order, its passes run side by side.
-    mixed = min([steps] + [first for first, name, _ in job.plan["phases"] if name == "02.json"])
-    uneven = [n for _, n, (spreads, *_) in twin.passes() if n < mixed and max(spreads[:2]) > 1]
+    uneven = [n for _, n, (spreads, *_) in twin.passes() if max(spreads) > 1]
     expect(not uneven, f"a source's pass repeated or skipped a record by steps {uneven}")
 
 
