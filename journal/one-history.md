@@ -42,6 +42,9 @@ and faults. It requires that no disk loses a settled entry, that no log is joine
 diverged logs stay as they are. Taking out any of points 1 to 3 fails it, and each is a planted bug in
 `tests/simulation/planted.py`. The exhaustive model was not extended.
 
+The first version of point 2 compared only lengths. One seed in 3,000 then had a log that was just long enough,
+and whose last entry stood where another log had a settled one. A promise now carries digests of both.
+
 ## What is left
 
 A log's last entry may be committed without its coordinator knowing. If that is all by which it has

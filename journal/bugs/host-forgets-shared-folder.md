@@ -9,7 +9,7 @@
 
 **Fix.** Each `View` names the folder, and a leader that was given none uses that one. It never creates it:
 if the job's claim is not there, its saves fail and say so. `launch` asks the leader for the folder before
-it starts an agent, and every host remembers it. A remembered folder that the ledger shows to have been
+it starts an agent, and every host remembers it. A bare agent takes it from its view. A remembered folder that the ledger shows to have been
 replaced gives way to the present one, if that is mounted. A URL's password is left out of the ledger.
 
 **Test.** `test_a_host_that_was_never_given_the_folder_learns_it_from_the_ledger` and

@@ -25,7 +25,7 @@ async def main(folder):
     for _ in range(SAVES):
         ledger.learned += ENTRIES_PER_SAVE
         began = time.perf_counter()
-        await archivist.save(ledger.learned)
+        await archivist.save(ledger.learned, audited=True)
         times_ms.append((time.perf_counter() - began) * 1e3)
         old, sizes = sizes, {path: path.stat().st_size for path in folder.glob("history/*")}
         written += sum(size for path, size in sizes.items() if path not in old)

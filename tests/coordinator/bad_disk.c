@@ -1,12 +1,16 @@
 /* Preloaded, this makes a disk fail. While the file $BAD_READS exists, only a ledger's first pages
-   can be read. While $BAD_LISTINGS exists, a folder named "shared" cannot be listed. */
+   can be read. While $BAD_LISTINGS exists, a folder named "shared" cannot be listed. While $BAD_HANGS
+   does, any use of that folder waits. While $BAD_HISTORY does, each file of its history is slow. */
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <fnmatch.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 static int is_bad(const char *variable) {
@@ -26,7 +30,28 @@ ssize_t pread(int file, void *buffer, size_t size, off_t at) {
     return pread64(file, buffer, size, at);
 }
 
+static void hang(const char *path) {
+    if (fnmatch("*/shared", path, 0) == 0 || fnmatch("*/shared/*", path, 0) == 0)
+        while (is_bad("BAD_HANGS")) usleep(20000);
+}
+
+int stat64(const char *path, struct stat64 *found) {
+    hang(path);
+    return fstatat64(AT_FDCWD, path, found, 0);
+}
+
+int open64(const char *path, int flags, ...) {
+    va_list rest;
+    va_start(rest, flags);
+    int mode = va_arg(rest, int);
+    va_end(rest);
+    hang(path);
+    if (fnmatch("*/history/*.v1", path, 0) == 0 && is_bad("BAD_HISTORY")) sleep(6);
+    return openat64(AT_FDCWD, path, flags, mode);
+}
+
 DIR *opendir(const char *path) {
+    hang(path);
     if (is_bad("BAD_LISTINGS") && fnmatch("*/shared", path, 0) == 0) return errno = ESTALE, NULL;
     return ((typeof(opendir) *)dlsym(RTLD_NEXT, "opendir"))(path);
 }

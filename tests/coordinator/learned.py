@@ -22,7 +22,7 @@ class Keeper:
         async def main():
             for count in counts or [self.learned]:
                 self.learned = count
-                await self._archivist.save(self.learned)
+                await self._archivist.save(count, audited=True)
 
         asyncio.run(main())
 

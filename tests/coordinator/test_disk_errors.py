@@ -1,6 +1,8 @@
 """A disk that cannot be read is neither corrupt nor empty."""
 
+import os
 import shutil
+import signal
 import subprocess
 from contextlib import closing
 from pathlib import Path
@@ -10,15 +12,18 @@ from test_ledger_files import PAYLOADS, fill
 
 from samestep.protocol.consensus import Block, Outline, Write
 from samestep.storage.ledger import DATABASE, Ledger, read_log
+from tests.launcher.hosts import kill_all, steps_in
+
+SHARED = "--checkpoint-dir", "shared"
 
 
 @pytest.fixture
 def bad_disk(shell):
-    """Processes get read errors while the file `reads` exists, and likewise for `listings`."""
+    """Each fault of `bad_disk.c` lasts while the test's folder has a file of its name."""
     library, source = shell.folder / "bad_disk.so", Path(__file__).with_name("bad_disk.c")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
     shell.environment["LD_PRELOAD"] = str(library)
-    for kind in "reads", "listings":
+    for kind in "reads", "listings", "hangs", "history":
         shell.environment[f"BAD_{kind.upper()}"] = str(shell.folder / kind)
 
 
@@ -50,3 +55,72 @@ def test_no_flipped_bit_in_the_first_page_leaves_a_ledger_unusable(tmp_path):
                 ledger.write([Write(1, outline, True, Block(1, length, [b"more"]))])
             assert list(read_log(folder).payloads) in ([*PAYLOADS, b"more"], [b"more"])
             shutil.rmtree(folder)
+
+
+def after(shell, status, steps):
+    return shell.status_when(lambda now: now.committed_steps > status.committed_steps + steps)
+
+
+def running(shell, *options):
+    job = shell.start("run", "--dir", "run", *SHARED, *options, *shell.endless)
+    shell.status_when(lambda now: now.committed_steps > 5)
+    return job, shell.status_when(lambda now: all(each.pid for each in now.coordinators))
+
+
+@pytest.mark.slow
+def test_a_folder_that_cannot_be_listed_ends_no_agent_and_is_not_taken_for_empty(shell, bad_disk):
+    job, status = running(shell, "--keep-every", 20, "--machine-timeout", 1)
+    status = after(shell, status, 50)
+    (shell.folder / "listings").touch()
+    later = after(shell, status, 300)  # Over six seconds, so the agent has looked.
+    assert later.agents == status.agents
+    os.kill(later.agents[0].pid, signal.SIGKILL)
+    shell.status_when(lambda now: "Stale file handle" in now.waiting_for)
+    (shell.folder / "listings").unlink()
+    assert after(shell, later, 100).faults[-1].step >= 40
+    job.signal(signal.SIGTERM)
+    job.ends_with(75)
+
+
+@pytest.mark.slow
+def test_every_process_can_be_replaced_while_the_shared_folder_hangs(shell, bad_disk):
+    job, status = running(shell, "--machines", 2)
+    (shell.folder / "hangs").touch()
+    first = sorted(status.coordinators, key=lambda each: each.leader)
+    for victim in status.agents[1], *first:
+        os.kill(victim.pid, signal.SIGKILL)
+        status = shell.status_when(
+            lambda now, dead=victim.pid: all(x.pid not in (dead, None) for x in now.coordinators)
+        )
+        after(shell, status, 30)
+    (shell.folder / "hangs").unlink()
+    job.signal(signal.SIGTERM)
+    job.ends_with(75)
+    assert steps_in(shell.folder / "shared") == shell.committed_steps()
+
+
+@pytest.mark.slow
+def test_a_leader_that_is_reading_a_slow_history_is_not_deposed(shell, bad_disk):
+    shell.run("run", "--dir", "run", *SHARED, "--until", 5, shell.script, code=75)
+    (shell.folder / "history").touch()
+    shell.environment["SAMESTEP_SECRET"] = shell.secret
+    addresses = [shell.address() for _ in range(3)]
+    common = "--coordinators", ",".join(addresses), *SHARED
+    coordinators = [
+        shell.start("coordinator", "--listen", each, "--dir", f"new-{at}", "--verbose", *common)
+        for at, each in enumerate(addresses)
+    ]
+    shell.run("agent", "--dir", "agent", "--machine-timeout", 1, *common, shell.script)
+    kill_all(shell, *coordinators)
+
+
+@pytest.mark.slow
+def test_a_checkpoint_whose_read_hangs_gives_way_to_an_older_one(shell):
+    run = "run", "--dir", "run", "--keep-every", 4, "--deadline", 2, "--machine-timeout", 2
+    job = shell.start(*run, shell.script, "--gate", "open")
+    shell.status_when(lambda now: now.committed_steps == 10)
+    kill_all(shell, job)
+    (newest,) = shell.folder.glob("run/agent-0/checkpoints/step-000000008-*")
+    newest.unlink()
+    os.mkfifo(newest)
+    assert f"total {shell.total}," in shell.run(*run, shell.script).out

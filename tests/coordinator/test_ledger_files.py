@@ -110,6 +110,8 @@ def test_the_most_advanced_log_is_the_sound_one_with_the_highest_term(tmp_path):
 def test_the_terms_of_other_coordinators_decide_nothing(tmp_path):
     old, moved = fill(tmp_path / "old", 7, PAYLOADS[:50]), fill(tmp_path / "moved", 1)
     assert most_advanced_log([old, moved]).folder == moved
+    stray = fill(tmp_path / "stray", 9, [*PAYLOADS[:-2], b"never committed"])
+    assert most_advanced_log([stray, moved]).folder == moved
     diverged = fill(tmp_path / "diverged", 1, [*PAYLOADS[:50], b"another", b"step"])
     with pytest.raises(UsageError, match="have diverged"):
         most_advanced_log([old, moved, diverged])

@@ -11,7 +11,9 @@ from samestep.storage.run_files import RunFiles
 class Hosts:
     def __init__(self, shell, letters, *arguments):
         self._shell, self.letters = shell, letters
-        shell.environment["SAMESTEP_SECRET"] = shell.secret
+        if not (secret := shell.folder / "secret").exists():
+            secret.write_text(shell.secret)
+        shell.environment["SAMESTEP_SECRET_FILE"] = "secret"
         network = f"127.{1 + os.getpid() // 250 % 250}.{os.getpid() % 250}"  # Apart from others.
         names = {letter: f"{network}.{ord(letter)}" for letter in letters}
         hosts = "--hosts", ",".join(names.values())

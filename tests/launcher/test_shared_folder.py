@@ -160,6 +160,31 @@ def test_a_run_whose_history_went_on_elsewhere_halts(shell):
 
 
 @slow
+def test_a_folder_that_the_job_has_left_never_gives_an_older_model(shell):
+    shell.run(*run("refused", *SHARED, "--until", 5), shell.script, code=75)
+    shell.run(*run("refused"), shell.script, "--seed", 8, code=2)
+    shutil.copytree(shell.folder / "shared", shell.folder / "earlier")
+    shell.run(*run("ahead", *SHARED, "--until", 8), shell.script, code=75)
+    shutil.rmtree(shell.folder / "shared")
+    (shell.folder / "earlier").rename(shell.folder / "shared")
+    shell.run(*run("last", *SHARED), shell.script)
+    assert load_state(shell.folder / "refused")["total"] == shell.total
+    with pytest.raises(UsageError, match="have diverged"):
+        load_state(shell.folder / "ahead")
+
+
+@slow
+def test_a_bare_agent_that_was_not_given_the_folder_saves_there(shell):
+    shell.environment["SAMESTEP_SECRET"] = shell.secret
+    address = shell.address()
+    common = "--coordinators", address
+    coordinator = shell.start("coordinator", "--listen", address, *common, "--dir", "c", *SHARED)
+    shell.run("agent", *common, "--dir", "agent", shell.script)
+    kill_all(shell, coordinator)
+    assert load_state(shell.folder / "shared")["total"] == shell.total
+
+
+@slow
 def test_a_lock_that_could_not_be_taken_at_the_start_is_taken_later(shell):
     lock = shell.folder / "shared/samestep.lock"
     lock.mkdir(parents=True)

@@ -64,11 +64,7 @@ LEDGER_BUGS = {
 MOVE_BUGS = {
     "logs are not compared": (lineage._agree, "ours == theirs", "True"),
     "a short log joins two others": (Lineage.hear, "> self._claimed", "< 0"),
-    "the highest term wins": (
-        Candidate._copy_if_confirmed,
-        "(p.outline.position, p.settled)",
-        "(p.outline.position, 0)",
-    ),
+    "the highest term wins": (Candidate._copy_if_confirmed, "p.ending", "Ending(0, 0, None)"),
     "a last entry is taken on trust": (LogCopy.__init__, "not log.voter and", "False and"),
 }
 

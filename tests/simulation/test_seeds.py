@@ -104,6 +104,10 @@ def test_a_planted_bug_is_caught(scenario, bug):
                     raise
 
 
+def test_an_unsettled_last_entry_does_not_replace_a_settled_one():
+    assert run_seed("moves", 1152)["old log met"]
+
+
 def test_fixed_slots_give_one_digest_on_any_machines():
     chains = set()
     for workers in [1], [3, 1, 2], [4, 4, 4]:

@@ -21,6 +21,7 @@ class Relay:
         self.delay_s = 0.0  # Added to each request.
         self.down_until = 0.0  # By `time.monotonic`.
         self.cut_uploads = 0  # How many of the coming uploads of checkpoints to cut in the middle.
+        self.spoils_signatures = False  # The store then refuses every request.
         self.requests = 0
         self._port, self.listener = port, socket.create_server(("127.0.0.1", 0), backlog=512)
         threading.Thread(target=self._accept, daemon=True).start()
@@ -43,6 +44,8 @@ class Relay:
                     line = data.partition(b"\r\n")[0]
                     cutting = line.startswith(b"PUT") and b"/step-" in line
                     time.sleep(self.delay_s)
+                    if self.spoils_signatures:
+                        data = data.replace(f"={KEY}/".encode(), b"=nobody/")
                 if cutting and self.cut_uploads and (sent := sent + len(data)) > 1 << 19:
                     self.cut_uploads -= 1
                     break

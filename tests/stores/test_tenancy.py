@@ -1,4 +1,4 @@
-"""A folder in a store is held by one run at a time."""
+"""A folder in a store is held by one run at a time, for as long as the store lets it."""
 
 from tests.stores.test_stores import pytestmark, server, store
 
@@ -22,3 +22,13 @@ def test_a_running_job_is_not_started_a_second_time_from_the_store(shell, store)
     first.ends_with(0)
     assert not store.client.exists(f"{store.url}/job/samestep.lease")
     shell.run("diff", "run", shared[1])
+
+
+def test_a_credential_that_is_refused_in_a_running_job_stops_it(shell, store):
+    job = shell.start("run", "--dir", "run", "--checkpoint-dir", f"{store.url}/job", *shell.endless)
+    shell.status_when(lambda now: now.committed_steps > 10)
+    store.relay.spoils_signatures = True
+    try:
+        assert f"{store.url}/job" in job.ends_with(1).err and "PermissionError" in job.err
+    finally:
+        store.relay.spoils_signatures = False

@@ -1,10 +1,12 @@
-"""Checkpoint files, handled in order on one thread, so that no step ever waits for the disk.
+"""Checkpoint files, written in order on one thread, so that no step ever waits for the disk.
 
 Nothing is written to a shared folder, or deleted from it, unless its claim names this job. If it
 names another, the agent ends with a `UsageError`.
 """
 
+import asyncio
 import logging
+import os
 from asyncio import AbstractEventLoop
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -12,33 +14,56 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
+from samestep.agent.shelf import Shelf
+from samestep.core.entries import Policy
 from samestep.core.errors import DataError
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.claims import FolderClaim, claim_shared
 from samestep.system.atomic import write_durably
-from samestep.system.paths import Location
+from samestep.system.paths import Location, locate
 from samestep.transport.memory import Bytes, allocate
 
 log = logging.getLogger(__name__)
 Outcome = TypeVar("Outcome")
 _LOOK_EVERY_S = 5.0  # Other machines may write to a shared folder.
+_FIRST_LOOK_S = 1.0
 
 
 class BackgroundDisk:
-    def __init__(self, loop: AbstractEventLoop, folder: Path, shared: Location | None) -> None:
+    def __init__(
+        self,
+        loop: AbstractEventLoop,
+        folder: Path,
+        shared: Location | None,
+        *,
+        deadline_s: float = Policy(machines=1).deadline_s,
+        jobs_folder: Callable[[], str] = str,
+    ) -> None:
+        """`jobs_folder` gives the shared folder that the ledger names, for an agent without one."""
         self._loop, self._shared, self._claim = loop, shared, FolderClaim(folder)
-        self._checkpoints = Checkpoints([shared, folder / FOLDER] if shared else [folder / FOLDER])
+        self._own, self._jobs_folder, self._is_given = folder / FOLDER, jobs_folder, bool(shared)
+        checkpoints = Checkpoints([shared, self._own] if shared else [self._own])
+        # One deadline makes the leader look for another machine's copy. This is for the last copy.
+        self._shelf = Shelf(loop, checkpoints, 2 * deadline_s)
         self.job, self._spare_mark = self._claim.owner(), folder / "samestep.spare"
         self.spare = self._spare_mark.exists()
         self.admitted = False  # Whether this agent has been told of a view, if only as a spare.
         self._thread = ThreadPoolExecutor(1, "checkpoints")
-        self._files = set(self._checkpoints.paths())
-        self._old_drafts = self._checkpoints.drafts()  # Nobody is still writing these.
-        self._hidden: set[tuple[int, int]] = set()  # Files that are damaged or cannot be deleted.
+        self._old_drafts: dict[Location, int] = {}  # Nobody is still writing these.
         self._leaving: set[tuple[int, int]] = set()
         self._queued: list[Bytes] = []
         self._shares = self._has_shared = False
         self._timer = loop.call_later(_LOOK_EVERY_S, self._look)
+        self._first_look = self._do(self._note_old_drafts, lambda _: None)
+
+    @property
+    def trouble(self) -> str:
+        """Why `files` may lack a sound checkpoint."""
+        return self._shelf.trouble
+
+    async def open(self) -> None:
+        """Returns once the files are listed, or soon if their disk hangs."""
+        await asyncio.wait([self._first_look], timeout=_FIRST_LOOK_S)
 
     def claim(self, job: int, *, spare: bool) -> None:
         def work() -> None:
@@ -50,7 +75,11 @@ class BackgroundDisk:
             with suppress(DataError):  # The next save tries again, and reports what is wrong.
                 self._make_claims()
 
-        if not self.admitted or spare != self.spare:
+        adopts = self._shared is None and bool(named := self._jobs_folder())
+        if adopts:
+            self._shared = locate(named)
+            self._shelf.checkpoints = Checkpoints([self._shared, self._own])
+        if adopts or not self.admitted or spare != self.spare:
             self.job, self.spare, self.admitted = job, spare, True
             self._do(work, lambda _: None)
 
@@ -60,18 +89,10 @@ class BackgroundDisk:
             self._do(self._share_own, lambda _: None)
 
     def files(self) -> Sequence[tuple[int, int]]:
-        return sorted(self._files - self._hidden - self._leaving)
+        return sorted(self._shelf.files - self._leaving)
 
     def load(self, step: int, digest: int, then: Callable[[Bytes | None], None]) -> None:
-        def work() -> Bytes | None:
-            try:
-                return self._checkpoints.load(step, digest, allocate)
-            except DataError as error:
-                log.warning("%s; looking for another checkpoint", error)
-                self._hidden = self._hidden | {(step, digest)}
-                return None
-
-        self._do(work, then)
+        self._shelf.load((step, digest), then)
 
     def save(self, step: int, state: Bytes, then: Callable[[int, str], None]) -> None:
         """Drops any earlier save that has yet to begin, so states cannot pile up on a slow disk."""
@@ -86,12 +107,13 @@ class BackgroundDisk:
             try:
                 self._make_claims()
                 self._share_own()
-                self._remove_abandoned_drafts(step)
-                digest = self._checkpoints.save(step, taken, job=self.job)
+                with suppress(DataError):
+                    self._remove_abandoned_drafts(step)
+                digest = self._shelf.checkpoints.save(step, taken, job=self.job)
             except DataError as error:
                 log.warning("the checkpoint of step %d was not saved here: %s", step, error)
                 return 0, str(error)
-            self._hidden = self._hidden - {(step, digest)}
+            self._shelf.saved((step, digest))
             return digest, ""
 
         self._do(work, lambda outcome: then(*outcome))
@@ -100,7 +122,9 @@ class BackgroundDisk:
         def work() -> None:
             with suppress(DataError):
                 self._make_claims()
-                self._hidden = self._hidden | self._checkpoints.discard(fresh, job=self.job)
+                self._shelf.hidden = self._shelf.hidden | self._shelf.checkpoints.discard(
+                    fresh, job=self.job
+                )
 
         if self.admitted and (fresh := set(files) - self._leaving):
             self._leaving |= fresh
@@ -111,6 +135,8 @@ class BackgroundDisk:
         self._thread.shutdown()
 
     def _make_claims(self) -> None:
+        if isinstance(self._shared, Path) and not (self._is_given or os.path.isdir(self._shared)):
+            raise DataError(f"the job's shared folder {self._shared} is not mounted here")
         if self._shared:
             claim_shared(self._shared, self.job)
         with suppress(OSError):  # If this fails, so will the save, which reports the error.
@@ -121,18 +147,22 @@ class BackgroundDisk:
         if not self._shares or self._has_shared:
             return
         try:
-            for step, digest in self._checkpoints.only_in_later_folders(job=self.job):
-                if self._checkpoints.sound_copy(step, digest):
+            for step, digest in self._shelf.checkpoints.only_in_later_folders(job=self.job):
+                if self._shelf.checkpoints.sound_copy(step, digest):
                     self._make_claims()
-                    state = self._checkpoints.load(step, digest, allocate)
-                    self._checkpoints.save(step, state, job=self.job)
+                    state = self._shelf.checkpoints.load(step, digest, allocate)
+                    self._shelf.checkpoints.save(step, state, job=self.job)
             self._has_shared = True
         except DataError as error:
             log.warning("an earlier checkpoint is not yet in the shared folder: %s", error)
 
+    def _note_old_drafts(self) -> None:
+        with suppress(DataError):
+            self._old_drafts = self._shelf.checkpoints.drafts()
+
     def _remove_abandoned_drafts(self, step: int) -> None:
         """Deletes half-written files, except new ones of this step, which a peer may be writing."""
-        for path, of_step in self._checkpoints.drafts().items():
+        for path, of_step in self._shelf.checkpoints.drafts().items():
             if of_step < step or path in self._old_drafts:
                 with suppress(OSError):
                     path.unlink()
@@ -143,11 +173,14 @@ class BackgroundDisk:
 
         self._do(self._share_own, again)
 
-    def _do(self, work: Callable[[], Outcome], then: Callable[[Outcome], None]) -> None:
+    def _do(
+        self, work: Callable[[], Outcome], then: Callable[[Outcome], None]
+    ) -> asyncio.Future[Outcome]:
         def job() -> Outcome:
             outcome = work()
-            self._files = set(self._checkpoints.paths())
+            self._shelf.look()
             return outcome
 
         future = self._loop.run_in_executor(self._thread, job)
         future.add_done_callback(lambda done: then(done.result()))
+        return future

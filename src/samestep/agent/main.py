@@ -81,8 +81,15 @@ def serve(
             WorkerProcesses(loop, command, count=workers, threads=threads, logs=logs)
             if caller is None
             else Caller(loop, caller, lambda order: agent.leave(order)),
-            BackgroundDisk(loop, folder, checkpoint_dir),
+            BackgroundDisk(
+                loop,
+                folder,
+                checkpoint_dir,
+                deadline_s=policy.deadline_s,
+                jobs_folder=lambda: agent.jobs_folder,
+            ),
         )
+        await agent.disk.open()
         address = agent.network.address
         home = f"{address.rpartition(':')[0]}:{folder}"
         cores = max(len(CORES) // threads, 1) if len(CORES) < workers * threads else 0
@@ -148,6 +155,11 @@ class Agent:
             self.disk.close()
         return exit_order.code
 
+    @property
+    def jobs_folder(self) -> str:
+        view = self._member.context.view
+        return view.shared if view else ""
+
     def step_began(self) -> None:
         self._busy_poll.step_passed()
 
@@ -164,5 +176,11 @@ class Agent:
 
     def _completed(self, began_at: float, origin: Process, heartbeat: Heartbeat) -> Heartbeat:
         age_s = time.monotonic() - began_at
-        process = replace(origin, age_s=age_s, pid=os.getpid(), worker_pids=self.workers.pids)
+        process = replace(
+            origin,
+            age_s=age_s,
+            pid=os.getpid(),
+            worker_pids=self.workers.pids,
+            disk_trouble=self.disk.trouble,
+        )
         return replace(heartbeat, process=process)

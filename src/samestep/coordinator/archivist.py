@@ -43,7 +43,13 @@ class Archivist:
         self._archive = Archive(checkpoint_dir)
         self.saved = 0  # How many entries the copy is known to hold.
         self._turn = asyncio.Lock()
-        self._audited = False
+        # The copy is read back once, while the ledger can still repair it. That can take long.
+        self._audit: asyncio.Future[str] | None = None
+        self._is_sound = False
+
+    @property
+    def moved_at(self) -> float:
+        return self._archive.moved_at
 
     async def is_ahead(self) -> bool:
         length = _length(await self._segments())
@@ -55,10 +61,18 @@ class Archivist:
         copy, learned = await on_a_thread(self._archive.read), self._ledger.learned
         if copy[:learned] != await self._own(0, min(learned, len(copy))):
             raise self._diverged()
+        self._is_sound = True
         return copy[learned:]
 
-    async def save(self, count: int) -> None:
-        """Returns once the copy has so many of the learned entries."""
+    async def save(self, count: int, *, audited: bool) -> None:
+        """Returns once the copy has so many of the learned entries.
+
+        With `audited`, its older files are known to be undamaged too.
+        """
+        if not self._is_sound:
+            self._audit = self._audit or on_a_thread(self._damage)
+            if audited:
+                await asyncio.wait([self._audit])
         async with self._turn:
             if self._job():  # Otherwise there is nothing to continue elsewhere.
                 await self._save(count)
@@ -68,12 +82,14 @@ class Archivist:
         start, stop = _length(segments), max(_length(segments), count)
         if start > self._ledger.learned:
             raise self._diverged()  # If a later leader wrote it, this one can halt nothing.
-        if not await self._sound():
+        is_audited = self._audit is not None and self._audit.done()
+        if self._audit and is_audited and not self._is_sound and (damage := self._audit.result()):
+            log.warning("%s; writing it again", damage)
             start = 0
         if start < stop:
             await on_a_thread(partial(claim_shared, self.checkpoint_dir, self._job()))
             await self._write(segments, start, stop)
-        self._audited, self.saved = True, stop
+        self._is_sound, self.saved = self._is_sound or is_audited, stop
 
     async def _write(self, segments: list[Segment], start: int, stop: int) -> None:
         volume_start = start - start % _VOLUME
@@ -94,18 +110,12 @@ class Archivist:
         long = [old for old in segments if old.start >= start and _spans_volumes(old)]
         await on_a_thread(partial(self._archive.remove, long))
 
-    async def _sound(self) -> bool:
-        """Whether the copy is undamaged.
-
-        It is read back once, while the ledger can still repair it.
-        """
+    def _damage(self) -> str:
         try:
-            if not self._audited:
-                await on_a_thread(partial(self._archive.read, keep=False))
+            self._archive.read(keep=False)
         except DataError as error:
-            log.warning("%s; writing it again", error)
-            return False
-        return True
+            return str(error)
+        return ""
 
     async def _segments(self) -> list[Segment]:
         segments, ledger = await on_a_thread(self._archive.segments), self._ledger

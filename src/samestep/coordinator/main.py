@@ -20,6 +20,7 @@ from samestep.core.entries import Checkpoint, Entry, Evaluation, Finish, Halt, R
 from samestep.core.errors import Exit, UsageError
 from samestep.core.messages.agents import (
     Accepted,
+    Busy,
     FromLeader,
     Heartbeat,
     HeartbeatReply,
@@ -76,7 +77,7 @@ def serve(
 
     async def main() -> None:
         loop = asyncio.get_running_loop()
-        shared = SharedFolder(checkpoint_dir, coordinators, remembered=remembered)
+        shared = SharedFolder(checkpoint_dir, coordinators, folder, remembered=remembered)
         coordinator = Coordinator(
             loop, listen, coordinators, folder, secret, shared, launched=launched
         )
@@ -140,7 +141,7 @@ class Coordinator:
         )
         self._learned = 0
         self._halted_at = 0.0
-        self._shared = shared or SharedFolder(None, coordinators, remembered=False)
+        self._shared = shared or SharedFolder(None, coordinators, folder, remembered=False)
         self._copy: SharedHistory | None = None  # While it leads a job that has a shared folder.
         self._tasks: set[asyncio.Task[None]] = set()  # They are cancelled when the lead is lost.
         self._refusal = ""
@@ -235,7 +236,7 @@ class Coordinator:
 
     async def _keep(self, copy: SharedHistory, term: int) -> None:
         try:
-            await copy.take_up(self.replica.append, self._job_is_running, self._folder)
+            await copy.take_up(self.replica.append, self._job_is_running)
         except UsageError as error:
             self._refusal = str(error)
             await asyncio.sleep(_REFUSAL_S)
@@ -321,6 +322,8 @@ class Coordinator:
                 self._halt_watch.heard(message.machine.id)
                 if leader is not None:
                     self._hear(leader, message)
+                elif self._copy:
+                    link.send(Busy())  # Otherwise the agent would have a follower take over.
                 elif self._takeover.hear(message, self.now()):
                     self.replica.challenge()
             case Ask():

@@ -7,6 +7,7 @@ Nothing is written there for a run that has taken the job no further.
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
@@ -21,7 +22,7 @@ from samestep.protocol.history import History
 from samestep.storage.claims import FolderClaim
 from samestep.storage.tenancy import RENEW_S, Tenancy
 from samestep.system.event_loop import on_a_thread
-from samestep.system.paths import Location, locate, recordable
+from samestep.system.paths import Location, is_url, locate, recordable
 from samestep.system.patience import PATIENCE_S
 
 log = logging.getLogger(__name__)
@@ -36,11 +37,11 @@ class SharedFolder:
     """What every coordinator knows of the folder, whether or not it leads."""
 
     def __init__(
-        self, given: Location | None, coordinators: Iterable[str], *, remembered: bool
+        self, given: Location | None, coordinators: Iterable[str], own: Path, *, remembered: bool
     ) -> None:
         """With `remembered`, `given` is from an earlier run, and the ledger may name a later."""
         self.wanted = 0  # How many of the ledger's entries belong in the folder.
-        self._given, self._remembered = given, remembered
+        self._given, self._remembered, self.own = given, remembered, own
         self._coordinators = tuple(coordinators)
         self._tenancies: dict[Location, Tenancy] = {}
         self._agents: set[int] = set()  # Those of the run's last view.
@@ -79,7 +80,7 @@ class SharedFolder:
         return given  # Machines may mount one folder at different paths.
 
     def tenancy(self, folder: Location) -> Tenancy:
-        return self._tenancies.setdefault(folder, Tenancy(folder, self._coordinators))
+        return self._tenancies.setdefault(folder, Tenancy(folder, self._coordinators, self.own))
 
     def close(self) -> None:
         for tenancy in self._tenancies.values():
@@ -92,6 +93,7 @@ class SharedHistory:
         self._shared, self._history, self._ledger = shared, history, ledger
         self._archivist: Archivist | None = None
         self._due = asyncio.Event()
+        self._is_refused = False
 
     @property
     def saved(self) -> int:
@@ -107,7 +109,7 @@ class SharedHistory:
         self._due.set()
 
     async def take_up(
-        self, append: Callable[[list[bytes]], None], is_running: Callable[[], bool], own: Path
+        self, append: Callable[[list[bytes]], None], is_running: Callable[[], bool]
     ) -> None:
         """Appends the entries that only the folder has. Raises `UsageError` if it may not lead.
 
@@ -141,6 +143,7 @@ class SharedHistory:
             while self._ledger.learned < goal:
                 await asyncio.sleep(0.001)
         # A fork always starts from the shared folder, which is its own, so it needs no warning.
+        own = self._shared.own
         if missing and archivist.checkpoint_dir not in (own, *own.parents):
             lack = "" if is_whole else ". That run did not stop, so its last seconds may be missing"
             log.warning(
@@ -156,12 +159,14 @@ class SharedHistory:
                     await on_a_thread(self._shared.tenancy(self._archivist.checkpoint_dir).hold)
 
     async def follow(self, halt: Callable[[ExitOrder], None]) -> None:
-        """Keeps the folder up to date for ever, and calls `halt` if another run has taken it."""
+        """Keeps the folder up to date for ever, and calls `halt` if no wait can bring that."""
         while True:
             self._due.clear()
             if self._shared.wanted > self.saved:
                 try:
-                    await self._save(self._shared.wanted)
+                    saved = await self._save(self._shared.wanted, audited=False)
+                    if not saved and self._is_refused and not self._history.halt:
+                        halt(ExitOrder(Exit.FAILED, f"{self.trouble}. Every commit is safe"))
                 except UsageError as error:
                     if not self._history.halt:
                         halt(ExitOrder(Exit.USAGE, str(error)))
@@ -172,7 +177,7 @@ class SharedHistory:
     async def objection(self, halt: Halt) -> ExitOrder | None:
         """Saves every entry before a good halt. If that fails, returns the halt that is true."""
         try:
-            if await self._insist(self._ledger.learned, _HALT_PATIENCE_S):
+            if await self._insist(self._ledger.learned, _HALT_PATIENCE_S, audited=True):
                 return None
         except UsageError as error:
             return ExitOrder(Exit.USAGE, str(error))
@@ -187,7 +192,8 @@ class SharedHistory:
         """Tries to save the halt itself. Without it, the folder reads as that of a killed job."""
         if self._shared.wanted > self.saved:
             with suppress(UsageError):
-                await self._insist(self._shared.wanted, _HALT_PATIENCE_S if insist else _BRIEF_S)
+                patience_s = _HALT_PATIENCE_S if insist else _BRIEF_S
+                await self._insist(self._shared.wanted, patience_s, audited=False)
 
     async def _look(self) -> Archivist | None:
         """The archivist, if the folder has more entries than the ledger."""
@@ -206,26 +212,40 @@ class SharedHistory:
             self._archivist = self._archivist or found
         return self._archivist
 
-    async def _insist(self, count: int, patience_s: float) -> bool:
-        try:
-            async with asyncio.timeout(patience_s):
-                while not await self._save(count):
-                    await asyncio.sleep(_SAVE_EVERY_S / 4)
-        except TimeoutError:
-            self.trouble = self.trouble or f"it has not answered for {patience_s:.0f} s"
-            return False
-        return True
+    async def _insist(self, count: int, patience_s: float, *, audited: bool) -> bool:
+        """Gives up on a folder that has failed for so long, or hung. A slow one gets its time."""
+        began_at = time.monotonic()
+        while time.monotonic() < began_at + patience_s:
+            saving = asyncio.ensure_future(self._save(count, audited=audited))
+            try:
+                while not (await asyncio.wait([saving], timeout=_SAVE_EVERY_S))[0]:
+                    moved_at = self._archivist.moved_at if self._archivist else began_at
+                    if time.monotonic() > max(began_at, moved_at) + patience_s:
+                        self.trouble = self.trouble or f"it has not answered for {patience_s:g} s"
+                        return False
+            finally:
+                saving.cancel()
+            if saving.result():
+                return True
+            await asyncio.sleep(_SAVE_EVERY_S / 4)
+        return False
 
-    async def _save(self, count: int) -> bool:
+    async def _save(self, count: int, *, audited: bool) -> bool:
         """Raises `UsageError` if the folder is in use by another run, or holds another history."""
         try:
             archivist = await self._find()
             await on_a_thread(self._shared.tenancy(archivist.checkpoint_dir).hold)
-            await archivist.save(count)
+            await archivist.save(count, audited=audited)
         except DataError as error:
+            self._is_refused = _is_refused_credential(error)
             if not self.trouble:
                 log.error("the shared copy of the ledger falls behind: %s", error)
             self.trouble = str(error)
             return False
         self.trouble = ""
         return True
+
+
+def _is_refused_credential(error: DataError) -> bool:
+    cause = error.__cause__
+    return isinstance(cause, PermissionError) and is_url(str(cause.filename))

@@ -69,6 +69,8 @@ def run_one_machine(
     if commands.coordinators:
         await_own_name(names[place])
     with occupy(names[place], commands.addresses, commands.coordinators):
+        ledgers = (home.path / f"coordinator-{number}" for number in commands.coordinators)
+        home.refuse_if_used(home.path, home.path / f"agent-{place}", *ledgers)
         leave_former_coordinators(home, names[place], commands.addresses, shared=shared is not None)
         renumber(home, names, place=place, coordinators=commands.coordinators)
         if commands.coordinators:

@@ -60,6 +60,8 @@ def renumber(home: RunFiles, hosts: list[str], *, place: int, coordinators: Sequ
         others = sorted(set(home.path.glob(f"{role}-*/")) - set(wanted))
         own = [each for each in others if _host_of(each, former) == host and not is_locked(each)]
         for folder in wanted:
+            if own and role == "agent" and _is_copied(folder, own[0]):
+                _move_aside(folder)
             if own and not folder.exists():
                 own.pop(0).rename(folder)
             if _host_of(folder, []) != host:
@@ -67,7 +69,8 @@ def renumber(home: RunFiles, hosts: list[str], *, place: int, coordinators: Sequ
         if role == "coordinator" and wanted and own:
             with suppress(CorruptLedger):  # All are, so none is better.
                 if (best := most_advanced_log([*wanted, *own]).folder) in own:
-                    _take_the_place(best, wanted[0])
+                    _move_aside(wanted[0])
+                    best.rename(wanted[0])
         unused += (e for e in others if e.exists() and _host_of(e, former) not in elsewhere)
     # A folder that no machine takes over still shows that a job was here. That job's id is written
     # into the agent's claim, so that coordinators which know nothing of the job refuse to begin it
@@ -77,11 +80,15 @@ def renumber(home: RunFiles, hosts: list[str], *, place: int, coordinators: Sequ
         claim.make(job)
 
 
-def _take_the_place(better: Path, folder: Path) -> None:
-    """The other keeps a name that a later start finds, so a crash in between loses nothing."""
-    names = (folder.with_name(f"coordinator-spare{number}") for number in count())
+def _is_copied(folder: Path, own: Path) -> bool:
+    """Whether no host has used this folder, unlike `own`. It then came with a copy of a run."""
+    return folder.exists() and _host_of(folder, []) is None and _host_of(own, []) is not None
+
+
+def _move_aside(folder: Path) -> None:
+    """It keeps a name that a later start finds, so a crash at any point loses nothing."""
+    names = (folder.with_name(f"{folder.name}-former{number}") for number in count())
     folder.rename(next(name for name in names if not name.exists()))
-    better.rename(folder)
 
 
 def _host_of(folder: Path, coordinators_hosts: list[str]) -> str | None:

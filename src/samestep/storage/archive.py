@@ -6,6 +6,7 @@ and a deposed leader that is still writing can spoil nothing.
 """
 
 import re
+import time
 from array import array
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -36,6 +37,7 @@ class Archive:
 
     def __init__(self, checkpoint_dir: Location) -> None:
         self.path = checkpoint_dir / FOLDER
+        self.moved_at = 0.0  # When a file was last read or written, by `time.monotonic`.
 
     def segments(self) -> list[Segment]:
         names = []
@@ -64,6 +66,7 @@ class Archive:
         """Durably adds a segment, and removes those that it covers."""
         with trying_to(f"write to {self.path}"):
             write_durably(self._file(segment), msgspec.msgpack.encode(payloads))
+        self.moved_at = time.monotonic()
         others = (old for old in self.segments() if old != segment)
         self.remove(old for old in others if segment.start <= old.start <= old.stop <= segment.stop)
 
@@ -106,6 +109,7 @@ class Archive:
                 payloads = msgspec.msgpack.decode(path.read_bytes(), type=list[bytes])
         except msgspec.DecodeError as error:
             raise DataError(f"{path} is damaged ({error})") from None
+        self.moved_at = time.monotonic()
         return payloads[: segment.stop - segment.start]
 
     def _file(self, segment: Segment) -> Location:

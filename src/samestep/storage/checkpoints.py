@@ -23,6 +23,10 @@ _PIECE_BYTES = 1 << 20
 _NAME = re.compile(r"step-(\d+)-([0-9a-f]{16})(?:\.([0-9a-f]{16})|\.fork)?\.safetensors")
 
 
+class Unreadable(DataError):
+    """A disk gave an error, so a checkpoint may be there, and sound."""
+
+
 def file_digest(path: Location) -> int:
     """Reads a piece at a time, so the state need not fit in memory. Raises OSError."""
     digest = offset = 0
@@ -33,7 +37,10 @@ def file_digest(path: Location) -> int:
 
 
 class Checkpoints:
-    """Reads from all of `folders`, and writes to the first. Every method may block."""
+    """Reads from all of `folders`, and writes to the first. Every method may block.
+
+    A folder that is missing is empty, and any other error of a listing raises `Unreadable`.
+    """
 
     def __init__(self, folders: Sequence[Location]) -> None:
         self._folders = folders
@@ -64,19 +71,21 @@ class Checkpoints:
         self, step: int, digest: int, allocate: Callable[[int], NDArray[np.uint8]]
     ) -> NDArray[np.uint8]:
         """Reads the first undamaged copy. Raises `DataError` if there is none."""
-        problem = f"there is no checkpoint of step {step} in {self._folders[0]}"
+        problem = DataError(f"there is no checkpoint of step {step} in {self._folders[0]}")
         for path in self.paths().get((step, digest), ()):
             try:
                 with path.open("rb") as file:
                     state = allocate(path.stat().st_size)
                     file.readinto(state.data)
             except OSError as error:
-                problem = f"cannot read {path}: {error.strerror}"
+                if not isinstance(error, FileNotFoundError):
+                    problem = Unreadable(f"cannot read {path}: {error.strerror}")
                 continue
             if checksum(state) == digest:
                 return state
-            problem = f"{path} is damaged"
-        raise DataError(problem)
+            if not isinstance(problem, Unreadable):
+                problem = DataError(f"{path} is damaged")
+        raise problem
 
     def only_in_later_folders(self, *, job: int) -> list[tuple[int, int]]:
         """This job's checkpoints that the first folder lacks."""
@@ -101,7 +110,15 @@ class Checkpoints:
         }
 
     def _listing(self) -> list[Location]:
-        return [path for folder in self._folders for path in folder.glob("step-*")]
+        paths: list[Location] = []
+        for folder in self._folders:
+            try:
+                paths += (path for path in folder.iterdir() if path.name.startswith("step-"))
+            except (FileNotFoundError, NotADirectoryError):
+                pass
+            except OSError as error:
+                raise Unreadable(f"cannot list {folder}: {error.strerror}") from error
+        return paths
 
 
 def _is_of(name: re.Match[str], job: int) -> bool:

@@ -22,7 +22,8 @@ from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import DataError, UsageError, trying_to
 from samestep.protocol.consensus import Block, Outline, Position, Write
-from samestep.protocol.consensus.lineage import diverged, most_advanced, settled_digests
+from samestep.protocol.consensus.lineage import digests_of, diverged, most_advanced, settled_digests
+from samestep.protocol.consensus.messages import Ending
 from samestep.system.lock import lock_folder
 
 logger = logging.getLogger(__name__)
@@ -126,6 +127,10 @@ class Ledger:
     def close(self) -> None:
         self._reader.close()
         self._writer.close()
+        # SQLite deletes its write-ahead log, and lays whichever one it finds over the database. So
+        # if this folder is copied over an earlier copy, an empty log must replace the one there.
+        with suppress(OSError):
+            Path(f"{self._path}-wal").touch(0o644)
         os.close(self._lock)
 
     def _open(self, coordinators: int) -> None:
@@ -232,7 +237,7 @@ def most_advanced_log(folders: Iterable[Path]) -> StoredLog:
     for folder in folders:
         try:
             log = read_log(folder)
-            logs.append((log, settled_digests(log.payloads)))
+            logs.append((log, digests_of(log.payloads)))
         except CorruptLedger as error:
             errors.append(error)
     # To answer that nothing was ever committed would hide the damage.
@@ -241,10 +246,13 @@ def most_advanced_log(folders: Iterable[Path]) -> StoredLog:
     if not logs:
         raise DataError("there is no coordinator's folder to read")
     longest, digests = max(logs, key=lambda each: len(each[1]))
-    for log, settled in logs:
-        if digests[len(settled) - 1] != settled[-1]:
+    endings = []
+    for log, own in logs:
+        settled = max(log.position.length - 1, 0)
+        if own[settled] != digests[settled]:
             raise UsageError(diverged(log.folder, longest.folder))
-    best, _ = logs[most_advanced([(log.position, len(settled) - 1) for log, settled in logs])]
+        endings.append((log.position, Ending(settled, own[settled], own[-1])))
+    best, _ = logs[most_advanced(endings)]
     for skipped in errors:
         logger.warning("%s; reading %s instead", skipped, best.folder)
     return read_log(best.folder)
@@ -252,13 +260,17 @@ def most_advanced_log(folders: Iterable[Path]) -> StoredLog:
 
 @contextmanager
 def _for_reading(path: Path) -> Iterator[sqlite3.Connection]:
-    """Opens the database to read, or a copy of it if its folder cannot be written to.
+    """Opens the database to read, and makes no file beside it.
 
-    SQLite reads a closed database only where it can make and lock files beside it. Where it cannot,
-    no coordinator is running, so a copy is as good.
+    One whose write-ahead log is empty needs none. Where SQLite cannot use the log, no coordinator
+    is running, so a copy is as good.
     """
     with ExitStack() as stack:
-        database = sqlite3.connect(f"{path.resolve().as_uri()}?mode=ro", uri=True)
+        logged = 0
+        with trying_to(f"read {path}"), suppress(FileNotFoundError):
+            logged = os.stat(f"{path}-wal").st_size
+        mode = "mode=ro" if logged else "immutable=1"
+        database = sqlite3.connect(f"{path.resolve().as_uri()}?{mode}", uri=True)
         stack.callback(database.close)
         try:
             database.execute("PRAGMA user_version")

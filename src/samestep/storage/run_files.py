@@ -125,7 +125,16 @@ class RunFiles:
         assert shared is not None
         own, copy = list(log.payloads if log else ()), Archive(shared).read()
         # A leader that was lost may have one last entry that no majority ever had.
-        return copy if first_difference(own[:-1], copy) is None else own
+        at = first_difference(own[:-1], copy)
+        if at == 0:
+            return own  # The folder has since been given to another job.
+        if at and any(isinstance(entries.decode(each), entries.Commit) for each in own[at:-1]):
+            raise UsageError(
+                f"{self.path} and the shared folder have diverged, since the job went on elsewhere "
+                f"without this ledger's last steps. Give {shared} to read the job, or {folders[0]} "
+                "to read this ledger"
+            )
+        return copy
 
     def history(self) -> History:
         history = History()

@@ -20,6 +20,7 @@ from samestep.core.errors import DataError, UsageError, trying_to
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim, create_new
+from samestep.storage.run_files import RunFiles
 from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
 
@@ -33,7 +34,9 @@ _NO_LOCKS = errno.ENOSYS, errno.ENOLCK, errno.ENOTSUP, errno.EINVAL
 class Tenancy:
     """Any thread may call its methods."""
 
-    def __init__(self, folder: Location, coordinators: Iterable[str]) -> None:
+    def __init__(self, folder: Location, coordinators: Iterable[str], own: Path = Path()) -> None:
+        """`own` is the folder of this coordinator's ledger."""
+        self._own = own
         self._folder, self._ours = folder, ",".join(sorted(coordinators)).encode()
         self._turn = threading.Lock()
         self._is_locked = self._was_free = False
@@ -52,7 +55,7 @@ class Tenancy:
         """Shares the leader's lock, if that can be had, so that a change of leader keeps it."""
 
         def lock() -> None:
-            with self._turn, suppress(OSError, UsageError):
+            with self._turn, suppress(OSError, DataError, UsageError):
                 self._lock(0.0)
 
         threading.Thread(target=lock, daemon=True).start()
@@ -77,6 +80,7 @@ class Tenancy:
         """Returns False if there are no locks."""
         if self._is_locked or not isinstance(self._folder, Path):
             return self._is_locked
+        self._refuse_other_run(self._folder)
         self._folder.mkdir(parents=True, exist_ok=True)
         lock = os.open(self._folder / _LOCK, os.O_RDWR | os.O_CREAT, 0o666)
         give_up = time.monotonic() + patience_s
@@ -95,6 +99,17 @@ class Tenancy:
             if not self._is_locked:
                 os.close(lock)
         return self._is_locked
+
+    def _refuse_other_run(self, folder: Path) -> None:
+        """A fork's folder is both a run's and a shared one, so a history shows that it may be."""
+        files = RunFiles(folder)
+        if files.ledgers() and not Archive(folder).segments():
+            own = self._own.resolve()
+            if folder.resolve() not in (own, own.parent):
+                raise UsageError(
+                    f"{folder} is the --dir of another run, and cannot be a --checkpoint-dir. To "
+                    "begin a job from that one's checkpoints, fork it"
+                )
 
     def _enter(self, lock: int) -> bytes:
         """Takes a shared lock, and returns the coordinators that are named in the lock's file.

@@ -10,7 +10,6 @@ import os
 import posixpath
 from collections.abc import Callable
 from dataclasses import dataclass
-from fnmatch import fnmatchcase
 from functools import cache
 from typing import Any, NamedTuple
 
@@ -43,13 +42,6 @@ class Url:
     @property
     def name(self) -> str:
         return posixpath.basename(self.text)
-
-    def glob(self, pattern: str) -> list["Url"]:
-        """The matching names in this folder. As with `Path`, an error makes it seem empty."""
-        try:
-            return [url for url in self.iterdir() if fnmatchcase(url.name, pattern)]
-        except OSError:
-            return []
 
     def iterdir(self) -> list["Url"]:
         return [self / posixpath.basename(name) for name in self._call("ls", detail=False)]

@@ -5,12 +5,13 @@ whole set confirm them, and copies the set's most advanced log. Each stage repea
 every tick.
 """
 
-from samestep.protocol.consensus.lineage import Lineage, most_advanced
+from samestep.protocol.consensus.lineage import Lineage, extended, most_advanced
 from samestep.protocol.consensus.log import Log, LogCopy
 from samestep.protocol.consensus.messages import (
     Ballot,
     Confirm,
     Confirmed,
+    Ending,
     Fetched,
     Message,
     Outline,
@@ -22,7 +23,13 @@ from samestep.protocol.consensus.peers import Peers
 
 
 def promise_of(me: str, ballot: Ballot, log: Log, lineage: Lineage) -> Promise:
-    return Promise(me, ballot, log.voter, log.outline, min(lineage.length, log.outline.length))
+    length = log.outline.length
+    settled = min(lineage.length, length)
+    digest = lineage.digests[settled]
+    whole = digest if settled == length else None
+    if settled == length - 1:
+        whole = extended(digest, log.read(settled, length).payloads[0])
+    return Promise(me, ballot, log.voter, log.outline, Ending(settled, digest, whole))
 
 
 class Candidate:
@@ -97,6 +104,6 @@ class Candidate:
     def _copy_if_confirmed(self) -> None:
         if not self._unconfirmed:
             promises = list(self._promises.values())
-            best = promises[most_advanced([(p.outline.position, p.settled) for p in promises])]
+            best = promises[most_advanced([(p.outline.position, p.ending) for p in promises])]
             self._copy = LogCopy(self._log, best.outline, self._peers.me, best.sender, self._send)
             self._copy.pull()

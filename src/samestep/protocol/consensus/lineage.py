@@ -11,10 +11,11 @@ before. Two logs are of one history if the settled entries of one begin those of
 
 from array import array
 from collections.abc import Iterable, Sequence
+from itertools import accumulate
 
 from xxhash import xxh3_64_intdigest
 
-from samestep.protocol.consensus.messages import Claim, PeerStatus, Position
+from samestep.protocol.consensus.messages import Claim, Ending, PeerStatus, Position
 from samestep.protocol.consensus.peers import SILENCE_TICKS
 
 
@@ -23,23 +24,29 @@ def extended(digest: int, payload: bytes) -> int:
     return xxh3_64_intdigest(payload, digest)
 
 
+def digests_of(payloads: Iterable[bytes]) -> "array[int]":
+    """The digests of the first 0, 1, 2, ... entries."""
+    return array("Q", accumulate(payloads, extended, initial=0))
+
+
 def settled_digests(payloads: Iterable[bytes]) -> "array[int]":
-    """The digests of a stored log's first 0, 1, 2, ... entries, as far as they are settled."""
-    digests = array("Q", [0])
-    for payload in payloads:
-        digests.append(extended(digests[-1], payload))
-    if len(digests) > 1:
-        digests.pop()
-    return digests
+    """Those of a stored log, as far as its entries are settled."""
+    digests = digests_of(payloads)
+    return digests[:-1] or digests
 
 
-def most_advanced(logs: Sequence[tuple[Position, int]]) -> int:
-    """Which log to go on from, given each one's position and count of settled entries.
+def most_advanced(logs: Sequence[tuple[Position, Ending]]) -> int:
+    """Which log to go on from: of those with every settled entry, that of the highest position.
 
-    Among the logs of one set of coordinators, the highest position has every settled entry anyway.
+    Among the logs of one set of coordinators, the highest position has them anyway.
     """
-    settled = max(count for _, count in logs)
-    whole = [at for at, (position, _) in enumerate(logs) if position.length >= settled]
+    most = max((ending for _, ending in logs), key=lambda ending: ending.settled)
+    whole = [
+        at
+        for at, (position, ending) in enumerate(logs)
+        if position.length > most.settled
+        or (position.length == most.settled and ending.digest in (None, most.settled_digest))
+    ]
     return max(whole, key=lambda at: logs[at][0])
 
 

@@ -84,6 +84,14 @@ class Claim(Struct, frozen=True, array_like=True):
     asks: tuple[int, ...]  # The counts at which it wants its peers' digests.
 
 
+class Ending(Struct, frozen=True, array_like=True):
+    """How much of a log is known to be committed (rule 8)."""
+
+    settled: int
+    settled_digest: int
+    digest: int | None  # Of the whole log, unless more than its last entry is unsettled.
+
+
 class _Message(Struct, array_like=True, tag=lambda name: f"ledger.{name.lower()}"):
     sender: str
 
@@ -114,7 +122,7 @@ class Promise(_Message):
     ballot: Ballot
     voter: bool
     outline: Outline
-    settled: int  # How many of those entries are known to be committed.
+    ending: Ending
 
 
 class Confirm(_Message):

@@ -1,0 +1,108 @@
+"""The checkpoints that an agent can offer, and the reading of one.
+
+A file is given up for good only if its bytes are wrong. One that cannot be read, or whose read
+hangs, is withdrawn for a time, and the leader is told why, so that it takes no disk for empty.
+"""
+
+import logging
+from asyncio import AbstractEventLoop, Future
+from collections import Counter
+from collections.abc import Callable
+
+from samestep.core.errors import DataError
+from samestep.storage.checkpoints import Checkpoints, Unreadable
+from samestep.system.event_loop import on_a_thread
+from samestep.transport.memory import Bytes, allocate
+
+log = logging.getLogger(__name__)
+File = tuple[int, int]
+_FIRST_PAUSE_S = 5.0
+
+
+class Shelf:
+    def __init__(
+        self, loop: AbstractEventLoop, checkpoints: Checkpoints, patience_s: float
+    ) -> None:
+        """`patience_s` is how long a read may take, until one has been seen to need longer."""
+        self.checkpoints = checkpoints
+        self.hidden: set[File] = set()  # Files that are damaged or cannot be deleted.
+        self._loop, self._patience_s = loop, patience_s
+        self._listed: set[File] = set()
+        self._saved: set[File] = set()  # Since the last listing.
+        self._unlisted = self._unanswered = "its checkpoint folder has not answered"
+        self._withdrawn: dict[File, str] = {}
+        self._failures: Counter[File] = Counter()
+
+    @property
+    def files(self) -> set[File]:
+        return self._listed - self.hidden - self._withdrawn.keys()
+
+    @property
+    def trouble(self) -> str:
+        """Why `files` may lack a sound checkpoint."""
+        listed = (why for file, why in self._withdrawn.items() if file in self._listed)
+        return self._unlisted or next(listed, "")
+
+    def saved(self, file: File) -> None:
+        """Call from the thread that calls `look`."""
+        self._saved, self.hidden = self._saved | {file}, self.hidden - {file}
+        self._loop.call_soon_threadsafe(self._withdrawn.pop, file, None)
+
+    def look(self) -> None:
+        """Lists the files again. It blocks, so call it from a thread."""
+        try:
+            self._listed, self._unlisted = set(self.checkpoints.paths()), ""
+            self._saved = set()
+        except DataError as error:
+            if self._unlisted in ("", self._unanswered):
+                log.warning("%s", error)
+            self._unlisted, self._listed = str(error), set(self._saved)
+
+    def load(self, file: File, then: Callable[[Bytes | None], None]) -> None:
+        """Each read has its own thread, so that none waits behind one that hangs."""
+        began_at = self._loop.time()
+        is_late = False
+
+        def read() -> Bytes:
+            try:
+                return self.checkpoints.load(*file, allocate)
+            except DataError:
+                self.look()
+                raise
+
+        def give_up() -> None:
+            nonlocal is_late
+            is_late = True
+            self._withdraw(file, f"reading the checkpoint of step {file[0]} hangs")
+            then(None)
+
+        def ended(reading: Future[Bytes]) -> None:
+            timer.cancel()
+            self._withdrawn.pop(file, None)
+            state = self._outcome(file, reading)
+            if is_late:
+                self._patience_s = max(self._patience_s, 2 * (self._loop.time() - began_at))
+            else:
+                then(state)
+
+        timer = self._loop.call_later(self._patience_s, give_up)
+        on_a_thread(read).add_done_callback(ended)
+
+    def _outcome(self, file: File, reading: Future[Bytes]) -> Bytes | None:
+        try:
+            return reading.result()
+        except Unreadable as error:
+            if file in self._listed:
+                # Its return ends a replay from an older one, so the pauses must grow.
+                pause_s = _FIRST_PAUSE_S * 2 ** self._failures[file]
+                self._failures[file] += 1
+                self._withdraw(file, str(error))
+                self._loop.call_later(pause_s, self._withdrawn.pop, file, None)
+        except DataError as error:
+            log.warning("%s; looking for another checkpoint", error)
+            self.hidden = self.hidden | {file}
+        return None
+
+    def _withdraw(self, file: File, why: str) -> None:
+        log.warning("%s; looking for another checkpoint", why)
+        self._withdrawn[file] = why
