@@ -29,7 +29,7 @@ step, and the kept snapshot is gone, with the rule of who keeps it.
 Before Python 3.13, a frame's variables are set from `f_locals` when a trace function returns. Our search for
 unsaved objects empties that dict, so at first a function lost its variables at a `break`. The outside check caught it.
 
-A drop is sure if a `for`, in a function that is no generator, takes the loop itself or through one built-in such as
+A drop is sure if a `for`, in a function that is no generator, takes the loop itself or through
 `enumerate`. Otherwise each pass is traced by line, in the one frame that has the outermost `for` or `while`
 that began after `join`. That covers `groupby`, and `islice` in a loop over epochs. The lines come from the
 source's syntax tree, since in bytecode the block that ends in `break` is not part of the cycle.

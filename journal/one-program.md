@@ -56,7 +56,8 @@ objection above.
 | --- | --- |
 | Stop whenever a file differs from its copy | Safe, but the manual promises that files may be edited |
 | Watch what the program opens for writing | Kept, by an audit hook. It misses a tool that the program runs, such as `protoc` |
-| A change between a worker's start and its `join` is the program's | Kept too. If it was an edit, the digests differ from the job's, which stops it |
+| A change between any worker's start and its `join` is the program's | [It ran an edit](bugs/edit-in-a-workers-start-runs.md) |
+| The same, but only in the first start, and after the program has run another | Kept. On a spare, an edit then differs from the job's digests, which stops it |
 | A change after the program has started a process, later than `join` | That could be either, so the job stops and names the file |
 
 Sending a spare the files was never an option, since an agent is sent no code. Sending it the ledger's names would cover

@@ -6,7 +6,7 @@ Names are imported on first use, so that the command line can start without the 
 from importlib import import_module
 from typing import TYPE_CHECKING
 
-from samestep.worker.start.restart import restart_if_script_joins
+from samestep.worker.start.restart import begin_script
 
 if TYPE_CHECKING:
     from samestep.core.errors import DataError, JobFailed, SamestepError, UsageError
@@ -55,4 +55,4 @@ def __getattr__(name: str) -> object:
     raise AttributeError(f"module 'samestep' has no attribute {name!r}")
 
 
-restart_if_script_joins()
+begin_script()

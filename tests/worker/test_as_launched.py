@@ -134,7 +134,7 @@ def test_a_lone_spare_runs_the_files_of_its_launch(shell, how, code):
         assert samestep.load_state(shell.folder / "shared")["w"][0] == 12
 
 
-@pytest.mark.parametrize("how", ["import"])
+@pytest.mark.parametrize("how", ["import", "by name"])
 def test_machines_with_different_copies_of_a_late_module_are_refused(shell, how):
     write(shell, loop=f"if n == 8: {READS[how][0]}")
     for host in 2, 3:
@@ -189,3 +189,41 @@ def test_a_replay_has_the_command_and_the_threads_that_the_job_began_with(shell)
     run(shell, "--threads", 2, arguments=[3])
     for folder in "plain", "run":
         shell.run("replay", "--dir", folder, "--step", 5)
+
+
+@pytest.mark.parametrize("kind", ["text", "module"])
+def test_a_file_that_another_machine_writes_is_no_edit(shell, kind):
+    (shell.folder / "notes.txt").write_text("none")
+    loop = """
+        if job.rank == 0 and n < 3: open("notes.txt" if TEXT else "made.py", "w").write(str(n))
+        if (n, job.rank) == (6, 1) and TEXT: die_once()
+        if n == 6 and not TEXT: __import__("importlib").invalidate_caches(); import made
+    """
+    write(shell, before=f"open('notes.txt').read(); TEXT = {kind == 'text'}", loop=loop)
+    for each in launch(shell, (2, 3), "--workers", 1).values():
+        each.ends_with(0)
+
+
+@pytest.mark.parametrize("tool", ["", "os.system('true')"])
+def test_an_edit_while_a_replacement_starts_is_not_the_programs_own(shell, tool):
+    put(shell.folder / "rates.py", 1)
+    waits = "while os.path.exists('died') and os.path.exists('hold'): once('holding')"
+    loop = "if n == 3: die_once()\nif n == 8: from rates import RATE; state['w'] *= RATE"
+    write(shell, before=f"{tool}\n{waits}", loop=loop)
+    command = hold(shell, lambda: shell.start(*RUN))
+    put(shell.folder / "rates.py", 2)
+    (shell.folder / "hold").unlink()
+    assert result(command.ends_with(0)) == 12
+
+
+@pytest.mark.parametrize("source", ["cat rate |", "<rate"])
+@pytest.mark.parametrize("first", ["", "import samestep"])
+def test_plain_python_never_starts_again_with_its_input_gone(shell, source, first):
+    (shell.folder / "rate").write_text("2")
+    write(shell, loop="if n == 11: state['w'] *= RATE")
+    script = shell.folder / "train.py"
+    script.write_text(
+        f"{first}\nRATE = int(__import__('sys').stdin.read() or 1){script.read_text()}"
+    )
+    shell.environment.pop("PYTHONHASHSEED", None)
+    assert result(shell.run(f"{source} {sys.executable} train.py", program=["sh", "-c"])) == 24

@@ -58,8 +58,9 @@ class Start(Record, frozen=True, tag=1):
     balance: bool = False  # Whether slots may move from slow ranks to faster ones.
     later_phases: tuple[DataPhase, ...] = ()
     inputs: dict[str, int] = {}  # Like `code`, for the small text files read before `join`.
-    # Those of both that have changed on the worker's machine since its launch. It is not recorded.
-    altered: tuple[str, ...] = ()
+    # Those of both that have changed since the worker's machine was launched, each with the digest
+    # that it had when that machine first read it. It is not recorded.
+    altered: dict[str, int] = {}
 
     @property
     def phases(self) -> tuple[DataPhase, ...]:
@@ -214,6 +215,8 @@ class Commit(Record, frozen=True, tag=3):
     pacing: Pacing | None = None  # None: as at the step before.
     metrics: dict[str, float] = {}  # What the loop's pass left in the step before's `metrics`.
     late_metrics: LateMetrics = {}
+    # Files of `Start.inputs` that the program has turned out to write, so that a change is no edit.
+    written: tuple[str, ...] = ()
 
 
 class Checkpoint(Record, frozen=True, tag=4):

@@ -48,9 +48,10 @@ class Agreement:
         if objection := self._history.objection(start):
             raise MustHalt(Exit.USAGE, objection)
         if self._history.start is not None and self._history.begun:
-            _require_unaltered(self._history.start, start, machine)
+            job = self._history.start
+            require_unaltered(start, job.code | job.inputs, self._history.written, machine)
         self._unheard.remove(machine.id)
-        self._starts[machine.id] = replace(start, altered=())
+        self._starts[machine.id] = replace(start, altered={})
 
     def to_record(self) -> Start | None:
         """The program to record, if the ledger lacks it. Call this once all members have agreed."""
@@ -81,16 +82,21 @@ def require_same(first: Start, one: str, second: Start, other: str) -> None:
         )
 
 
-def _require_unaltered(job: Start, own: Start, machine: Machine) -> None:
-    """An edit counts from the next launch. A spare may have read one that came after its own."""
-    then, now = job.code | job.inputs, own.code | own.inputs
+def require_unaltered(
+    own: Start, then: dict[str, int], written: Collection[str], machine: Machine
+) -> None:
+    """An edit counts from the next launch. Raises `MustHalt` if a worker has read a later one.
+
+    `then` has the digests that earlier workers found, and the program itself writes `written`.
+    """
+    now = own.code | own.inputs
     for name in own.altered:
-        if name in then and then[name] != now.get(name, then[name]):
+        if name in then and then[name] != now.get(name, then[name]) and name not in written:
             raise MustHalt(
                 Exit.USAGE,
-                f"{name} has changed since the machine at {machine.home} was launched, so that "
-                "would not run the job's program. Undo the change, or keep it, and run the same "
-                "command again",
+                f"{name} has changed since the machine at {machine.home} was launched, so a new "
+                "worker there would not run the job's program. Undo the change, or keep it, and "
+                "run the same command again",
             )
 
 

@@ -100,6 +100,7 @@ class History:
         self.last_halt: Halt | None = None  # How the last run ended, even if it was refused.
         self.resize: Resize | None = None
         self.pacing = Pacing()
+        self.written: tuple[str, ...] = ()  # See `Commit`.
         self.forks: list[Fork] = []
         self.shared_folders: list[str] = []  # Each that the job has had, with the present one last.
         self.may_lack_commits = False  # It is set from a `TakeUp` until the job commits or stops.
@@ -188,6 +189,7 @@ class History:
                 self.recent_commits.append(entry)
                 self._note_metrics(entry)
                 self.pacing = entry.pacing or self.pacing
+                self.written += entry.written
                 timing = entry.timing
                 busy_us = timing.read_us + timing.compute_us
                 self.run_s += (busy_us + timing.reduce_us + timing.commit_us) / 1e6

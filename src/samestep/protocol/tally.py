@@ -90,6 +90,12 @@ class Tally:
             return "between rank {} and rank {}".format(*sorted((self._ranks[field], ranks[field])))
 
         ours, self._last_merged = self.findings, theirs
+        if name := _differing(ours.code, theirs.code):
+            raise MustHalt(
+                Exit.USAGE,
+                f"step {self.step}: the ranks run different versions of the program's file {name}. "
+                "Give every machine the same files, and run the same command again.",
+            )
         if key := _differing(ours.state, theirs.state):
             raise MustHalt(
                 Exit.NOT_REPRODUCIBLE,
@@ -117,6 +123,8 @@ class Tally:
             tuple(sorted({*ours.unsaved, *theirs.unsaved})[:_MOST_UNSAVED]),
             metrics=largest(ours.metrics, theirs.metrics),
             layers=layers,
+            code=ours.code | theirs.code,
+            written=tuple(sorted({*ours.written, *theirs.written})),
             saved_modes=tuple(sorted({*ours.saved_modes, *theirs.saved_modes})[:2]),
         )
 

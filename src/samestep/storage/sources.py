@@ -39,6 +39,8 @@ class Sources:
 
     def __init__(self, log: int) -> None:
         self.launched_at = 0.0
+        self.times: dict[str, float] = {}  # When each event of `note_time` first came.
+        self.folders: set[str] = set()  # Those near the script, as of the launch.
         self.copies: dict[str, bytes] = {}  # Taken before anything asked for them.
         self.written: set[str] = set()  # By the program.
         self.inputs: dict[str, int] = {}  # The digest of each when it was first read.
@@ -69,6 +71,14 @@ class Sources:
     def note_written(self, path: str) -> None:
         if path not in self.written:
             self._add("written", "", path, None)
+
+    def note_time(self, event: str) -> None:
+        if event not in self.times:
+            self._add("time", event, "", time.time())
+
+    def note_folders(self, folders: list[str]) -> None:
+        if not self.folders:
+            self._add("folders", "", "", folders)
 
     def first_input(self, path: str, digest: int) -> int:
         self.catch_up()
@@ -101,6 +111,10 @@ class Sources:
     def _apply(self, kind: str, module: str, path: str, value: Any) -> None:
         if kind == "launch":
             self.launched_at = value
+        elif kind == "time":
+            self.times.setdefault(module, value)
+        elif kind == "folders":
+            self.folders.update(value)
         elif kind == "written":
             self.written.add(path)
         elif kind == "input":

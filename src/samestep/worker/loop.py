@@ -28,6 +28,7 @@ from samestep.worker.prepare.preparers import Preparers
 from samestep.worker.seeding import loop_seed, seed_generators
 from samestep.worker.self_check import SelfCheck
 from samestep.worker.session import Abandoned, Session
+from samestep.worker.start.environment import with_files
 from samestep.worker.step import Step
 
 Value = TypeVar("Value")
@@ -195,9 +196,8 @@ class Loop:
         def computed() -> bool:
             return go.assignment.action is Action.RUN and self._has_records(run)
 
-        run.finish(
-            self_check.findings(now, work.digests if work else None, computed=computed), busy_s
-        )
+        findings = self_check.findings(now, work.digests if work else None, computed=computed)
+        run.finish(with_files(findings), busy_s)
         session.step_took(time.perf_counter() - self._resumed_at)
         self._resumed_at, session.waited_s = time.perf_counter(), 0.0
         return value

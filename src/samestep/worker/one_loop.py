@@ -1,12 +1,14 @@
 """The iterator of a program's `for`. It says when it is dropped, even if a variable holds it."""
 
+import gc
 import sys
+import weakref
 from collections.abc import Callable, Generator, Iterator
 from functools import wraps
 from typing import ParamSpec, TypeVar, cast
 
 from samestep.worker.leaving.loop_end import LoopEnd
-from samestep.worker.leaving.statements import begins_own_for
+from samestep.worker.leaving.statements import Taken, how_taken
 from samestep.worker.loop import second_loop
 
 Arguments = ParamSpec("Arguments")
@@ -25,11 +27,16 @@ class OneLoop(Iterator[Item]):
     def __iter__(self) -> Iterator[Item]:
         if self._entered:
             raise second_loop()
-        self._entered, self._will_drop = True, begins_own_for(sys._getframe(1))
-        return self._held_by_for()
+        self._entered, held = True, self._held_by_for(how_taken(sys._getframe(1)))
+        self._held = weakref.ref(held)
+        return held
 
-    def _held_by_for(self) -> Iterator[Item]:
+    def _held_by_for(self, taken: Taken) -> Iterator[Item]:
         """A generator that only the `for` refers to, so that a `break` closes it."""
+        # Other wrappers may give it away, as `groupby` does to its groups.
+        self._will_drop = taken is Taken.BY_FOR or (
+            taken is Taken.BY_WRAPPER and enumerate in map(type, gc.get_referrers(self._held()))
+        )
         try:
             yield from cast(Iterator[Item], iter(self.__next__, self))
         except GeneratorExit:

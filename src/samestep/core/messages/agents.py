@@ -80,6 +80,7 @@ class Directive(Record, frozen=True, tag=True):
     keep_from: int = 0  # Followers may still need the results of the steps from this one on.
     hashes: bool = False  # Report the digests of slot 0, since a new worker is to repeat it.
     reading: Reading = Reading()  # For new workers.
+    written: tuple[str, ...] = ()  # All that the ledger has. See `Commit`.
 
 
 class HeartbeatReply(Record, frozen=True, tag=True):
@@ -149,6 +150,8 @@ class Findings(Record, frozen=True):
     metrics: dict[str, float] = field(default_factory=dict)
     layers: Layers = field(default_factory=dict)
     saved_modes: tuple[int, ...] = ()  # Digests of the modes that snapshots hold, two at most.
+    code: dict[str, int] = field(default_factory=dict)  # Own modules imported since `join`.
+    written: tuple[str, ...] = ()  # See `Commit`.
 
 
 class Vote(Record, frozen=True, tag=True):

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Entry, Recover, StateSource, Timing, View
+from samestep.core.entries import Commit, Entry, Recover, StateSource, Timing, View
 from samestep.core.messages.agents import Action, Directive, Heartbeat, KnownWork, Trust, Vote
 from samestep.protocol.agreement import Agreement
 from samestep.protocol.layout import among_contributors, vote_heads
@@ -96,6 +96,9 @@ class Running:
                 resizing=self._resizing,
                 self_test=testing,
             )
+            if isinstance(closed, Commit) and (written := self._tally.findings.written):
+                new = (name for name in written if name not in term.history.written)
+                closed = replace(closed, written=tuple(new))
             if decision := self.pass_step() if closed is REPLAYED else closed:
                 return decision
         if monitor.fault:
@@ -289,6 +292,7 @@ class Running:
             keep_from=cover.keep_from,
             hashes=self._hashes,
             tidy_from=history.checks.tidy_from,
+            written=history.written,
             reading=history.reading,
         )
 

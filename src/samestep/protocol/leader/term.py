@@ -20,7 +20,12 @@ class Term:
         self.port, self.history = port, history
         self.roster = Roster(port.now(), view.policy if view else None)
         self.directive = Directive(
-            number, 0, view.number if view else 0, history.step_in_view, Action.WAIT
+            number,
+            0,
+            view.number if view else 0,
+            history.step_in_view,
+            Action.WAIT,
+            written=history.written,
         )
         self.members: dict[int, Machine] = {}  # By agent id. There are none after a halt.
         self.deadlines = Deadlines()

@@ -18,6 +18,7 @@ from samestep.core.messages.workers import (
     Waiting,
 )
 from samestep.core.reduce.combine import Bytes
+from samestep.protocol.agreement import require_unaltered
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.heartbeats import Heartbeats
@@ -108,9 +109,10 @@ class WorkerRouter:
             self._heartbeats.send()
 
     def _joined(self, worker: Worker, message: Joined) -> None:
-        first = self._local_workers.start is None
+        first, start, context = self._local_workers.start is None, message.start, self._context
         try:
-            self._local_workers.joined(worker, message.start)
+            self._local_workers.joined(worker, start)
+            require_unaltered(start, start.altered, context.directive.written, context.me)
         except MustHalt as halt:
             self._heartbeats.fail(halt)
         self._steps.advance()

@@ -12,6 +12,7 @@ from traceback import walk_stack
 from types import FrameType
 from typing import Any
 
+from samestep.system.own_code import is_own
 from samestep.worker.leaving.statements import enters_handler, instruction, loops_around
 
 # A frame's own trace function is called only while there is a global one. This one does nothing,
@@ -31,6 +32,7 @@ class Departure:
         self._handled: BaseException | None = None  # The loop may lie in an `except` block.
         self._raised: BaseException | None = None
         self._unwinding: FrameType | None = None
+        self._calls: dict[FrameType, int] = {}  # Where each frame was when the step was asked for.
 
     def pass_begins(self, caller: FrameType, *, will_drop: bool) -> None:
         """`will_drop` means that `dropped` is sure to be called when the loop is left."""
@@ -44,6 +46,10 @@ class Departure:
                 if not any(line in loop.body for line in joins):
                     self._trace([frame], loop.whole)
                     return
+        # A call drives the loop, such as `any`. If that returns, another may yet ask for a step.
+        self._calls = {x: x.f_lasti for x, _ in walk_stack(caller) if is_own(x.f_code)}
+        if self._calls:
+            self._trace(list(self._calls), range(sys.maxsize))
 
     def dropped(self, caller: FrameType) -> None:
         """The program has let go of the loop. What its frames do next shows why."""
@@ -57,7 +63,7 @@ class Departure:
             for frame, (function, opcodes) in self._traced.items():
                 if frame.f_trace == self._event:
                     frame.f_trace, frame.f_trace_opcodes = function, opcodes
-            self._traced, self._raised, self._unwinding = {}, None, None
+            self._traced, self._raised, self._unwinding, self._calls = {}, None, None, {}
             if sys.gettrace() is _TRACE_NOTHING:
                 sys.settrace(self._other_tracer)
 
@@ -69,7 +75,11 @@ class Departure:
         sys.settrace(_TRACE_NOTHING)
 
     def _event(self, frame: FrameType, event: str, argument: Any) -> None:
-        if event == "exception":
+        if self._calls:
+            in_call = event == "exception" and frame.f_lasti == self._calls.get(frame)
+            if in_call and not isinstance(argument[1], StopIteration | GeneratorExit):
+                self._left(frame, argument[1])
+        elif event == "exception":
             self._raised = None if isinstance(argument[1], GeneratorExit) else argument[1]
         elif event == "return":
             last = instruction(frame)

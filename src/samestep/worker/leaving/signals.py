@@ -9,6 +9,7 @@ import os
 import signal
 import threading
 from contextlib import suppress
+from functools import cache
 from signal import SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU
 from typing import Any
 
@@ -41,19 +42,36 @@ def _note_sigterm(*_: object) -> None:
     _terminated = True
 
 
+def listen() -> int:
+    """Returns a pipe into which Python writes the number of each signal that has a handler."""
+    reader, writer = _pipe()
+    if _in_main_thread():
+        other = signal.set_wakeup_fd(writer, warn_on_full_buffer=False)
+        if other not in (-1, writer):
+            signal.set_wakeup_fd(other)  # An event loop depends on it.
+    return reader
+
+
+@cache
+def _pipe() -> tuple[int, int]:
+    reader, writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+
+    def forget() -> None:
+        _pipe.cache_clear()
+        if (current := signal.set_wakeup_fd(-1)) != writer:
+            signal.set_wakeup_fd(current)
+
+    os.register_at_fork(after_in_child=forget)
+    return reader, writer
+
+
 class Signals:
     """Only the main thread can handle signals. If the loop is in another, this sees none."""
 
     def __init__(self) -> None:
         self._seen: set[int] = set()
         self._held: Any = None  # The program's own handler of SIGTERM.
-        self._reader, self._writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
-        if _in_main_thread():
-            # Python writes here the number of each signal that has a handler.
-            if (other := signal.set_wakeup_fd(self._writer, warn_on_full_buffer=False)) >= 0:
-                signal.set_wakeup_fd(other)  # An event loop depends on it.
-            else:
-                os.register_at_fork(after_in_child=self._forget_in_child)
+        self._reader = listen()
         self.pass_ended()
 
     def pass_ended(self) -> None:
@@ -82,10 +100,6 @@ class Signals:
             numbers = set(os.read(self._reader, 1 << 16))
             hidden = signal.getsignal(SIGTERM) is _note_sigterm  # The program has not seen it.
             self._seen |= numbers - {SIGTERM} if hidden else numbers
-
-    def _forget_in_child(self) -> None:
-        if (current := signal.set_wakeup_fd(-1)) != self._writer:
-            signal.set_wakeup_fd(current)
 
 
 def _in_main_thread() -> bool:

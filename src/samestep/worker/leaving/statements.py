@@ -5,6 +5,7 @@ import dis
 import inspect
 import linecache
 from collections.abc import Iterator
+from enum import Enum, auto
 from functools import cache
 from types import CodeType, FrameType
 from typing import NamedTuple
@@ -26,17 +27,23 @@ def loops_around(frame: FrameType) -> list[LoopLines]:
     return [each for each in _loops_of(frame.f_code) if frame.f_lineno in each.whole]
 
 
-def begins_own_for(frame: FrameType) -> bool:
-    """Whether the frame is getting an iterator that is dropped as soon as its `for` is left.
+class Taken(Enum):
+    """How a frame gets an iterator."""
 
-    It may be for a built-in wrapper, such as `enumerate`. In a generator it may not be dropped,
-    since that can be left suspended in its `for`.
-    """
+    BY_FOR = auto()  # Which drops it as soon as it is left.
+    BY_WRAPPER = auto()  # One that is built in, and goes straight to such a `for`.
+    OTHERWISE = auto()
+
+
+def how_taken(frame: FrameType) -> Taken:
     if frame.f_code.co_flags & (inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR):
-        return False
+        return Taken.OTHERWISE  # A generator can be left suspended in its `for`.
     rest = (each for each in dis.get_instructions(frame.f_code) if each.offset >= frame.f_lasti)
     names = [each.opname for each in rest if each.opname not in ("EXTENDED_ARG", "PRECALL")]
-    return names[names[0] in ("CALL", "CALL_KW") :][:2] == ["GET_ITER", "FOR_ITER"]
+    is_call = names[0] in ("CALL", "CALL_KW")
+    if names[is_call:][:2] != ["GET_ITER", "FOR_ITER"]:
+        return Taken.OTHERWISE
+    return Taken.BY_WRAPPER if is_call else Taken.BY_FOR
 
 
 def instruction(frame: FrameType) -> str:

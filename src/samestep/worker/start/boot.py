@@ -17,7 +17,7 @@ import time
 
 from samestep.storage import sources
 from samestep.system.linux import die_with
-from samestep.worker.leaving.signals import leave_sigterm_to_the_agent
+from samestep.worker.leaving.signals import leave_sigterm_to_the_agent, listen
 from samestep.worker.start import imports
 from samestep.worker.start.program import Program
 
@@ -39,6 +39,7 @@ def main() -> None:
     program.link = int(os.environ.pop("SAMESTEP_AGENT_FD"))  # The program may clear its variables.
     os.set_inheritable(log, False)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+    listen()
     try:
         program.run()
     except BaseException as error:

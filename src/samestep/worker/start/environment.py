@@ -8,7 +8,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
+from samestep.core.messages.agents import Findings
 from samestep.device import cuda
 from samestep.state.tensors import imported_torch
 from samestep.system.own_code import is_own_file
@@ -23,23 +25,23 @@ class OwnFiles(NamedTuple):
     reached: dict[str, int]  # The script, and the modules that it can be seen to import anywhere.
     code: dict[str, int]  # Those, and the others that this rank has imported.
     inputs: dict[str, int]
-    altered: tuple[str, ...]
+    altered: dict[str, int]
 
 
 @cache
 def own_files() -> OwnFiles:
-    """As of `join`. Raises `UsageError` if this worker has read other settings."""
+    """As of `join`."""
     if Program.running:
         files = Program.running.files
         reached = files.joined()
-        return OwnFiles(reached, reached | files.code, files.inputs, tuple(sorted(files.altered)))
+        return OwnFiles(reached, reached | files.code, files.inputs, dict(files.altered))
     found: dict[str, int] = {}  # There is no launcher, so Python has read the files itself.
     for name, module in list(sys.modules.items()):
         path = getattr(module, "__dict__", {}).get("__file__")
         if isinstance(path, str) and path.endswith(".py") and is_own_file(path):
             with suppress(OSError):
                 found |= digested(name, path, Path(path).read_bytes())
-    return OwnFiles(found, found, {}, ())
+    return OwnFiles(found, found, {}, {})
 
 
 def started_as() -> tuple[tuple[str, ...], str]:
@@ -62,3 +64,11 @@ def describe() -> dict[str, str]:
         facts["torch threads"] = str(torch.get_num_threads())
         facts["torch cpu"] = torch.backends.cpu.get_cpu_capability()
     return facts | cuda.describe()
+
+
+def with_files(findings: Findings) -> Findings:
+    """Adds what this worker has come to know of the program's files since `join`."""
+    if Program.running is None:
+        return findings
+    files = Program.running.files
+    return replace(findings, code=files.late, written=files.written_inputs())

@@ -8,9 +8,9 @@ This module imports only the standard library. See journal/one-program.md.
 
 import os
 import sys
-import time
 from contextlib import suppress
 from hashlib import blake2b
+from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +22,7 @@ from samestep.worker.start.reach import folders_around, modules_reached, neighbo
 _LARGEST_INPUT = 1 << 20
 _MOST_INPUTS = 100  # Their names travel in every heartbeat.
 _MOST_WRITES = 10_000
+_TICK_S = 0.02  # Files get their times from a coarser clock.
 _SYSTEM = "/proc/", "/sys/", "/dev/", "/run/", "/var/run/"
 _STDLIB, _SAMESTEP = os.path.dirname(os.__file__) + "/", f"{Path(__file__).parents[2]}/"
 _EVENTS = frozenset(("open", "os.rename", "os.system", "subprocess.Popen"))
@@ -31,26 +32,23 @@ class Files:
     def __init__(self, sources: Sources, script: str, package: str, arguments: list[str]) -> None:
         """`script` is an absolute path. Raises OSError if it cannot be read."""
         self.code: dict[str, int] = {}  # A digest of each own file that has been run so far.
-        self.late: dict[str, int] = {}  # Those of them that `join` could not foresee.
+        self.late: dict[str, int] = {}  # Those of them that were first run after `join`.
         self.inputs: dict[str, int] = {}
-        self.altered: set[str] = set()  # Files that were edited between launch and reading.
+        self.altered: dict[str, int] = {}  # See `Start`.
         self._sources, self._script, self._package = sources, script, package
         self._directory, self._named = os.getcwd(), set(map(os.path.abspath, arguments))
-        self._began_at = self._joined_at = float("inf")
-        self._edited: list[str] = []
-        self._foreseen: set[str] = set()
-        self._writes, self._has_spawned, self._is_busy = 0, False, False
+        self._input_paths: dict[str, str] = {}
+        self._writes, self._has_joined, self._has_spawned, self._is_busy = 0, False, False, False
 
     def copy(self) -> None:
         """Call at the launch. A copy of a file that is never imported does no harm."""
-        reached = self._reached(folders_around(self._script))
-        for module, path in neighbours(reached):
+        self._sources.note_folders(folders := folders_around(self._script))
+        for module, path in neighbours(self._reached(folders)):
             with suppress(OSError):
                 self._sources.copy(module, path)
 
     def watch(self) -> None:
         """Call in a worker, just before its program begins."""
-        self._began_at = time.time()
 
         def hook(event: str, arguments: tuple[Any, ...]) -> None:
             if event in _EVENTS and not self._is_busy:
@@ -65,39 +63,53 @@ class Files:
 
     def joined(self) -> dict[str, int]:
         """The digests of the files that the script can reach. They are the same on every rank."""
-        if self._edited:
-            raise _edited(self._edited[0], "the first workers read it")
-        reached = self._reached([])
-        self._joined_at, self._foreseen = time.time(), set(reached.values())
         found: dict[str, int] = {}
-        for module, path in reached.items():
-            if path in self._sources.copies and self._changed_at(path) > self._began_at:
-                self._sources.note_written(path)  # It may have been made by another process.
-            if self._sources.was_run(path) or path not in self._sources.written:
-                found |= self._digested(module, path, self._sources.copy(module, path))
+        sources = self._sources
+        for module, path in self._reached([]).items():
+            if self._may_be_a_tools(path) and not sources.was_run(path):
+                sources.read(module, path)
+            if sources.was_run(path) or path not in sources.written:
+                found |= self._digested(module, path, sources.copy(module, path))
+        self._has_joined = True
+        sources.note_time("join")
         return found
 
     def read(self, module: str, path: str) -> bytes:
         """The source that the module runs from. Raises OSError."""
-        sources, is_late = self._sources, self._joined_at < float("inf")
+        sources = self._sources
         sources.catch_up()
         content = None
-        if not sources.was_run(path):
-            changed_at, copy = self._changed_at(path), sources.copies.get(path)
-            # Before `join`, a program may well have its modules made by another process.
-            is_made = path in sources.written or self._began_at < changed_at < self._joined_at
-            if is_late and not is_made and changed_at > sources.launched_at:
-                if copy is None and self._lies_with_program(path) and not self._has_spawned:
-                    raise _edited(path, "the job was launched")
-                if copy is not None and self._has_spawned and copy != Path(path).read_bytes():
-                    raise _edited(path, "the job was launched")
-            content = None if is_made else copy
+        if not (sources.was_run(path) or path in sources.written or self._may_be_a_tools(path)):
+            content = sources.copies.get(path)
+            if self._has_joined and self._is_altered(path) and self._is_in_doubt(path, content):
+                raise UsageError(
+                    f"{path} has changed since the job was launched, so this worker would not run "
+                    "the job's program. Undo the change, or keep it, and run the same command again"
+                )
         source = sources.read(module, path, content)
         self.code |= self._digested(module, path, source)
-        is_users = self._lies_with_program(path) and path not in sources.written
-        if is_late and is_users and path not in self._foreseen:
+        if self._has_joined and self._lies_with_program(path):
             self.late = self.late | digested(module, path, source)
         return source
+
+    def written_inputs(self) -> tuple[str, ...]:
+        """Other machines cannot see who writes these, and must not take that for an edit."""
+        paths = self._input_paths
+        return tuple(name for name in paths if paths[name] in self._sources.written)
+
+    def _may_be_a_tools(self, path: str) -> bool:
+        """Whether it changed as the first workers started, after they had run another program."""
+        times = self._sources.times
+        return times.get("spawn", inf) - _TICK_S < self._changed_at(path) < times.get("join", inf)
+
+    def _is_in_doubt(self, path: str, copy: bytes | None) -> bool:
+        """Whether an edit of this module, which has changed, cannot be told from its making."""
+        if copy is not None:
+            return self._has_spawned and copy != Path(path).read_bytes()
+        # All that lay beside the script was copied. So a file there is new, as in a new folder.
+        folders = self._sources.folders - {os.path.dirname(self._script), self._directory}
+        inner = (each for each in folders if self._lies_with_program(f"{each}/"))
+        return not self._has_spawned and any(path.startswith(f"{each}/") for each in inner)
 
     def _reached(self, further: list[str]) -> dict[str, str]:
         script = self._sources.read("__main__", self._script)
@@ -107,7 +119,7 @@ class Files:
     def _digested(self, module: str, path: str, source: bytes) -> dict[str, int]:
         digest = digested(module, path, source)
         if self._is_altered(path):
-            self.altered.update(digest)
+            self.altered |= digest
         return digest
 
     def _is_altered(self, path: str) -> bool:
@@ -123,7 +135,9 @@ class Files:
 
     def _note(self, event: str, arguments: tuple[Any, ...]) -> None:
         if event in ("os.system", "subprocess.Popen"):
-            self._has_spawned |= self._joined_at < float("inf") and is_own_file(_caller())
+            if is_own_file(_caller()):
+                self._has_spawned |= self._has_joined
+                self._sources.note_time("spawn")
             return
         if isinstance(file := arguments[event == "os.rename"], int):
             return
@@ -132,7 +146,7 @@ class Files:
             return
         if event == "os.rename" or arguments[2] & (os.O_WRONLY | os.O_RDWR):
             self._note_write(path)
-        elif self._joined_at == float("inf") and len(self.inputs) < _MOST_INPUTS:
+        elif not self._has_joined and len(self._input_paths) < _MOST_INPUTS:
             caller = _caller()
             is_near = path in self._named or self._lies_with_program(path)
             is_wanted = not caller.startswith(_SAMESTEP) and (is_near or is_own_file(caller))
@@ -147,16 +161,16 @@ class Files:
 
     def _note_input(self, path: str) -> None:
         name = ascii(path.removeprefix(f"{self._directory}/"))[1:-1]
-        if name in self.inputs or not os.path.isfile(path):  # Reading a pipe would drain it.
+        if name in self._input_paths or not os.path.isfile(path):  # Reading a pipe would drain it.
             return
         if os.path.getsize(path) > _LARGEST_INPUT or b"\0" in (text := Path(path).read_bytes()):
             return
         first = self._sources.first_input(path, digest := _digest(text))
+        self._input_paths[name] = path
         if path not in self._sources.written:
             self.inputs[name] = digest
-            self._edited += [path] * (first != digest)
-            if self._is_altered(path):
-                self.altered.add(name)
+            if first != digest or self._is_altered(path):
+                self.altered[name] = first
 
     def _lies_with_program(self, path: str) -> bool:
         """Hidden folders do not count, since libraries keep their caches there."""
@@ -186,10 +200,3 @@ def _caller() -> str:
 
 def _is_standard(file: str) -> bool:
     return file.startswith(("<frozen ", _STDLIB)) and "/site-packages/" not in file
-
-
-def _edited(path: str, since: str) -> UsageError:
-    return UsageError(
-        f"{path} has changed since {since}, so this worker would not run the job's program. Undo "
-        "the change, or keep it, and run the same command again"
-    )

@@ -12,9 +12,12 @@ import sys
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
+from traceback import walk_stack
 
 from samestep.system.cores import THREAD_VARIABLES
+from samestep.worker.leaving import signals
 
+_INSTALLED = os.path.dirname(os.__file__), f"{Path(__file__).parents[2]}/"
 _PID, _DIRECTORY = os.getpid(), os.path.realpath("/proc/self/cwd")
 
 
@@ -47,20 +50,21 @@ def first_command() -> tuple[tuple[str, ...], str]:
     return tuple(sys.argv if (at := next(places, None)) is None else line[at:]), _DIRECTORY
 
 
-def restart_if_script_joins() -> None:
+def begin_script() -> None:
     """Call when samestep is imported, since little of the script has run by then."""
-    if (script := _script()) and not started_as_worker():
-        with suppress(OSError, SyntaxError, ValueError):
-            if _calls_join(ast.parse(Path(script).read_bytes())):
+    if (script := _script()) is None:
+        return
+    signals.listen()
+    with suppress(OSError, SyntaxError, ValueError):
+        if not started_as_worker() and _calls_join(tree := ast.parse(Path(script).read_bytes())):
+            is_unread = _has_only_imported(tree)
+            if is_unread or _rewind_input():
                 _restart()
 
 
 def restart_at_join() -> None:
     """It returns only if there is no need, or no way, to run the script's start again."""
-    with suppress(OSError):
-        if stat.S_ISFIFO(os.fstat(0).st_mode):
-            return  # What the script has read from it is gone.
-    if _script() and not started_as_worker():
+    if _script() and not started_as_worker() and _rewind_input():
         print(
             "samestep: the script starts again, with a worker's threads and hash seed. Set "
             f"PYTHONHASHSEED=0 and {'=1 '.join(THREAD_VARIABLES)}=1 to avoid that",
@@ -69,15 +73,43 @@ def restart_at_join() -> None:
         _restart()
 
 
+def _rewind_input() -> bool:
+    """Returns False if the script may have read from a pipe, since that cannot be read again."""
+    for path in "/dev/stdin", *(each.rpartition("=")[2] for each in sys.orig_argv[1:]):
+        with suppress(OSError, ValueError):
+            if stat.S_ISFIFO(mode := os.stat(path).st_mode) or stat.S_ISSOCK(mode):
+                return False
+    with suppress(OSError):
+        os.lseek(0, 0, os.SEEK_SET)
+    return True
+
+
+def _has_only_imported(script: ast.Module) -> bool:
+    """Whether the script has so far run nothing but imports of installed libraries."""
+    main = sys.modules["__main__"]
+    lines = [at for frame, at in walk_stack(sys._getframe()) if frame.f_globals is vars(main)]
+    line = max(lines, default=sys.maxsize)
+    run = [x for x in script.body[ast.get_docstring(script) is not None :] if x.lineno <= line]
+    others = (each for each in list(sys.modules.values()) if each is not main)
+    files = (getattr(each, "__dict__", {}).get("__file__") for each in others)
+    return all(isinstance(each, ast.Import | ast.ImportFrom) for each in run) and all(
+        _is_installed(each)
+        for each in files
+        if isinstance(each, str) and os.path.isabs(each) and each != main.__file__
+    )
+
+
+def _is_installed(file: str) -> bool:
+    return "-packages/" in file or file.startswith(_INSTALLED)
+
+
 def _script() -> str | None:
     """The script's file. None in a notebook, a debugger, another tool, or a script's child."""
     file = getattr(sys.modules.get("__main__"), "__file__", None)
     if not isinstance(file, str) or not file.endswith(".py") or sys.gettrace() is not None:
         return None
-    installed = os.path.dirname(os.__file__), f"{Path(__file__).parents[2]}/"
-    is_tool = "-packages/" in file or file.startswith(installed)
     parent = getattr(sys.modules.get("multiprocessing"), "parent_process", lambda: None)()
-    if is_tool or parent is not None or os.getpid() != _PID:
+    if _is_installed(file) or parent is not None or os.getpid() != _PID:
         return None
     spec = getattr(sys.modules["__main__"], "__spec__", None)
     names = [spec.name] if spec else []
