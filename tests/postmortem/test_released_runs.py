@@ -13,10 +13,14 @@ from samestep.storage.run_files import RunFiles
 RELEASED = Path(__file__).with_name("released")
 EXPECTED = json.loads((RELEASED / "expected.json").read_text())
 slow = pytest.mark.slow
-only_1f57569 = pytest.mark.parametrize("release", ["1f57569"], indirect=True)
+since_1f57569 = pytest.mark.parametrize("release", ["1f57569", "d97963f"], indirect=True)
 
 
-@pytest.fixture(autouse=True, params=[pytest.param("6cfad21", marks=slow), "1f57569"])
+def only(name):
+    return pytest.mark.parametrize("release", [name], indirect=True)
+
+
+@pytest.fixture(autouse=True, params=[pytest.param("6cfad21", marks=slow), "1f57569", "d97963f"])
 def release(request, shell):
     with tarfile.open(RELEASED / f"{request.param}.tar.xz") as archive:
         archive.extractall(shell.folder, filter="data")
@@ -73,8 +77,14 @@ def test_a_run_is_replayed_and_forked(shell, name, step):
 
 
 @slow
-@only_1f57569
-@pytest.mark.parametrize("name", ["unsaved", "trial-last-rank", "trial-all", "trial-origin"])
+@pytest.mark.parametrize(
+    ("release", "name"),
+    [
+        ("d97963f", "unsaved"),
+        *(("1f57569", x) for x in ("unsaved", "trial-last-rank", "trial-all", "trial-origin")),
+    ],
+    indirect=["release"],
+)
 def test_a_run_resumes_after_its_self_test_or_from_the_middle_of_it(shell, name):
     history = RunFiles(shell.folder / name).history()
     assert history.checks.unsaved == ["passes"] and (history.trial is None) == (name == "unsaved")
@@ -83,7 +93,7 @@ def test_a_run_resumes_after_its_self_test_or_from_the_middle_of_it(shell, name)
 
 
 @slow
-@only_1f57569
+@since_1f57569
 def test_a_run_under_train_resumes_with_its_evaluations_and_named_checkpoints(shell):
     pytest.importorskip("torch")
     named = samestep.load_state(shell.folder / "train", "after-3")
@@ -94,7 +104,7 @@ def test_a_run_under_train_resumes_with_its_evaluations_and_named_checkpoints(sh
 
 
 @slow
-@only_1f57569
+@since_1f57569
 def test_a_run_whose_optimizer_had_empty_entries_replays_from_any_step(shell):
     pytest.importorskip("torch")
     for options in ("--until", 8), ("--until", 10, "--recover", "origin"):
@@ -107,7 +117,43 @@ def test_a_run_whose_optimizer_had_empty_entries_replays_from_any_step(shell):
 
 
 @slow
-@only_1f57569
+@only("1f57569")
 def test_a_run_that_one_rank_s_look_up_had_stopped_goes_on(shell):
     pytest.importorskip("torch")
     ends_as_expected(shell, "lookups", "--dir", "lookups-halted", "lookup_job.py", "--rank-0")
+
+
+@slow
+@only("d97963f")
+@pytest.mark.parametrize("folder", ["both", "new"])
+def test_a_run_with_a_shared_folder_is_verified_replayed_forked_and_resumed(shell, folder):
+    shell.run("verify", "--dir", "both-shared")
+    shell.run("replay", "--dir", "both-shared", "--step", 4, "numpy_job.py")
+    shell.run("fork", "both-shared", "--at", 5, "--dir", "forked", "--", "numpy_job.py")
+    ends_as_expected(shell, "numpy", "--dir", "forked", "numpy_job.py")
+    options = "--dir", folder, "--checkpoint-dir", "both-shared"
+    ends_as_expected(shell, "numpy", *options, "numpy_job.py")
+    for name in folder, "both-shared":
+        shell.run("verify", "--dir", name)
+        assert samestep.load_state(shell.folder / name, 3)["seen"] == 24
+
+
+@slow
+@only("6cfad21-frozen")
+def test_a_run_whose_snapshots_lack_a_layers_mode_forks_and_resumes_to_its_model(shell):
+    pytest.importorskip("torch")
+    shell.run("replay", "--dir", "frozen", "--step", 7, "frozen_job.py")
+    shell.run("fork", "frozen", "--at", 8, "--dir", "new", "--", "frozen_job.py")
+    for folder in "new", "frozen":
+        ends_as_expected(shell, "frozen", "--dir", folder, "frozen_job.py")
+
+
+@slow
+@only("1d03edf")
+def test_a_torch_run_of_the_first_release_resumes_unless_its_gradients_differ(shell):
+    pytest.importorskip("torch")
+    script = (shell.folder / "torch_job.py").read_text()
+    (shell.folder / "other.py").write_text(script.replace("return terms", "return 2 * terms"))
+    shell.run("run", "--workers", 2, "--dir", "first", "other.py", code=4)
+    out = shell.run("run", "--workers", 2, "--dir", "first", "torch_job.py").out
+    assert EXPECTED["torch"]["model"] in out

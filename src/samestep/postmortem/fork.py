@@ -23,6 +23,7 @@ from samestep.postmortem.rerun import (
 )
 from samestep.postmortem.series import rows_of
 from samestep.protocol.history import History, forked_job_id
+from samestep.protocol.old_runs import lacks_modes
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
@@ -106,6 +107,8 @@ def _copy_checkpoint(
 ) -> Checkpoint | None:
     named, store = history.checkpoints.get(step), source.checkpoints()
     if named is None or store.sound_copy(step, named.digest) is None:
+        return None
+    if step > history.origin and lacks_modes(history, named):
         return None
     if named.state and named.state.mixed_modes:
         raise UsageError(

@@ -1,7 +1,7 @@
 """A worker's share of `job.evaluate`: it does the tasks that it is given until the answer comes.
 
 The total is a function of the state, the data, the batch and the job's seed. Training cannot tell
-that it ran: the state and the random generators are left as they were found.
+that it ran: the state, its layers' modes and the random generators are left as they were found.
 
 Two ranks' functions may differ, and only running both on every part would show it. So ranks share
 the work only if the program says that they evaluate the same thing, by giving the call a name. See
@@ -31,6 +31,7 @@ from samestep.data.reader import Reader
 from samestep.state.digest import changed_names, digests
 from samestep.state.state import State
 from samestep.state.tensors import as_array, tensor_copy, tensor_kind
+from samestep.state.torch.kept_settings import KeptSettings
 from samestep.system.own_code import is_own
 from samestep.worker.body.run import dtype_name
 from samestep.worker.map_reduce import names_in
@@ -109,14 +110,17 @@ class Evaluator:
         key = self._key((sorted(before.items()), manifest.fingerprint, batch, owner))
         alone = rank if name is None else None
         call = Call(self._step, key, self._in_pass, self._calls.total(), world_size, alone)
-        began = time.monotonic()
+        began, settings = time.monotonic(), KeptSettings(self._state.values)
         with generators_kept(), closing(Reader(manifest, is_aside=True)) as reader:
 
             def leaf(slot: int) -> Sums:
                 ids = range(manifest.records)[slot * batch : (slot + 1) * batch]
                 seed = part_seed(self._seed, _NO_STEP, slot)
                 seed_generators(seed)
-                return _leaf(function(EvaluationPart(manifest, reader, slot, ids, seed)))
+                try:
+                    return _leaf(function(EvaluationPart(manifest, reader, slot, ids, seed)))
+                finally:
+                    settings.put_back()  # A rank may get no part, and a replay runs none.
 
             answer = self._work(call, parts, leaf, lambda: self._refuse_change(before))
         if answer.error:

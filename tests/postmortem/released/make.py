@@ -1,5 +1,6 @@
 """Writes the runs of one release. Run `make.py COMMIT` with the Python that has that release.
 
+`make.py 6cfad21-frozen` writes one more run of that release, and `make.py 1d03edf` its only one.
 They go to COMMIT.tar.xz, and how each program ends goes to expected.json.
 """
 
@@ -73,13 +74,32 @@ def runs_since_1f57569(expected):
     expected["restarted"] = ending(run("whole", "restarted_job.py"))
     run("unsaved", "--until", "5", "restarted_job.py", code=75)
     trials = {"trial-last-rank": (2, 2), "trial-all": (1, 1), "trial-origin": (1, 2)}
+    trials = trials if RELEASE == "1f57569" else {}  # Later releases test no new job.
     for folder, (workers, starts) in trials.items():
         kill_in_self_test(folder, workers, starts)
     expected["lookups"] = ending(run("looked-up", "lookup_job.py"))
     run("lookups", "--until", "6", "lookup_job.py", code=75)
-    run("lookups-halted", "lookup_job.py", "--rank-0", code=4)
     corpus = "corpus.txt", "corpus.json", "corpus.json.samestep"
-    return [*corpus, "train", "unsaved", *trials, "lookups", "lookups-halted"]
+    names = [*corpus, "train", "unsaved", *trials, "lookups"]
+    if RELEASE == "1f57569":
+        run("lookups-halted", "lookup_job.py", "--rank-0", code=4)
+        return [*names, "lookups-halted"]
+    options = "--checkpoint-dir", "both-shared", "--keep-every", "3", "--until", "7"
+    run("both", *options, "numpy_job.py", code=75)
+    return [*names, "both", "both-shared"]
+
+
+def frozen_run(expected):
+    expected["frozen"] = ending(run("unbroken", "frozen_job.py"))
+    run("frozen", "--checkpoint-every", "0", "--until", "8", "frozen_job.py", code=75)
+    return ["frozen"]
+
+
+def run_of_the_first_release(_):
+    script = Path("torch_job.py").read_text().replace("import samestep", "import samestep.torch")
+    Path("torch_job.py").write_text(script)  # That release did not import it on demand.
+    run("first", "--until", "5", "torch_job.py", code=75)
+    return ["first"]
 
 
 with tempfile.TemporaryDirectory(prefix="runs-") as scratch:
@@ -87,8 +107,9 @@ with tempfile.TemporaryDirectory(prefix="runs-") as scratch:
     for script in HERE.glob("*_job.py"):
         shutil.copy(script, ".")
     found = {}
-    names = runs_of_every_release(found)
-    if RELEASE != "6cfad21":
+    lone = {"6cfad21-frozen": frozen_run, "1d03edf": run_of_the_first_release}
+    names = lone.get(RELEASE, runs_of_every_release)(found)
+    if RELEASE not in (*lone, "6cfad21"):
         names += runs_since_1f57569(found)
     known = json.loads((HERE / "expected.json").read_text())
     assert found | known == known | found, "two releases gave different bits"

@@ -60,7 +60,8 @@ def close_step(
         time=term.port.date(),
     )
     recorded = term.recorded(step)
-    if recorded and (mismatch := result_mismatch(history, recorded, commit, term.port.read)):
+    mismatch = result_mismatch(history, recorded, commit, tally, term.port.read) if recorded else ""
+    if mismatch:
         raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
     if step < history.cursor:
         return REPLAYED

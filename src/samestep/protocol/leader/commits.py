@@ -1,6 +1,6 @@
 """Turning a full tally into a ledger entry, and comparing two runs of one step."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 
 from msgspec.structs import replace
 
@@ -17,6 +17,7 @@ from samestep.core.entries import (
 from samestep.core.reduce.spec import label
 from samestep.protocol.commit_index import distinct
 from samestep.protocol.history import History
+from samestep.protocol.old_runs import ADDED_RESULTS, TALLY, is_of_first_release
 from samestep.protocol.tally import Tally
 
 _MAX_NAMED = 5
@@ -27,10 +28,7 @@ def make_commit(
 ) -> Commit:
     """A step's digest covers its results' names, types and bits, and nothing about placement."""
     outcomes = sorted(tally.outcomes.values(), key=lambda each: each.spec.name)
-    digests = [
-        digest_of((each.spec.name, each.spec.dtype, each.spec.result_shape, each.checksum))
-        for each in outcomes
-    ]
+    digests = _result_digests(tally)
     scalars = [(i, each.scalar) for i, each in enumerate(outcomes) if each.scalar is not None]
     keys = distinct([label(each.spec.name) for each in outcomes])
     digest = digest_of(digests)
@@ -50,6 +48,14 @@ def make_commit(
         metrics=tally.findings.metrics,
         late_metrics=tally.late_metrics,
     )
+
+
+def _result_digests(tally: Tally, but: Container[str] = ()) -> list[int]:
+    return [
+        digest_of((each.spec.name, each.spec.dtype, each.spec.result_shape, each.checksum))
+        for each in sorted(tally.outcomes.values(), key=lambda each: each.spec.name)
+        if not but or label(each.spec.name) not in but
+    ]
 
 
 def state_check(tally: Tally, history: History) -> StateCheck | None:
@@ -93,17 +99,20 @@ def state_mismatch(history: History, recorded: StateCheck | None, tally: Tally) 
 
 
 def result_mismatch(
-    history: History, recorded: Commit, repeated: Commit, read: Callable[[int], Entry]
+    history: History, recorded: Commit, repeated: Commit, tally: Tally, read: Callable[[int], Entry]
 ) -> str:
     """How a step's results differ from what the ledger holds, or an empty string."""
     if recorded.digest == repeated.digest:
         return ""
-    found = differing_keys(
-        recorded,
-        history.commits.keys_at(recorded.step, read) if recorded.keys is None else recorded.keys,
-        repeated,
-        history.commits.keys if repeated.keys is None else repeated.keys,
-    )
+    was = history.commits.keys_at(recorded.step, read) if recorded.keys is None else recorded.keys
+    now = history.commits.keys if repeated.keys is None else repeated.keys
+    found = differing_keys(recorded, was, repeated, now)
+    if is_of_first_release(history, was, now):
+        # Its digest cannot be made again, but the ledger has two bytes for each of the gradients.
+        short = _short_digests(_result_digests(tally, but=ADDED_RESULTS))
+        found = _differing_names(was, recorded.key_digests, short)
+        if set(found) <= set(was[was.index(TALLY) % MAX_SHORT_DIGESTS :: MAX_SHORT_DIGESTS]):
+            return ""
     named = f" for key {_listed(found)}" if found else ""
     return f"the replay gave other bits{named} than the ledger holds"
 

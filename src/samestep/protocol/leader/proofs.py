@@ -31,6 +31,7 @@ from samestep.protocol.agreement import changes
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.layout import ranks_by_place
+from samestep.protocol.old_runs import would_lack_modes
 
 _NEW_JOB_TESTED_AT = 2  # By this step the program has made its first updates.
 
@@ -194,4 +195,9 @@ def refuted(history: History, step: int, what: str, heartbeats: Sequence[Heartbe
         "`step.replayed` is false"
     )
     remedy = " To go on with a changed program, use `samestep fork`." * history.edited
+    if would_lack_modes(history, step):
+        remedy += (
+            " Releases up to 0.2 did not save the modes of layers. If the loop changes one, "
+            "resume with --recover origin."
+        )
     return MustHalt(Exit.NOT_REPRODUCIBLE, f"step {step}: {what}. Likely cause: {cause}.{remedy}")

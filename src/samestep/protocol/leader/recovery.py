@@ -11,6 +11,7 @@ from samestep.protocol.history import History
 from samestep.protocol.layout import may_leave_one
 from samestep.protocol.leader import carried
 from samestep.protocol.leader.proofs import least_trust
+from samestep.protocol.old_runs import would_lack_modes
 
 _MAX_DONORS = 16
 # How much may be replayed after a halt for other bits, which shows that something was lost.
@@ -85,6 +86,10 @@ def _must_break_again(history: History, heartbeats: Sequence[Heartbeat]) -> bool
 def _begins_again(history: History, policy: Policy) -> bool:
     """Whether a resume replays from the first step, which rebuilds what is outside `state`."""
     young = history.cursor - history.origin <= _AFTER_HALT_STEPS or history.run_s <= _AFTER_HALT_S
+    latest = min(latest_start(history, policy), history.checks.provable)
+    if history.cursor != history.limit and would_lack_modes(history, latest):
+        # If that fails, the old release may itself have resumed the job without them.
+        return policy.recover is Recover.ORIGIN or (young and not history.refuted)
     return (
         policy.recover is Recover.ORIGIN
         or carried.is_cheap_to_rebuild(history)

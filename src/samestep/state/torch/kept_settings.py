@@ -1,0 +1,25 @@
+"""Puts back the settings of the state's layers, after code that training must not depend on."""
+
+from typing import Any
+
+from samestep.state.contents import parts
+from samestep.state.tensors import is_module
+
+
+class KeptSettings:
+    """Each layer's mode, and the settings that its class lists, such as a dropout's `p`."""
+
+    def __init__(self, values: dict[Any, Any]) -> None:
+        roots = filter(is_module, (part.get() for part in parts(values)))
+        self._kept = [
+            (layer, key, getattr(layer, key))
+            for root in roots
+            for layer in root.modules()
+            for key in ("training", *getattr(type(layer), "__constants__", ()))
+            if key == "training" or key in vars(layer)
+        ]
+
+    def put_back(self) -> None:
+        for layer, key, value in self._kept:
+            if getattr(layer, key, None) is not value:
+                setattr(layer, key, value)
