@@ -14,5 +14,5 @@ state may be fetched. That keeps the guess, and adds a message whose loss must b
 **Tests.** `test_no_checkpoint_passes_a_newcomer_that_the_leader_has_not_heard_join`. One row of `tests/protocol/test_cover.py` asserted the
 guess, and now asserts the opposite.
 
-**Cost.** A periodic checkpoint or a resize is put off while a machine starts. If a checkpoint has been due for one deadline, the job
-waits for that machine. Commits record no check of the state meanwhile, so more passes may run again with `step.replayed` false.
+**Cost.** A periodic checkpoint or a resize is put off while a machine starts. If either has been due for one deadline, the job
+waits for that machine. A resize had no such bound before, and the outside check met one that a slow follower put off until the job's end. Commits record no check of the state meanwhile, so more passes may run again with `step.replayed` false.

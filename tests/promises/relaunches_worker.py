@@ -54,5 +54,5 @@ with samestep.join(samestep.Manifest.from_counts([plan["records"]]), **settings)
                 raise OSError("a slow upload has failed")
             if marks and os.path.exists(f"{marks}/shrinking") and step.world_size > plan["least"]:
                 with job.unhurried():
-                    time.sleep(6 if is_first(f"long-{step.number}") else 0)
+                    time.sleep(6 * any(is_first(f"long-{plan['steps']}-{n}") for n in range(3)))
         note("ended", step.number, step.rank, step.world_size)

@@ -47,7 +47,7 @@ class Cover:
         self._laggards = Laggards()
         self._late_at: dict[int, int] = {}  # The step at which each was lately found late.
         self._check_until = -1
-        self._put_off_at: float | None = None  # Since when a checkpoint has waited for a follower.
+        self._put_off_at: float | None = None  # See `has_held_up`.
         self._lingers_from, self._rest_steps = 0, 100
 
     def enter_view(self, view: View, *, needs_all: bool) -> None:
@@ -125,8 +125,8 @@ class Cover:
         """
         return bool(self.following)
 
-    def has_held_up_checkpoint(self, date: float, *, due: bool) -> bool:
-        """Whether one has waited for a deadline, since a resume from it would skip owed passes."""
+    def has_held_up(self, date: float, *, due: bool) -> bool:
+        """Whether a checkpoint or a resize that is `due` has waited a deadline for owed passes."""
         self._put_off_at = (self._put_off_at or date) if due and self.owes_passes else None
         return date - (self._put_off_at or date) > self._roster.policy.deadline_s
 

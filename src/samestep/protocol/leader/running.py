@@ -23,7 +23,7 @@ class Running:
         self._term, self._cover, self._view = term, cover, view
         self._monitor = Monitor(term, view)
         self._stopping = Stopping(term, view)
-        self._admitting = self._nears_stop = self._resizing = False
+        self._admitting = self._nears_stop = self._resizing = self._resize_is_due = False
         self._tally = Tally(view.number, view.start)
         self._witness: int | None = None
         self._hashes = False
@@ -78,6 +78,7 @@ class Running:
             self._resizing = term.roster.should_resize(self._view.machines, term.wanted_machines)
             self._resizing = self._resizing and term.prepare_next_view(resize=True)
             owing = self._cover.owes_passes or any(x.loop.owing for x in term.member_heartbeats)
+            self._resize_is_due = self._resizing
             self._resizing &= not owing  # Those passes are run under the old ranks.
             if entry := monitor.review(self._opened_serial, all_voted=self._all_voted):
                 return entry
@@ -128,7 +129,7 @@ class Running:
         due = step == term.history.cursor and term.checkpoint_schedule.due(policy, date)
         if term.balances:
             size = sum(spec.result_bytes for spec in self._tally.outcomes if not spec.members)
-            overdue = cover.has_held_up_checkpoint(date, due=due)
+            overdue = cover.has_held_up(date, due=due or self._resize_is_due)
             cover.watch_followers(step, term.port.now())
             cover.next_step(step, size, needs_all=overdue or self._needs_all(step))
         if (due or self._saves_replay(step, date)) and not cover.owes_passes:
