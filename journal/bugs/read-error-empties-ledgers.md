@@ -23,4 +23,4 @@ lost". A running coordinator and the reading tools come to the same function, `_
 **Test.** `test_read_errors_leave_the_ledgers_as_they_are`, in `tests/coordinator/test_disk_errors.py`.
 
 **Cost.** Setting a ledger aside needs room for a copy in the temporary folder. A ledger with a sector
-that never reads again is no longer set aside by itself: its coordinator names it, and needs an empty folder.
+that never reads again is no longer set aside by itself: [its coordinator names it](bad-sector-blocks-run.md).

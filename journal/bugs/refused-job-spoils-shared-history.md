@@ -13,6 +13,5 @@ The first attempt counted the taken-up entries as the new run's progress, and so
 
 **Test.** `test_a_run_that_gets_nowhere_writes_nothing`, in `tests/launcher/test_shared_folder.py`.
 
-**Cost.** `status` on the shared folder does not show such a run. Its own ledger does record it. So if the job
-then goes on elsewhere, that `--dir` has diverged, and must be emptied before it runs the job again. The reading tools
-follow the shared history from such a folder, and exit 2 if it has commits that the job went on without.
+**Cost.** `status` on the shared folder does not show such a run. Its own ledger does record it, which had
+[a consequence](failed-start-strands-dir.md).

@@ -212,6 +212,11 @@ class Target:
             # The request is repeated, because a newly elected leader would not know of it.
             self.request(StopRequest(), timeout_s)
             time.sleep(0.1)
+        if status.state == "interrupted" and self.folder and not self.folder.ledgers():
+            raise UsageError(
+                f"{self.folder.given} is a shared folder, through which a job cannot be reached. "
+                "If it is running, give its --dir or its --coordinators"
+            )
         return status
 
     async def _own_status(self, client: Client, timeout_s: float) -> Status | None:

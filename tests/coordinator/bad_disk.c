@@ -1,6 +1,8 @@
-/* Preloaded, this makes a disk fail. While the file $BAD_READS exists, only a ledger's first pages
-   can be read. While $BAD_LISTINGS exists, a folder named "shared" cannot be listed. While $BAD_HANGS
-   does, any use of that folder waits. While $BAD_HISTORY does, each file of its history is slow. */
+/* Preloaded, this makes a disk fail, for as long as the file exists that one of these names:
+   $BAD_READS     only the first pages of the files that match $BAD_LEDGERS can be read
+   $BAD_LISTINGS  no folder named "shared", or in one, can be listed
+   $BAD_HANGS     any use of that folder waits
+   $BAD_HISTORY   each file of a shared history is slow to open */
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
@@ -21,7 +23,7 @@ ssize_t pread64(int file, void *buffer, size_t size, off64_t at) {
     char name[32], path[4096] = "";
     sprintf(name, "/proc/self/fd/%d", file);
     if (at >= 4096 && is_bad("BAD_READS") && readlink(name, path, sizeof path - 1) > 0 &&
-        fnmatch("*.sqlite", path, 0) == 0)
+        fnmatch(getenv("BAD_LEDGERS"), path, 0) == 0)
         return errno = EIO, -1;
     return ((typeof(pread64) *)dlsym(RTLD_NEXT, "pread64"))(file, buffer, size, at);
 }
@@ -30,9 +32,12 @@ ssize_t pread(int file, void *buffer, size_t size, off_t at) {
     return pread64(file, buffer, size, at);
 }
 
+static int is_shared(const char *path) {
+    return fnmatch("*/shared", path, 0) == 0 || fnmatch("*/shared/*", path, 0) == 0;
+}
+
 static void hang(const char *path) {
-    if (fnmatch("*/shared", path, 0) == 0 || fnmatch("*/shared/*", path, 0) == 0)
-        while (is_bad("BAD_HANGS")) usleep(20000);
+    while (is_shared(path) && is_bad("BAD_HANGS")) usleep(20000);
 }
 
 int stat64(const char *path, struct stat64 *found) {
@@ -52,6 +57,6 @@ int open64(const char *path, int flags, ...) {
 
 DIR *opendir(const char *path) {
     hang(path);
-    if (is_bad("BAD_LISTINGS") && fnmatch("*/shared", path, 0) == 0) return errno = ESTALE, NULL;
+    if (is_bad("BAD_LISTINGS") && is_shared(path)) return errno = ESTALE, NULL;
     return ((typeof(opendir) *)dlsym(RTLD_NEXT, "opendir"))(path);
 }

@@ -22,7 +22,7 @@ def bad_disk(shell):
     """Each fault of `bad_disk.c` lasts while the test's folder has a file of its name."""
     library, source = shell.folder / "bad_disk.so", Path(__file__).with_name("bad_disk.c")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
-    shell.environment["LD_PRELOAD"] = str(library)
+    shell.environment |= {"LD_PRELOAD": str(library), "BAD_LEDGERS": "*.sqlite"}
     for kind in "reads", "listings", "hangs", "history":
         shell.environment[f"BAD_{kind.upper()}"] = str(shell.folder / kind)
 
@@ -38,6 +38,15 @@ def test_read_errors_leave_the_ledgers_as_they_are(shell, bad_disk):
     (shell.folder / "reads").unlink()
     assert shell.committed_steps() == 200
     shell.run(*run)
+
+
+@pytest.mark.slow
+def test_the_tools_pass_over_a_minority_of_unreadable_ledgers(shell, bad_disk):
+    shell.run("run", "--dir", "run", "--until", 15, shell.script, code=75)
+    (shell.folder / "reads").touch()
+    one, two = ({"BAD_LEDGERS": f"*-[{numbers}]/*.sqlite"} for numbers in ("1", "12"))
+    assert shell.run("status", "--dir", "run", "--json", env=one).json["committed_steps"] == 15
+    shell.run("status", "--dir", "run", env=two, code=1)
 
 
 def test_no_flipped_bit_in_the_first_page_leaves_a_ledger_unusable(tmp_path):
@@ -80,6 +89,17 @@ def test_a_folder_that_cannot_be_listed_ends_no_agent_and_is_not_taken_for_empty
     assert after(shell, later, 100).faults[-1].step >= 40
     job.signal(signal.SIGTERM)
     job.ends_with(75)
+
+
+@pytest.mark.slow
+def test_a_lone_coordinator_comes_back_while_the_folder_gives_errors(shell, bad_disk):
+    job, status = running(shell, "--coordinators", 1)
+    (shell.folder / "listings").touch()
+    os.kill(status.coordinators[0].pid, signal.SIGKILL)
+    after(shell, status, 100)
+    (shell.folder / "listings").unlink()
+    job.signal(signal.SIGTERM)
+    assert job.ends_with(75).err.count("restarting it") == 1
 
 
 @pytest.mark.slow

@@ -42,6 +42,15 @@ def test_a_host_that_went_further_than_the_shared_history_is_refused(shell):
     shell.run("verify", "--dir", "A")
 
 
+def test_a_host_on_which_a_start_failed_can_run_the_job_again(shell):
+    Hosts(shell, "AB", *SHARED, "--until", 5, shell.script).ends_with(75)
+    Hosts(shell, "AB", *SHARED, shell.script, "--seed", 8).ends_with(2)
+    Hosts(shell, "CD", *SHARED, "--until", 10, shell.script).ends_with(75)
+    newest = entries_in(shell.folder / "shared")
+    Hosts(shell, "AD", shell.script).ends_with(0)
+    assert all(each[: len(newest)] == newest for each in ledgers(shell, "AD"))
+
+
 def test_a_fork_holds_no_election_with_its_parent(shell):
     for until in 3, 6:
         Hosts(shell, "ABC", *SHARED, "--until", until, *shell.endless).ends_with(75)

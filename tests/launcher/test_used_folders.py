@@ -28,6 +28,15 @@ def test_a_second_start_leaves_a_running_job_within_reach(shell, first):
     job.ends_with(75)
 
 
+def test_stop_refuses_the_shared_folder_of_a_running_job(shell):
+    job = shell.start("run", "--dir", "run", "--checkpoint-dir", "shared", *shell.endless)
+    shell.until(lambda: list(shell.folder.glob("shared/history/*.v1")))
+    assert "is a shared folder" in shell.run("stop", "--dir", "shared", code=2).err
+    shell.run("stop", "--dir", "run")
+    job.ends_with(75)
+    shell.run("stop", "--dir", "shared")
+
+
 def test_a_runs_folder_is_no_other_jobs_shared_folder(shell):
     shell.run("run", "--dir", "old", "--until", 5, shell.script, code=75)
     before = files_in(shell.folder / "old")

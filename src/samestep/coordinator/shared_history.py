@@ -27,6 +27,7 @@ from samestep.system.patience import PATIENCE_S
 
 log = logging.getLogger(__name__)
 GOOD = Exit.FINISHED, Exit.STOPPED
+PROGRESS = Commit, Checkpoint, Finish, Break  # The entries that take a job further.
 _SAVE_EVERY_S = 1.0
 _HALT_PATIENCE_S = 2 * PATIENCE_S
 _BRIEF_S = 5.0  # For a halt that promises nothing of the folder, or is an earlier leader's.
@@ -55,7 +56,7 @@ class SharedFolder:
             self._has_progressed &= not agents.isdisjoint(self._agents)
             self._agents = agents
         self._has_progressed &= not isinstance(entry, TakeUp)
-        self._has_progressed |= isinstance(entry, Commit | Checkpoint | Finish | Break)
+        self._has_progressed |= isinstance(entry, PROGRESS)
         if self._has_progressed or (isinstance(entry, Halt) and entry.code in GOOD):
             self.wanted = index + 1
         self._has_progressed &= not isinstance(entry, Halt)
@@ -197,10 +198,20 @@ class SharedHistory:
 
     async def _look(self) -> Archivist | None:
         """The archivist, if the folder has more entries than the ledger."""
-        archivist = await self._find()
-        with suppress(DataError):  # Nothing is written until this succeeds.
-            await on_a_thread(self._shared.tenancy(archivist.checkpoint_dir).hold)
-        return archivist if await archivist.is_ahead() else None
+        # If the job is running, its agents may have yet to call this coordinator.
+        may_be_running = self._history.view is not None and not self._history.halt
+        give_up = time.monotonic() + PATIENCE_S * may_be_running
+        while True:
+            try:
+                archivist = await self._find()
+                with suppress(DataError):  # Nothing is written until this succeeds.
+                    await on_a_thread(self._shared.tenancy(archivist.checkpoint_dir).hold)
+                return archivist if await archivist.is_ahead() else None
+            except DataError as error:
+                if time.monotonic() >= give_up:
+                    raise
+                self.trouble = str(error)
+            await asyncio.sleep(_SAVE_EVERY_S / 4)
 
     async def _find(self) -> Archivist:
         if self._archivist is None:

@@ -15,6 +15,7 @@ from samestep.launcher.hosts import await_own_name
 from samestep.launcher.logs import log_as
 from samestep.launcher.occupancy import occupy
 from samestep.launcher.options import AgentOptions, check_coordinator_count
+from samestep.launcher.outdated import retire_outdated_ledgers
 from samestep.launcher.progress import Progress
 from samestep.launcher.renumber import leave_former_coordinators, renumber
 from samestep.launcher.run_folder import RunFolder
@@ -71,6 +72,7 @@ def run_one_machine(
     with occupy(names[place], commands.addresses, commands.coordinators):
         ledgers = (home.path / f"coordinator-{number}" for number in commands.coordinators)
         home.refuse_if_used(home.path, home.path / f"agent-{place}", *ledgers)
+        retire_outdated_ledgers(home, shared)
         leave_former_coordinators(home, names[place], commands.addresses, shared=shared is not None)
         renumber(home, names, place=place, coordinators=commands.coordinators)
         if commands.coordinators:

@@ -15,6 +15,7 @@ from samestep.core.errors import Exit, UsageError
 from samestep.launcher.commands import Commands
 from samestep.launcher.logs import log_as
 from samestep.launcher.options import MAX_LOCAL_MACHINES, AgentOptions, check_coordinator_count
+from samestep.launcher.outdated import retire_outdated_ledgers
 from samestep.launcher.progress import Progress
 from samestep.launcher.run_folder import RunFolder
 from samestep.launcher.supervisor import RunResult, Service, Supervisor
@@ -41,6 +42,7 @@ def run_job(
         raise UsageError(f"{folder} has {before} coordinators, and their number cannot change")
     shared, remembered = home.choose_shared(options.checkpoint_dir)
     options = replace(options, checkpoint_dir=shared)
+    retire_outdated_ledgers(home, shared)
     fresh = not home.ledgers() and options.checkpoint_dir is None
     with ExitStack() as stack:
         usual = 3 if options.caller is None else 1

@@ -86,7 +86,8 @@ class Ledger:
             except DataError as error:
                 if not isinstance(verdict := _verdict(self._path, error), CorruptLedger):
                     raise verdict from None
-                logger.error("%s; it is kept in %s. Starting empty", verdict, self._set_aside())
+                aside = _set_aside(folder, "corrupt-")
+                logger.error("%s; it is kept in %s. Starting empty", verdict, aside)
                 self._open(coordinators)
         except BaseException:
             os.close(self._lock)
@@ -169,13 +170,6 @@ class Ledger:
         os.fsync(self._lock)
         return found
 
-    def _set_aside(self) -> Path:
-        aside = Path(tempfile.mkdtemp(prefix="corrupt-", dir=self._path.parent))
-        # The database goes first: SQLite discards a log that it finds beside an empty one.
-        for path in sorted(self._path.parent.glob(f"{DATABASE}*")):
-            path.rename(aside / path.name)
-        return aside
-
     def _insert(self, block: Block) -> None:
         values: list[int | bytes] = []
         for index, payload in enumerate(block.payloads, block.start):
@@ -196,6 +190,24 @@ class Ledger:
         value = msgspec.msgpack.encode(new.openings)
         self._writer.execute("UPDATE openings SET value = ?", (value,))
         return _checksum(value)
+
+
+def retire(folder: Path) -> Path:
+    """Moves a ledger aside, and returns where to. Raises `UsageError` if it is in use."""
+    lock = lock_folder(folder, f"{folder} is in use")
+    try:
+        with trying_to(f"write to {folder}"):
+            return _set_aside(folder, "outdated-")
+    finally:
+        os.close(lock)
+
+
+def _set_aside(folder: Path, prefix: str) -> Path:
+    aside = Path(tempfile.mkdtemp(prefix=prefix, dir=folder))
+    # The database goes first: SQLite discards a log that it finds beside an empty one.
+    for path in sorted(folder.glob(f"{DATABASE}*")):
+        path.rename(aside / path.name)
+    return aside
 
 
 @dataclass(frozen=True)
@@ -228,18 +240,21 @@ def read_log(folder: Path) -> StoredLog:
     return StoredLog(folder, cast(Outline, next(items)).position, cast(Iterator[bytes], items))
 
 
-def most_advanced_log(folders: Iterable[Path]) -> StoredLog:
+def most_advanced_log(folders: Iterable[Path], *, spare: int = 0) -> StoredLog:
     """The log that an election among these folders would adopt. Corrupt ones count as empty.
 
-    Raises `UsageError` if they would hold no election, since they are of different histories.
+    Raises `UsageError` if they would hold no election, since they are of different histories. One
+    that cannot be read is passed over only if `spare` folders at most are damaged.
     """
     logs, errors = [], []
     for folder in folders:
         try:
             log = read_log(folder)
             logs.append((log, digests_of(log.payloads)))
-        except CorruptLedger as error:
+        except DataError as error:
             errors.append(error)
+    if len(errors) > spare and (unread := [x for x in errors if not isinstance(x, CorruptLedger)]):
+        raise unread[0]
     # To answer that nothing was ever committed would hide the damage.
     if errors and not any(log.position.term for log, _ in logs):
         raise errors[0]
@@ -282,11 +297,16 @@ def _for_reading(path: Path) -> Iterator[sqlite3.Connection]:
 @contextmanager
 def _copy_of(path: Path) -> Iterator[sqlite3.Connection]:
     with ExitStack() as stack:
-        with trying_to(f"copy {path} to check it, so it is left as it is"):
+        try:
             scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="samestep-")))
             shutil.copyfile(path, scratch / "copy")
             with suppress(FileNotFoundError):
                 shutil.copyfile(f"{path}-wal", scratch / "copy-wal")
+        except OSError as error:
+            raise DataError(
+                f"cannot copy {path} to check it: {error.strerror}. It is left as it is. If this "
+                f"lasts and the other coordinators' ledgers are sound, move {path.parent} away"
+            ) from error
         yield stack.enter_context(closing(sqlite3.connect(scratch / "copy", isolation_level=None)))
 
 

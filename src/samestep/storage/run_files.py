@@ -119,7 +119,11 @@ class RunFiles:
             raise UsageError(
                 f"{self.location} holds no run: give the --dir or the --checkpoint-dir of a job"
             )
-        log = most_advanced_log(folders) if folders else None
+        # A majority has every commit, so if all the ledgers are here, a minority may be unreadable.
+        addresses = self.note().coordinators if folders else []
+        are_here = len({address.rpartition(":")[0] for address in addresses}) == 1
+        spare = len(addresses) // 2 if are_here and len(folders) == len(addresses) else 0
+        log = most_advanced_log(folders, spare=spare) if folders else None
         if log is not None and log.position.length >= copied:
             return log.payloads
         assert shared is not None

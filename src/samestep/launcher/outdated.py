@@ -1,0 +1,39 @@
+"""Lets a folder run its job again after a start there failed, and the job went on elsewhere.
+
+A run that takes the job no further writes nothing to the shared history. So its ledger differs from
+what later runs add there, though only by entries that decide nothing. It is kept aside, and the
+coordinator starts empty.
+"""
+
+import logging
+from contextlib import suppress
+from functools import cache
+
+from samestep.coordinator.shared_history import PROGRESS
+from samestep.core import entries
+from samestep.core.errors import DataError, UsageError
+from samestep.storage.archive import Archive
+from samestep.storage.ledger import read_log, retire
+from samestep.storage.run_files import RunFiles, first_difference
+from samestep.system.paths import Location
+
+log = logging.getLogger(__name__)
+
+
+def retire_outdated_ledgers(home: RunFiles, shared: Location | None) -> None:
+    if shared is None:
+        return
+    archive = Archive(shared)
+    copy = cache(archive.read)
+    for folder in home.ledgers():
+        with suppress(DataError, UsageError):  # Its coordinator has it, or will say what is wrong.
+            settled = list(read_log(folder).payloads)[:-1]
+            useful = len(settled)
+            while useful and not isinstance(entries.decode(settled[useful - 1]), PROGRESS):
+                useful -= 1
+            if not 0 < useful < len(settled) or archive.length() <= useful:
+                continue
+            at = first_difference(settled, copy())
+            if at is not None and useful <= at < len(copy()):
+                aside = retire(folder)
+                log.warning("the job has gone on elsewhere, so this ledger is kept in %s", aside)
