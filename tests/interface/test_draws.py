@@ -23,6 +23,38 @@ def program(shell, text):
 
 
 @slow
+def test_listed_parts_draw_the_same_on_any_number_of_workers(shell):
+    program(
+        shell,
+        """
+        def body(step):
+            parts, drawn = list(step.parts), set()
+            for key in "abc":
+                for part in parts if key != "b" else parts[::-1]:
+                    value = len(part.ids) * np.random.rand() + random.random()
+                    assert value not in drawn
+                    drawn.add(value)
+                    part.contribute(key, value)
+                step.result(key)
+            return sum(map(step.result, "abc"))
+
+        for step, total in job.steps(body):
+            state["w"] += total
+        """,
+    )
+    assert len({result(run(shell, workers=each, folder=f"run{each}")) for each in (1, 2, 4)}) == 1
+
+
+@slow
+def test_a_part_that_is_read_in_the_pass_changes_no_draw(shell):
+    results = set()
+    for index, log in enumerate(["step.number", "step.parts[0].ids, [*step.parts]"]):
+        write(shell, loop=f"if job.rank == 0: print({log})\nstate['w'] += np.random.rand()")
+        results.add(result(run(shell, folder=f"run{index}")))
+    assert len(results) == 1
+
+
+@slow
 @pytest.mark.parametrize("where", ["prepare", "function", "pass", "evaluation"])
 def test_torch_is_seeded_whenever_it_is_imported(shell, where):
     pytest.importorskip("torch")

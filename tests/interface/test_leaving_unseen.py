@@ -1,6 +1,7 @@
 """A loop's end, or the signal that caused it, is seen also where that is hard."""
 
 import signal
+import textwrap
 
 import pytest
 
@@ -47,4 +48,41 @@ def test_a_signal_before_join_is_a_stop_too(shell):
     write(shell, text)
     python(shell).ends_with(75)
     python(shell).ends_with(0)
+    assert saved(shell) == (12, 12)
+
+
+@pytest.mark.parametrize(
+    "epochs",
+    ["[epoch() for _ in range(4)]\nstate['w'] *= 10", "timeit.Timer(epoch).repeat(4, 1)"],
+    ids=["comprehension", "library"],
+)
+def test_the_end_of_an_inner_loop_is_not_the_jobs(shell, epochs):
+    text = """
+        import timeit
+        steps = iter(join().map_reduce(gradient))
+        def epoch():
+            for step, _ in itertools.islice(steps, 3):
+                update(step)
+    """
+    write(shell, textwrap.dedent(text) + epochs)
+    run(shell)
+    assert saved(shell) == (12, 12)
+
+
+def test_a_rank_that_blocks_after_its_body_has_failed_is_replaced(shell):
+    text = """
+        def gradient(part):
+            if state["w"][0] == 6 and job.rank == 1:
+                fail()
+            return {"g": 1}
+
+        with join() as job:
+            try:
+                for step, _ in job.map_reduce(gradient):
+                    update(step)
+            except OSError:
+                time.sleep(999)
+    """
+    write(shell, text)
+    run(shell, "--deadline", 1)
     assert saved(shell) == (12, 12)

@@ -227,3 +227,22 @@ def test_plain_python_never_starts_again_with_its_input_gone(shell, source, firs
     )
     shell.environment.pop("PYTHONHASHSEED", None)
     assert result(shell.run(f"{source} {sys.executable} train.py", program=["sh", "-c"])) == 24
+
+
+def test_plain_python_ends_the_processes_of_its_first_start(shell):
+    before = """
+        import multiprocessing
+        multiprocessing.Process(target=time.sleep, args=[999], daemon=True).start()
+    """
+    write(shell, before=before)
+    (shell.folder / "outer.py").write_text("import train")
+    shell.environment.pop("PYTHONHASHSEED", None)
+    assert "starts again" in shell.run("outer.py", **PYTHON).err
+    assert shell.processes() == []
+
+
+def test_a_copy_does_not_hide_what_python_would_import(shell):
+    put(shell.folder / "rates.py", 2)
+    put(shell.folder / "rates/__init__.py", 1)  # A package comes first, as a compiled module does.
+    write(shell, before=READS["by name"][0], after="state['w'] *= RATE")
+    assert result(run(shell)) == 12

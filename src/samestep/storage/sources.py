@@ -87,12 +87,11 @@ class Sources:
         return self.inputs[path]
 
     def paths(self, module: str) -> list[str]:
-        """Where this module has been read from."""
+        """Where this module has been run from, and its copies whose files have gone."""
         self.catch_up()
-        copied = (
-            each for each in self._paths.get(("copy", module), ()) if each not in self.written
-        )
-        return [*self._paths.get(("run", module), ()), *copied]
+        copied = self._paths.get(("copy", module), ())
+        gone = (each for each in copied if each not in self.written and not os.path.exists(each))
+        return [*self._paths.get(("run", module), ()), *gone]
 
     def catch_up(self) -> None:
         """Reads what other processes have added."""

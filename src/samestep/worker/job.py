@@ -28,7 +28,8 @@ from samestep.worker.prepare.preparers import PREPARERS, Prepare, Preparers
 from samestep.worker.session import Session, session
 from samestep.worker.start.environment import describe, own_files, started_as
 from samestep.worker.start.program import Program
-from samestep.worker.step import BEFORE_PARTS, Part, Step
+from samestep.worker.step import Part, Step
+from samestep.worker.streams import BEFORE_PARTS
 
 Value = TypeVar("Value")
 MAX_SLOTS = 1 << 20
@@ -162,7 +163,7 @@ class Job:
         """
 
         def seeded(step: Step, _run: BodyRun) -> Value:
-            step.parts.seed_for(BEFORE_PARTS)
+            step.parts.streams.begin(BEFORE_PARTS)
             return body(step)
 
         return self._loop.steps(

@@ -112,10 +112,11 @@ class Loop:
 
     def give_up(self, failure: BaseException) -> None:
         """The state may be half updated, so this worker never votes or gives it out again."""
-        self.failure, self.in_pass = self.failure or failure, False
+        self.failure, was_in_pass, self.in_pass = self.failure or failure, self.in_pass, False
         self._evaluator.reached(self._step, in_pass=False)
-        with suppress(OSError):  # The failure may be that the agent has gone.
-            self._session.tell(Unhurried(True))  # The program may be slow to handle it.
+        if was_in_pass:  # If a deadline ended it before it has failed, the pass would be skipped.
+            with suppress(OSError):  # The failure may be that the agent has gone.
+                self._session.tell(Unhurried(True))
 
     def _end_pass(self) -> None:
         self.in_pass = False
@@ -161,6 +162,7 @@ class Loop:
             except Abandoned:
                 pass
             finally:
+                step.parts.streams.close()
                 run.release()
             self._session.in_body = False
             self._session.pool.age()
@@ -207,7 +209,7 @@ class Loop:
         try:
             return body(step, run)
         except Exception as error:
-            slot = step.parts.seeded_slot
+            slot = step.parts.streams.slot
             for each in [slot] if slot >= 0 else run.held.slots[:8]:
                 ids = self._order.slot_ids(step.number, each, step.slots)
                 listed = np.array2string(ids, separator=", ", threshold=1000, max_line_width=10**9)

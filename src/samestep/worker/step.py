@@ -3,7 +3,7 @@
 import operator
 import time
 from collections.abc import Iterator, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import count, takewhile
 from typing import Any, overload
 
@@ -21,11 +21,10 @@ from samestep.worker.body.subtrees import PartialSum
 from samestep.worker.compilers import forget_history
 from samestep.worker.group import Group
 from samestep.worker.prepare.preparers import Place, Preparers
-from samestep.worker.seeding import part_seed, seed_generators
+from samestep.worker.seeding import part_seed
+from samestep.worker.streams import AFTER_PARTS, Streams
 
 _NO_VALUES = np.empty(0, np.uint8)
-BEFORE_PARTS, AFTER_PARTS = -1, -2
-"""Used in place of a slot, to seed the code before and after the parts alike on every rank."""
 
 
 class Step:
@@ -76,8 +75,9 @@ class Parts(Sequence["Part"]):
     """This rank's parts of a step. Taking a part seeds the random generators for it."""
 
     def __init__(self, run: BodyRun, seed: int, feed: Feed, preparers: Preparers | None) -> None:
-        self.seeded_slot, self.preparers = BEFORE_PARTS, preparers
-        self._run, self._seed, self._feed = run, seed, feed
+        self.seed_of = partial(part_seed, seed, run.assignment.step)
+        self.streams, self.preparers = Streams(self.seed_of), preparers
+        self._run, self._feed = run, feed
 
     def __len__(self) -> int:
         return len(self._run.all_slots())
@@ -91,20 +91,12 @@ class Parts(Sequence["Part"]):
             return [self[each] for each in range(len(self))[index]]
         known = self._run.held.slots
         slot = (known if 0 <= index < len(known) else self._run.all_slots())[index]
-        self.seed_for(slot)
         return Part(self, self._run, self._feed, slot)
 
     def __iter__(self) -> Iterator["Part"]:
         for index in takewhile(self._run.has_slot, count()):
             yield self[index]
-        self.seed_for(AFTER_PARTS)
-
-    def seed_of(self, slot: int) -> int:
-        return part_seed(self._seed, self._run.assignment.step, slot)
-
-    def seed_for(self, slot: int) -> None:
-        self.seeded_slot = slot
-        seed_generators(self.seed_of(slot))
+        self.streams.begin(AFTER_PARTS)
 
 
 class Part:
@@ -114,32 +106,44 @@ class Part:
         self.slot = slot
         self._parts, self._run, self._feed = parts, run, feed
         self._place = run.assignment.step, slot, run.assignment.slots
-        self._begun = False
+        self._stream = parts.streams.begin(slot)
 
     @property
     def seed(self) -> int:
         """A function of the job's seed, the step and the slot."""
         return self._parts.seed_of(self.slot)
 
-    @cached_property
+    @property
     def ids(self) -> NDArray[np.int64]:
-        self._begin()
+        self._parts.streams.resume(self.slot)
+        return self._ids
+
+    @property
+    def records(self) -> Sequence[Any]:
+        self._parts.streams.resume(self.slot)
+        return self._records
+
+    @property
+    def prepared(self) -> Any:
+        """What the loop's `prepare` function has made of this part. None if it has no records."""
+        self._parts.streams.resume(self.slot)
+        return self._prepared
+
+    @cached_property
+    def _ids(self) -> NDArray[np.int64]:
         return self._feed.ids(*self._place)
 
     @cached_property
-    def records(self) -> Sequence[Any]:
-        self._begin()
+    def _records(self) -> Sequence[Any]:
         began = time.perf_counter()
         records = self._feed.records(*self._place)
         self._run.read_s += time.perf_counter() - began
         return records
 
     @cached_property
-    def prepared(self) -> Any:
-        """What the loop's `prepare` function has made of this part. None if it has no records."""
+    def _prepared(self) -> Any:
         if self._parts.preparers is None:
             raise UsageError("part.prepared needs a function, so pass prepare= to the loop")
-        self._begin()
         began = time.perf_counter()
         value = self._parts.preparers.value(Place(*self._place), self._run.held.likely)
         self._run.read_s += time.perf_counter() - began
@@ -214,15 +218,6 @@ class Part:
             )
         leaves = leaves or range(slots if group is None else len(group.slots))
         self._run.contribute(self.slot, name, array, op, group.runs if group else (), leaves)
-
-    def _begin(self) -> None:
-        """Seeds the generators at the part's first use, if another part has been taken since.
-
-        So a program that lists its parts first and uses them later draws the same numbers.
-        """
-        if not self._begun and self._parts.seeded_slot != self.slot:
-            self._parts.seed_for(self.slot)
-        self._begun = True
 
 
 def name_of(key: str, group: Group | None) -> Name:

@@ -7,13 +7,19 @@ raised here appears in the program, at the place where it left the loop. See jou
 """
 
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from traceback import walk_stack
 from types import FrameType
 from typing import Any
 
 from samestep.system.own_code import is_own
-from samestep.worker.leaving.statements import enters_handler, instruction, loops_around
+from samestep.worker.leaving.statements import (
+    LoopLines,
+    enters_handler,
+    instruction,
+    loops_around,
+    may_repeat,
+)
 
 # A frame's own trace function is called only while there is a global one. This one does nothing,
 # and is no Python function, which would slow every call and be seen by `torch.compile`.
@@ -39,13 +45,11 @@ class Departure:
         self._handled = sys.exception()
         if will_drop or sys.gettrace() is not None:  # A debugger must go on working in the pass.
             return
-        for frame, _ in reversed(list(walk_stack(caller))):
-            joins = [line for code, line in self._joined_at if code is frame.f_code]
-            # The job's loop is the outermost one, of those that began after `join`.
-            for loop in loops_around(frame):
-                if not any(line in loop.body for line in joins):
-                    self._trace([frame], loop.whole)
-                    return
+        loops = list(self._loops_since_join(caller))
+        if any(loop.body for _, loop in loops):
+            frame, outermost = loops[0]
+            self._trace([frame], outermost.whole)
+            return
         # A call drives the loop, such as `any`. If that returns, another may yet ask for a step.
         self._calls = {x: x.f_lasti for x, _ in walk_stack(caller) if is_own(x.f_code)}
         if self._calls:
@@ -66,6 +70,17 @@ class Departure:
             self._traced, self._raised, self._unwinding, self._calls = {}, None, None, {}
             if sys.gettrace() is _TRACE_NOTHING:
                 sys.settrace(self._other_tracer)
+
+    def _loops_since_join(self, caller: FrameType) -> Iterator[tuple[FrameType, LoopLines]]:
+        """The outermost first. They end at a library's loop, whose end cannot be seen."""
+        for frame, _ in reversed(list(walk_stack(caller))):
+            code = frame.f_code
+            joins = [line for each, line in self._joined_at if each is code]
+            if not (joins or is_own(code)) and may_repeat(code, frame.f_lasti):
+                return
+            for loop in loops_around(frame):
+                if not any(line in (loop.body or loop.whole) for line in joins):
+                    yield frame, loop
 
     def _trace(self, frames: list[FrameType], lines: range) -> None:
         self._lines, self._other_tracer = lines, sys.gettrace()

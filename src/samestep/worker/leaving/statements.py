@@ -13,13 +13,14 @@ from typing import NamedTuple
 from samestep.system.own_code import is_own
 
 _SCOPES = ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef
+_COMPREHENSIONS = ast.ListComp | ast.SetComp | ast.DictComp | ast.GeneratorExp
 
 
 class LoopLines(NamedTuple):
-    """The lines of a `for` or `while` statement, without its `else`."""
+    """The lines of a `for` or `while` statement, without its `else`, or of a comprehension."""
 
     whole: range
-    body: range
+    body: range  # Empty for a comprehension.
 
 
 def loops_around(frame: FrameType) -> list[LoopLines]:
@@ -57,6 +58,13 @@ def enters_handler(frame: FrameType) -> bool:
 
 
 @cache
+def may_repeat(code: CodeType, offset: int) -> bool:
+    """Whether a jump leads back over this instruction. It serves for a library's code."""
+    jumps = (each for each in dis.get_instructions(code) if "JUMP_BACKWARD" in each.opname)
+    return any(each.argval <= offset < each.offset for each in jumps)
+
+
+@cache
 def _loops_of(code: CodeType) -> list[LoopLines]:
     """It is empty if the source is not at hand, or has been edited since it was compiled."""
     if not is_own(code):
@@ -90,5 +98,7 @@ def _loops_in(parent: ast.AST) -> Iterator[LoopLines]:
         if isinstance(node, ast.For | ast.AsyncFor | ast.While):
             stop = (node.body[-1].end_lineno or 0) + 1
             yield LoopLines(range(node.lineno, stop), range(node.body[0].lineno, stop))
+        elif isinstance(node, _COMPREHENSIONS):
+            yield LoopLines(range(node.lineno, (node.end_lineno or 0) + 1), range(0))
         if not isinstance(node, _SCOPES):
             yield from _loops_in(node)

@@ -7,18 +7,21 @@ library. See journal/no-launcher.md.
 
 import ast
 import os
+import signal
 import stat
 import sys
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from traceback import walk_stack
+from typing import Any
 
 from samestep.system.cores import THREAD_VARIABLES
 from samestep.worker.leaving import signals
 
 _INSTALLED = os.path.dirname(os.__file__), f"{Path(__file__).parents[2]}/"
 _PID, _DIRECTORY = os.getpid(), os.path.realpath("/proc/self/cwd")
+_earlier_children: set[int] = set()  # They may be the shell's, as for `> >(tee log)`.
 
 
 @cache
@@ -55,6 +58,7 @@ def begin_script() -> None:
     if (script := _script()) is None:
         return
     signals.listen()
+    _earlier_children.update(_children())
     with suppress(OSError, SyntaxError, ValueError):
         if not started_as_worker() and _calls_join(tree := ast.parse(Path(script).read_bytes())):
             is_unread = _has_only_imported(tree)
@@ -137,9 +141,22 @@ def _with_workers_settings(variables: dict[str, str]) -> dict[str, str]:
     return {"PYTHONHASHSEED": "0"} | variables | threads
 
 
+def _children() -> set[int]:
+    found: set[int] = set()
+    for listing in Path("/proc/self/task").glob("*/children"):
+        with suppress(OSError):
+            found.update(map(int, listing.read_text().split()))
+    return found
+
+
 def _restart() -> None:
     for stream in sys.stdout, sys.stderr:
         with suppress(OSError, ValueError, AttributeError):
             stream.flush()
+    pools: list[Any] = getattr(sys.modules.get("multiprocessing"), "active_children", list)()
+    for child in (_children() - _earlier_children) | {each.pid for each in pools}:
+        with suppress(OSError):  # The script is about to start it again.
+            os.kill(child, signal.SIGKILL)
+            os.waitpid(child, 0)
     os.chdir(_DIRECTORY)
     os.execve(sys.executable, sys.orig_argv, _with_workers_settings(first_variables()))
