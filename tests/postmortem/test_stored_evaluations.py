@@ -241,3 +241,27 @@ def test_the_manuals_loop_stops_early_and_keeps_the_best_model_through_a_kill(sh
     assert (shell.folder / "killed0").exists()
     assert samestep.load_state(shell.folder / "run")["steps"] == 7000
     assert samestep.load_state(shell.folder / "run", "best")["steps"] == 2000
+
+
+SKIPPING_JOB = """
+import os, pathlib, samestep
+
+data = samestep.Manifest.from_counts([100])
+with samestep.join(data, seed=1, global_batch=20, state={"w": 0}) as job:
+    list(job.map_reduce(lambda part: {"n": 1}))
+    for scale in (1, 2, 3) if job.rank == 0 else ():
+        if not (file := pathlib.Path(f"scale-{scale}")).exists():
+            sums = job.evaluate(data, lambda part: {"n": scale * len(part.ids)}, name=NAME)
+            file.write_text(str(sums["n"]))
+            if scale == 1:
+                os.kill(os.getpid(), 9)
+"""
+
+
+@slow
+@pytest.mark.parametrize("name", [None, "score"])
+def test_after_the_loop_a_restarted_rank_may_skip_what_it_has_evaluated(shell, name):
+    (shell.folder / "job.py").write_text(f"NAME = {name!r}{SKIPPING_JOB}")
+    shell.run("run", "--dir", "run", "--workers", 2, "job.py")
+    written = [(shell.folder / f"scale-{scale}").read_text() for scale in (1, 2, 3)]
+    assert written == ["100", "200", "300"]

@@ -192,7 +192,20 @@ def generators_live_across_steps():
     return values, update
 
 
+def an_array_grows_in_place():
+    history = np.zeros(2)
+    values = {"history": history, "again": history}
+
+    def update(step):
+        history.resize(1000 * (step % 4) + 2, refcheck=False)
+        history[-1] += step + 1
+        return [history.sum(), values["history"].sum(), len(values["again"])]
+
+    return values, update
+
+
 PROGRAMS = [
+    an_array_grows_in_place,
     best_first,
     best_last,
     two_names_join,

@@ -8,6 +8,7 @@ the snapshot's record says otherwise. The record is empty for most states, and h
             `base`, or in a new block named after `base`.
     left    name -> whether anything still refers to the home that it has left.
     orders  name -> its axes from the slowest to the fastest, where that has changed.
+    resized name -> True, if `ndarray.resize` has changed its size, and taken its home along.
 
 Homes are followed only for arrays that began with another name or another reference, and for
 the tensors of objects. Nothing can tell what became of the others.
@@ -15,7 +16,7 @@ the tensors of objects. Nothing can tell what became of the others.
 
 import sys
 import weakref
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
@@ -48,19 +49,48 @@ def views_of(sources: dict[str, Any]) -> Arrays:
     return {name: array_of(value, name) for name, value in sources.items()}
 
 
+class _Held:
+    """Stands for a weak reference to an array, since NumPy will not resize one that has any."""
+
+    def __init__(self, array: NDArray[Any]) -> None:
+        self._array: NDArray[Any] | None = array
+
+    def __call__(self) -> NDArray[Any] | None:
+        """Lets go of the array if nothing else refers to it."""
+        if self._array is not None and sys.getrefcount(self._array) == 2:  # This, and that call.
+            self._array = None
+        return self._array
+
+
+_held: weakref.WeakValueDictionary[int, _Held] = weakref.WeakValueDictionary()  # By the array's id.
+
+
+def _reference(owner: Any) -> Callable[[], Any]:
+    if not (isinstance(owner, np.ndarray) and owner.flags.owndata):
+        return weakref.ref(owner)
+    if (held := _held.get(id(owner))) is None or held() is not owner:
+        held = _held[id(owner)] = _Held(owner)
+    return held
+
+
 class _Home:
-    """The memory that an array had at `join`. The reference is weak, so it can still be freed."""
+    """The memory that an array had at `join`. It can still be freed, by the end of a pass."""
 
     def __init__(self, source: Any, array: NDArray[Any]) -> None:
         self.place, self._writeable = place_of(array), array.flags.writeable
         owner = source.untyped_storage() if is_tensor(source) else source
         while isinstance(getattr(owner, "base", None), np.ndarray):
             owner = owner.base
-        self._owner, self._bounds = weakref.ref(owner), _bounds(owner)
+        self.owner, self._bounds = _reference(owner), _bounds(owner)
+        self._is_whole = owner is source and isinstance(owner, np.ndarray)
+
+    def is_resized(self) -> bool:
+        owner = self.owner()
+        return self._is_whole and owner is not None and _bounds(owner) != self._bounds
 
     def view(self, offset: int, like: MemoryPlace) -> NDArray[Any] | None:
         """An array `offset` bytes from the home. None if the memory has been freed."""
-        if (owner := self._owner()) is None or _bounds(owner) != self._bounds:
+        if (owner := self.owner()) is None or _bounds(owner) != self._bounds:
             return None
         low, high = self._bounds
         memory, start = memory_at(low, high - low, owner), self.place.address + offset - low
@@ -90,10 +120,12 @@ class Aliasing:
             if name in shared or (name in held and array.size and array.flags.writeable)
         }
         self._forgotten: set[str] = set()
+        self._resized: set[str] = set()
         self._restored: tuple[dict[str, MemoryPlace], Record] | None = None
 
     def live_homes(self) -> Arrays:
         """A view of each home whose memory has not been freed, by the name of its array."""
+        self._follow_homes()
         homes = {name: home for name, home in self._homes.items() if name not in self._forgotten}
         views = {name: home.view(0, home.place) for name, home in homes.items()}
         return {name: view for name, view in views.items() if view is not None}
@@ -103,6 +135,13 @@ class Aliasing:
         for name, home in self._homes.items():
             if home.place.address == address and name not in self._forgotten:
                 self._homes[name] = _Home(tensor, view_of(tensor))
+
+    def _follow_homes(self) -> None:
+        """Lets go of those that the program has dropped, and finds those that it has resized."""
+        for name, home in self._homes.items():
+            if home.is_resized():
+                self._homes[name] = _Home(home.owner(), home.owner())
+                self._resized.add(name)
 
     def describe(self, arrays: Arrays) -> Record:
         """The record for a snapshot of `arrays`. The top of this file explains its keys."""
@@ -131,6 +170,7 @@ class Aliasing:
             "same": {name: other for name, other in same.items() if other != name},
             "views": dict(sorted(views.items())),
             "left": {name: name in homes for name in self._homes if name not in at_home},
+            "resized": dict.fromkeys(sorted(self._resized & at_home), True),
             "orders": {
                 name: order
                 for name, order in orders.items()
@@ -176,6 +216,11 @@ class Aliasing:
         """
         views, left = record.get("views", {}), record.get("left", {})
         self._forgotten = {name for name, is_live in left.items() if not is_live}
+        for name in record.get("resized", {}).keys() & self._homes.keys() & current.keys():
+            if self._homes[name].owner() is current[name]:  # Variables that refer to it follow.
+                current[name].resize(saved[name].shape, refcheck=False)
+                self._resized.add(name)
+        self._follow_homes()
         for kind, base, *_ in views.values():
             if kind == "home" and base not in self._homes:  # Only the snapshot's rank refers to it.
                 self._homes[base] = _Home(current[base], current[base])
@@ -266,6 +311,7 @@ class Aliasing:
 
     def end_pass(self) -> None:
         self._restored = None
+        self._follow_homes()
 
 
 def _held_by_program(sources: dict[str, Any]) -> set[str]:

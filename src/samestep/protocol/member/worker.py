@@ -99,6 +99,8 @@ class Worker:
         self.meeting: Meet | None = None  # Set while it waits for the machine's other workers.
         self.writing = False  # Whether it is writing to the memory that those workers share.
         self.ask: Ask | None = None  # Set while it takes part in an evaluation.
+        # The last step at which it evaluated outside the loop, and the view in which it began to.
+        self.evaluates_since: tuple[int, int] | None = None
         self.last_words: Crashing | None = None
         self.trust = Trust.NO_STATE
         self._needs_witness = False  # It cannot finish a proof while it follows.
@@ -204,6 +206,12 @@ class Worker:
 
     def set_ask(self, ask: Ask | None) -> None:
         self.ask = ask
+
+    def evaluate_outside_loop(self, step: int, view: int) -> int:
+        """Returns the view of its first such call at this step."""
+        if self.evaluates_since is None or self.evaluates_since[0] != step:
+            self.evaluates_since = step, view
+        return self.evaluates_since[1]
 
     def begin_meeting(self, meet: Meet) -> None:
         self.meeting = meet

@@ -73,7 +73,7 @@ class WorkerRouter:
             case Unhurried():
                 worker.set_unhurried(message.on)
             case Wanted():
-                context.evaluations.want(worker, message)
+                context.evaluations.want(worker, message, context.directive.view)
             case Evaluated():
                 worker.set_ask(None)
             case Crashing():
