@@ -49,3 +49,9 @@ The cycle was between an `Attempt` and its `Packs`, which kept a bound method of
 turn kept dead workers and their contributions. Closing an attempt now breaks the cycle, and the
 collection is gone. `tests/faults/test_garbage.py` kills workers under agents whose collector is off,
 and lists what only the collector could have freed.
+
+## Results are copies
+
+The rule above held in one process only: see `bugs/result-changes-in-child.md`. The program now gets
+a copy of each result. So the worker maps the agent's buffer shared, and the search for written pages
+before each reuse is gone.

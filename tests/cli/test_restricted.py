@@ -13,7 +13,6 @@ import pytest
 from samestep import load_state
 from samestep.core.errors import UsageError
 from samestep.system.lock import is_locked, lock_folder
-from samestep.transport import memory
 
 RUN = "run", "--dir", "run", "--coordinators", 1
 
@@ -63,16 +62,6 @@ def test_a_file_system_without_locks_is_named(tmp_path, monkeypatch, call):
     with pytest.raises(UsageError, match="without file locks"):
         lock_folder(tmp_path, "it is in use")
     assert not is_locked(tmp_path)
-
-
-def test_private_writes_are_forgotten_without_a_page_map(monkeypatch):
-    monkeypatch.setattr(memory, "can_tell_writes", lambda: False)
-    shared = memory.Region.create(1 << 16)
-    private = memory.Region(os.dup(shared.fileno()), private=True)
-    private.lend(100)[:] = 1
-    shared.lend(100)[:] = 2
-    private.forget_writes()
-    assert set(private.lend(100)) == {2}
 
 
 @pytest.mark.parametrize(

@@ -43,7 +43,7 @@ def test_a_program_that_locks_memory_gets_every_result_right(shell, how, when, l
 
 
 def test_a_page_that_is_locked_while_its_region_is_idle_shows_the_next_result():
-    agent, worker = ArrayLender(private=False), ArrayLender(private=True)
+    agent, worker = ArrayLender(writable=True), ArrayLender(writable=False)
     region = memory.Region.create(4 * mmap.PAGESIZE)
 
     def deliver(value):
@@ -53,7 +53,6 @@ def test_a_page_that_is_locked_while_its_region_is_idle_shows_the_next_result():
         return worker.unwrap(envelope, deque([os.dup(new.fileno())] if new else []))
 
     address = deliver(1).ctypes.data
-    worker.tidy()
     assert ctypes.CDLL(None).mlock(ctypes.c_void_p(address), mmap.PAGESIZE) == 0
     assert set(deliver(2)) == {2}
 

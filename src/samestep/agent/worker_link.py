@@ -19,7 +19,7 @@ class WorkerLink:
         on_message: Callable[[FromWorker, Bytes], None],
         on_close: Callable[[], None] = lambda: None,
     ) -> None:
-        lender = self._lender = ArrayLender(private=False)
+        lender = self._lender = ArrayLender(writable=True)
 
         def receive(link: Link, envelope: Envelope[FromWorker], _: object) -> None:
             data = lender.unwrap(envelope, link.descriptors)

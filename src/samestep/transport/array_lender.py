@@ -31,17 +31,16 @@ class Envelope(msgspec.Struct, Generic[Message], array_like=True, omit_defaults=
 class ArrayLender:
     """One end of the link.
 
-    With `private`, what it receives is read-only, and no write reaches the sender.
+    What it receives is the sender's own memory, and is read-only unless it is to be `writable`.
     """
 
-    def __init__(self, *, private: bool) -> None:
-        self._private = private
+    def __init__(self, *, writable: bool) -> None:
+        self._writable = writable
         self._tickets = count()
         self._lent: dict[int, Bytes] = {}
         self._introduced: weakref.WeakKeyDictionary[Region, Lease] = weakref.WeakKeyDictionary()
         self._borrowed: dict[int, Region] = {}
-        self._returned: deque[int] = deque()  # These three are filled from any thread.
-        self._used: deque[Region] = deque()
+        self._returned: deque[int] = deque()  # These two are filled from any thread.
         self._freed: deque[int] = deque()
 
     def wrap(self, message: Message, data: Bytes | None) -> tuple[Envelope[Message], Region | None]:
@@ -73,29 +72,15 @@ class ArrayLender:
         if region is None:
             if not descriptors:
                 raise OSError(errno.EMFILE, too_many_files())
-            region = Region(descriptors.popleft(), private=self._private)
+            region = Region(descriptors.popleft())
             self._borrowed[region_id] = region
-        elif self._private:
-            # Only now are the contents final. A page that was locked or pinned since `tidy` holds
-            # a copy of the old ones.
-            region.forget_writes()
-        lease = Lease(partial(self._give_back, ticket, region))
-        return region.lend(size, lease, writable=not self._private)
+        lease = Lease(partial(self._returned.append, ticket))
+        return region.lend(size, lease, writable=self._writable)
 
     def close(self) -> None:
         """The other end is gone, and so will give nothing back. Borrowed arrays stay usable."""
         self._lent.clear()
         self._borrowed.clear()
-
-    def tidy(self) -> None:
-        """Undoes writes to what was given back, which saves `unwrap` the time. Call when idle."""
-        while self._used:
-            self._used.popleft().forget_writes()
-
-    def _give_back(self, ticket: int, region: Region) -> None:
-        if self._private:
-            self._used.append(region)
-        self._returned.append(ticket)
 
 
 def _drain(queue: deque[int]) -> tuple[int, ...]:

@@ -94,15 +94,13 @@ class _Window:
 class Region:
     """One shared file and this process's mapping of it. Takes over the descriptor.
 
-    The writes to a `private` mapping reach nobody else. It is sure to show what others have written
-    only after `forget_writes`.
+    The writes to a `private` mapping reach nobody else.
     """
 
     def __init__(self, descriptor: int, *, private: bool = False) -> None:
         self.id = next(_ids)
         self.size = os.fstat(descriptor).st_size
         self._descriptor = descriptor
-        self._writes = Writes()
         self._close = weakref.finalize(self, os.close, descriptor)
         self._close.atexit = False
         self.addresses = _Addresses(self.size)
@@ -165,30 +163,22 @@ class Region:
         self._map(old, mmap.MAP_PRIVATE)
         self.addresses = new
 
-    def forget_writes(self) -> None:
-        """Makes a private mapping show the shared contents as they are now."""
-        if not can_tell_writes() or 1 in self._writes.pages(self.addresses.start, self.size):
-            self._map(self.addresses, mmap.MAP_PRIVATE)
-
     def _map(self, addresses: _Addresses, flags: int) -> None:
         _mmap(addresses.start, self.size, flags | _MAP_FIXED, self._descriptor)
 
 
 def check_mappings() -> None:
-    """Raises `UsageError` unless a contribution and a result come through this kernel unharmed."""
+    """Raises `UsageError` unless a contribution comes through this kernel unharmed."""
     shared = Region.create(mmap.PAGESIZE)
-    result = Region(os.dup(shared.fileno()), private=True)
+    reader = Region(os.dup(shared.fileno()))
     seen = []
     for value in 1, 2:
         buffer = shared.lend(1)
         buffer[0] = value
         shared.seal()
         buffer[0] = 0
-        result.forget_writes()
-        seen.append(result.lend(1)[0])
-        result.lend(1)[0] = 0
-        seen.append(shared.lend(1)[0])
-    if seen != [1, 1, 2, 2]:
+        seen.append(reader.lend(1)[0])
+    if seen != [1, 2]:
         raise UsageError(
             "this kernel does not map shared memory as Linux does, so sums would be wrong; "
             "run the job outside this sandbox"

@@ -44,7 +44,7 @@ class Session:
         self.on_end: Callable[[BaseException | None], None] = lambda _: None
         self._pid, self._told_to_exit = os.getpid(), False
         self._channel = Channel(descriptor, Envelope[ToWorker])
-        self._lender = ArrayLender(private=True)
+        self._lender = ArrayLender(writable=False)
         self._deferred: deque[tuple[ToWorker, Bytes | None]] = deque()
 
     def queue(self, message: FromWorker, data: Bytes | None = None) -> None:
@@ -90,7 +90,6 @@ class Session:
     def receive_in_run(self) -> tuple[ToWorker, Bytes | None]:
         """Like `receive`, but raises `Abandoned` if the agent starts a new run of the body."""
         self._channel.flush()
-        self._lender.tidy()  # This is a good time, since the agent is busy with what was just sent.
         message, data = self.receive()
         if isinstance(message, Go):
             self._deferred.appendleft((message, data))

@@ -282,13 +282,11 @@ class Packed(Record, frozen=True, tag=True):
 
 
 class StateRequest(Record, frozen=True, tag=True):
-    """Asks for share `share` of `shares` of the state as of `step`."""
+    """Asks for the state as of `step`."""
 
     view: int
     step: int
     sender: Machine
-    share: int
-    shares: int
 
 
 class StopRequest(Record, frozen=True, tag=True):

@@ -13,7 +13,6 @@ from samestep.core.messages.peers import StatePiece
 from samestep.core.messages.workers import Admit, Donate
 from samestep.core.reduce.arithmetic import checksum
 from samestep.core.reduce.combine import Bytes
-from samestep.core.reduce.tree import cut
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.leader.proofs import Evidence
 from samestep.protocol.member.local_workers import LocalWorkers
@@ -21,21 +20,21 @@ from samestep.protocol.member.worker import Worker
 from samestep.protocol.ports import MemberPort
 
 PIECE_BYTES = 1 << 20
-_DONORS_AT_ONCE = 4
 _FAN_OUT = 4
 
 
-def suppliers(view: View, machine: int) -> list[Machine]:
-    """The machines that one without the state asks for it.
+def supplier(view: View, machine: int) -> Machine:
+    """The machine that one without the state asks for it.
 
     The first few such machines ask the donors, and the rest get the state from those, down a tree.
+    Pieces from two donors would not fit together: a snapshot also says which of the state's first
+    arrays the program still refers to, and that may differ between ranks whose states are equal.
     """
     turn, roots = view.needy.index(machine), max(2, len(view.donors))
-    if turn >= roots:
-        parent = view.needy[(turn - roots) // _FAN_OUT]
-        return [each for each in view.machines if each.id == parent]
-    count = min(_DONORS_AT_ONCE, len(view.donors))
-    return [view.donors[(turn * count + i) % len(view.donors)] for i in range(count)]
+    if turn < roots:
+        return view.donors[turn % len(view.donors)]
+    parent = view.needy[(turn - roots) // _FAN_OUT]
+    return next(each for each in view.machines if each.id == parent)
 
 
 class StateTransfer:
@@ -63,11 +62,11 @@ class StateTransfer:
         # A request would come when the donor has begun its body, and wait for that to end.
         needy = view.needy if step == view.start and me in view.donors else ()
         self._will_be_asked = any(
-            me in suppliers(view, each) for each in needy[: len(view.donors) + 1]
+            me == supplier(view, each) for each in needy[: len(view.donors) + 1]
         )
         self._takers: list[Callable[[Bytes], None]] = []
         self._arriving: Bytes | None = None
-        self._pieces: dict[int, int] = {}  # The digest that came with each offset.
+        self._pieces: set[int] = set()  # Their offsets.
         self._unplaced: list[tuple[StatePiece, Bytes]] = []
 
     @property
@@ -123,11 +122,10 @@ class StateTransfer:
             hashed(0)
 
     def serve(self, fetch: StateRequest) -> None:
-        """Sends another machine the share of the state that it asks for."""
+        """Sends another machine the state."""
 
         def send(state: Bytes) -> None:
-            for index in cut(-(-len(state) // PIECE_BYTES), fetch.shares, fetch.share):
-                offset = index * PIECE_BYTES
+            for offset in range(0, len(state), PIECE_BYTES):
                 piece = StatePiece(fetch.view, fetch.step, len(state), self._digest, offset)
                 payload = state[offset : offset + PIECE_BYTES]
                 self._port.network.to_peer(fetch.sender, piece, payload)
@@ -140,13 +138,7 @@ class StateTransfer:
         if not self._pieces:  # Taking gigabytes of memory can last longer than a heartbeat.
             self.loading = True
             self._port.compute(lambda: self._port.allocate(piece.size), self._allocated)
-        if piece.digest != next(iter(self._pieces.values()), piece.digest):
-            raise MustHalt(
-                Exit.NOT_REPRODUCIBLE,
-                f"step {self._step}: the ranks that were asked for their state gave different "
-                "ones. The state must be the same on all ranks, and change only after a commit.",
-            )
-        self._pieces[piece.offset] = piece.digest
+        self._pieces.add(piece.offset)
         self._unplaced.append((piece, payload))
         if self._arriving is not None and not self.loading:
             self._place_pieces(self._arriving)
@@ -188,10 +180,8 @@ class StateTransfer:
             donor.begin_donation(self._step)
             self._port.workers.send(donor.local_rank, Donate(self._step))
         elif at_start and self._me.id in view.needy:
-            machines = suppliers(view, self._me.id)
-            for share, machine in enumerate(machines):
-                fetch = StateRequest(view.number, self._step, self._me, share, len(machines))
-                self._port.network.to_peer(machine, fetch)
+            fetch = StateRequest(view.number, self._step, self._me)
+            self._port.network.to_peer(supplier(view, self._me.id), fetch)
         elif at_start and view.source is StateSource.CHECKPOINT and view.state_digest is not None:
             self.loading, self._reading_since = True, self._port.now()
             self._port.disk.load(self._step, view.state_digest, self._loaded)

@@ -1,7 +1,7 @@
 """Large tensors on their way between a device and shared memory, while the program computes.
 
 A device reaches a region through a second, shared mapping that the program never sees. The first
-would not do: pinning a private mapping copies its pages, and `Region.seal` moves a shared one.
+would not do, since `Region.seal` moves it.
 """
 
 import os
