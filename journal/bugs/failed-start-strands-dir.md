@@ -8,7 +8,7 @@ the first hosts came back, `launch` exited 2 with "have diverged".
 **Cause.** The failed run's view and halt are in its ledger and no longer in the shared history, so the two differ.
 
 **Fix.** `run` and `launch` move such a ledger to `outdated-*`, if the shared history has all of it up to its last commit,
-checkpoint or end, and goes on otherwise. The reading tools follow the shared history from such a folder too, and exit 2
+checkpoint or end, and goes on otherwise. That also covers a lost leader's last entry, which no majority had. The reading tools follow the shared history from such a folder too, and exit 2
 only if it has commits that the job went on without. Leaving those entries out of the coordinators' comparison
 would also have meant dropping committed entries in an election.
 

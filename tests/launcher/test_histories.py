@@ -3,10 +3,14 @@
 import os
 import shutil
 import signal
+from contextlib import closing
 
 import pytest
 
 from samestep.client import Target
+from samestep.core import entries
+from samestep.protocol.consensus import Block, Outline, Write
+from samestep.storage.ledger import Ledger
 from tests.launcher.hosts import Hosts, entries_in, kill_all, steps_in
 
 pytestmark = pytest.mark.slow
@@ -49,6 +53,18 @@ def test_a_host_on_which_a_start_failed_can_run_the_job_again(shell):
     newest = entries_in(shell.folder / "shared")
     Hosts(shell, "AD", shell.script).ends_with(0)
     assert all(each[: len(newest)] == newest for each in ledgers(shell, "AD"))
+
+
+def test_a_lost_leaders_last_entry_does_not_keep_it_from_the_shared_history(shell):
+    alone = "--coordinators", 1, *SHARED
+    shell.run("run", "--dir", "old", *alone, "--until", 5, shell.script, code=75)
+    shell.run("run", "--dir", "new", *alone, "--until", 10, shell.script, code=75)
+    with closing(Ledger(shell.folder / "old/coordinator-0", coordinators=1)) as ledger:
+        was = ledger.outline
+        block = Block(was.term, was.length, [entries.encode(entries.Resize(2, 1))])
+        ledger.write([Write(ledger.promised, Outline(was.openings, block.stop), True, block)])
+    assert f"total {shell.total}," in shell.run("run", "--dir", "old", shell.script).out
+    shell.run("verify", "--dir", "old")
 
 
 def test_a_fork_holds_no_election_with_its_parent(shell):

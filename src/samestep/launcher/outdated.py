@@ -12,6 +12,7 @@ from functools import cache
 from samestep.coordinator.shared_history import PROGRESS
 from samestep.core import entries
 from samestep.core.errors import DataError, UsageError
+from samestep.protocol.consensus.lineage import digests_of
 from samestep.storage.archive import Archive
 from samestep.storage.ledger import read_log, retire
 from samestep.storage.run_files import RunFiles, first_difference
@@ -27,13 +28,21 @@ def retire_outdated_ledgers(home: RunFiles, shared: Location | None) -> None:
     copy = cache(archive.read)
     for folder in home.ledgers():
         with suppress(DataError, UsageError):  # Its coordinator has it, or will say what is wrong.
-            settled = list(read_log(folder).payloads)[:-1]
-            useful = len(settled)
-            while useful and not isinstance(entries.decode(settled[useful - 1]), PROGRESS):
+            own = list(read_log(folder).payloads)
+            useful = max(len(own) - 1, 0)  # A lost leader's last entry may never have counted.
+            while useful and not isinstance(entries.decode(own[useful - 1]), PROGRESS):
                 useful -= 1
-            if not 0 < useful < len(settled) or archive.length() <= useful:
+            if not useful or _continues(own, archive):
                 continue
-            at = first_difference(settled, copy())
+            at = first_difference(own, copy())
             if at is not None and useful <= at < len(copy()):
                 aside = retire(folder)
                 log.warning("the job has gone on elsewhere, so this ledger is kept in %s", aside)
+
+
+def _continues(own: list[bytes], archive: Archive) -> bool:
+    """Whether the ledger has all of the shared history. That takes only a listing."""
+    digests = digests_of(own)
+    return all(
+        stop <= len(own) and digests[stop] == digest for _, stop, digest in archive.segments()
+    )
