@@ -26,6 +26,7 @@ from samestep.core.messages.status import CoordinatorStatus, Presence, Report, S
 from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
 from samestep.system.lock import is_locked
+from samestep.system.trusted_files import require_own
 from samestep.transport.access import read_secret, split_addresses
 from samestep.transport.tcp import RedialingLink
 
@@ -246,6 +247,7 @@ class Target:
                 return await ask(client, timeout_s)
         give_up = time.monotonic() + timeout_s
         while self.folder.live:
+            require_own(self.folder.path, self.folder.path / "run.json")
             note = self.folder.note()
             file = Path(note.secret_file) if note.secret_file else None
             secret = read_secret(file) if note.coordinators else b""

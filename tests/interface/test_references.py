@@ -107,3 +107,21 @@ def test_no_fork_takes_the_mode_in_which_one_rank_ended(shell, ranks, machines):
         refusal = shell.run("fork", "run", "--at", 12, "--dir", "new", code=2).err
         assert "different train or eval modes" in refusal
     shell.run("fork", "run", "--at", 11 if ranks == "[0]" else 12, "--dir", "new")
+
+
+@pytest.mark.slow
+def test_ranks_that_began_in_different_modes_and_now_agree_can_be_forked(shell):
+    pytest.importorskip("torch")
+    before = """
+        import torch
+        model = state["model"] = torch.nn.Dropout()
+        def gradient(part):
+            model.train()
+            return {"g": np.ones(2) * len(part.ids)}
+    """
+    write(shell, before=before)
+    script, loop = shell.folder / "train.py", "    for step, total in"
+    script.write_text(script.read_text().replace(loop, f"    model.train(job.rank > 0)\n{loop}"))
+    run(shell, "--until", 6, code=75)
+    shell.run("fork", "run", "--at", 6, "--dir", "new")
+    assert result(run(shell, folder="new")) == 12

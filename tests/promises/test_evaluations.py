@@ -164,3 +164,25 @@ def test_without_a_name_each_rank_gets_its_own_sums_in_a_replay_too(shell):
     out = shell.run("run", "--dir", "run", "--workers", 3, "job.py").out
     assert "wrong" not in out
     assert out.count("pass 4 right") == 6
+
+
+MISNAMED_JOB = """
+import time, samestep
+
+def measure(part):
+    time.sleep(0.05)
+    return {"score": len(part.ids) * (1, 100)[job.rank]}
+
+data = samestep.Manifest.from_counts([640])
+with samestep.join(data, seed=1, global_batch=320, state=None) as job:
+    list(job.map_reduce(lambda part: {"count": 1}))
+    print("score", job.evaluate(data, measure, name="score")["score"])
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="a name is trusted, so the ranks' functions are mixed")
+def test_ranks_that_give_one_name_to_two_functions_get_their_own_sums_or_a_stop(shell):
+    (shell.folder / "job.py").write_text(MISNAMED_JOB)
+    job = shell.start("run", "--dir", "run", "--workers", 2, "job.py")
+    code = job.process.wait()
+    assert code == 2 or {"[rank 0] score 640", "[rank 1] score 64000"} <= {*job.out.splitlines()}

@@ -18,6 +18,7 @@ import xxhash
 from samestep.core.errors import DataError, UsageError
 from samestep.data.formats.base import Scan
 from samestep.data.table import ENTRY, HEADER, seal_table
+from samestep.system.trusted_files import open_no_link, refuse_links
 
 
 class DraftPiece(msgspec.Struct, array_like=True):
@@ -42,7 +43,9 @@ class Draft:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         folder.mkdir(exist_ok=True)
-        self._log = (folder / "draft.log").open("a+b")
+        log, table = folder / "draft.log", folder / "draft.table"
+        refuse_links(log, table)
+        self._log = open(log, "a+b", opener=open_no_link)  # noqa: SIM115
         try:
             # A lock of this kind is not passed on to the scanning processes.
             fcntl.lockf(self._log, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -55,7 +58,7 @@ class Draft:
                 f"cannot write the index {folder}, as its file system has no file locks "
                 f"({error.strerror}). Choose another place with -o"
             ) from None
-        self._table = (folder / "draft.table").open("a+b")
+        self._table = open(table, "a+b", opener=open_no_link)  # noqa: SIM115
         self._content, self._all = xxhash.xxh3_128(), xxhash.xxh3_64()
         self.pieces: list[DraftPiece] = []
 

@@ -17,11 +17,17 @@ from samestep.storage.run_files import Note, RunFiles
 from samestep.system.atomic import replacing
 from samestep.system.lock import is_locked, lock_folder
 from samestep.system.paths import Location, locate
+from samestep.system.trusted_files import refuse_links, require_own
 
 _LOCK_PATIENCE_S = 3.0  # The processes of a run that was killed take a moment to exit.
 
 
 class RunFolder(RunFiles):
+    def __init__(self, path: Path) -> None:
+        super().__init__(path)
+        require_own(self.path, self.secret_file, self._note)
+        refuse_links(*self.path.glob("logs/*.log"))
+
     def lock(self) -> int:
         """Returns a descriptor that holds the lock. The run's processes inherit it."""
         lock = lock_folder(self.path, self._refusal, patience_s=_LOCK_PATIENCE_S)

@@ -25,6 +25,7 @@ from samestep.protocol.consensus import Block, Outline, Position, Write
 from samestep.protocol.consensus.lineage import digests_of, diverged, most_advanced, settled_digests
 from samestep.protocol.consensus.messages import Ending
 from samestep.system.lock import lock_folder
+from samestep.system.trusted_files import refuse_links
 
 logger = logging.getLogger(__name__)
 
@@ -135,6 +136,7 @@ class Ledger:
         os.close(self._lock)
 
     def _open(self, coordinators: int) -> None:
+        refuse_links(self._path, Path(f"{self._path}-wal"))
         with _explained(self._path):
             database = sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
             try:

@@ -18,6 +18,7 @@ from xxhash import xxh3_64_intdigest
 
 from samestep.core.errors import DataError
 from samestep.protocol.consensus import Position
+from samestep.system.trusted_files import open_no_link
 
 # A digest of the coordinators' addresses, the database's id, the promise and the position: one
 # small write, which no kill can tear. The path of the ledger's folder follows it.
@@ -72,7 +73,7 @@ class RollbackGuard:
             )
         if not self.vouches:
             path.unlink(missing_ok=True)
-        self._file = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+        self._file = open_no_link(path, os.O_RDWR | os.O_CREAT, 0o600)
         fcntl.flock(self._file, fcntl.LOCK_SH)  # Keeps other coordinators' sweeps away.
         os.ftruncate(self._file, _NOTE.size)
         os.pwrite(self._file, self._ledger_folder, _NOTE.size)

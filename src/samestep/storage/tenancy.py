@@ -23,6 +23,7 @@ from samestep.storage.claims import FolderClaim, create_new
 from samestep.storage.run_files import RunFiles
 from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
+from samestep.system.trusted_files import open_no_link
 
 RENEW_S = 2.0
 _LEASE_S = 5 * RENEW_S  # A lease that stays unchanged for so long is a dead job's.
@@ -82,7 +83,7 @@ class Tenancy:
             return self._is_locked
         self._refuse_other_run(self._folder)
         self._folder.mkdir(parents=True, exist_ok=True)
-        lock = os.open(self._folder / _LOCK, os.O_RDWR | os.O_CREAT, 0o666)
+        lock = open_no_link(self._folder / _LOCK, os.O_RDWR | os.O_CREAT, 0o666)
         give_up = time.monotonic() + patience_s
         try:
             while (theirs := self._enter(lock)) != self._ours:

@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 from samestep.core.errors import UsageError, trying_to
+from samestep.system.trusted_files import require_own
 
 
 def lock_folder(
@@ -17,6 +18,7 @@ def lock_folder(
     """
     with trying_to(f"use {folder}"):
         folder.mkdir(parents=True, exist_ok=True)
+        require_own(folder)
         descriptor = os.open(folder, os.O_RDONLY)
     give_up = time.monotonic() + patience_s
     try:

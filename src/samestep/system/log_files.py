@@ -6,6 +6,8 @@ from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
 
+from samestep.system.trusted_files import open_no_link
+
 MAX_BYTES = 32 << 20
 """A log of this size becomes NAME.1, in place of the last. The ledger may be on the same disk."""
 _LAST_WAIT_S = 2.0
@@ -42,7 +44,7 @@ class LogFiles:
                 data = self._unwritten.pop(name := next(iter(self._unwritten)))
             with suppress(OSError):
                 self._folder.mkdir(parents=True, exist_ok=True)
-                with (path := self._folder / f"{name}.log").open("ab") as file:
+                with open(path := self._folder / f"{name}.log", "ab", opener=open_no_link) as file:
                     file.write(data)
                     if file.tell() >= MAX_BYTES:
                         path.replace(f"{path}.1")

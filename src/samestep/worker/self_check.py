@@ -117,7 +117,7 @@ class SelfCheck:
                     "saves the state as the loop's pass leaves it, so call it after the update"
                 )
         unsaved = self._carried.names if self._carried else ()
-        saved = (self._state.modes.saved_digest(),) if layers else ()
+        saved = self._state.modes.after_pass if layers else ()
         return Findings(
             now.digests, now.nans, names, work or {}, modes, unsaved, self._metrics, layers, saved
         )

@@ -40,6 +40,8 @@ class Modes:
     def __init__(self, parts: list[Content]) -> None:
         self.changed: Settings = {}
         self.set_by_loop: Layers = {}
+        # A digest of the train or eval modes as the last pass left them, once there has been one.
+        self.after_pass: tuple[int, ...] = ()
         self._roots = [part for part in parts if is_module(part.get())]
         self._first, self._before_pass = self._read(), self._read()
         self._originals = {name: module for name, module, _ in self._modules()}
@@ -96,6 +98,7 @@ class Modes:
         """Call after each pass of the loop. Sets `changed` to the settings that now differ."""
         now = self._read()
         self.changed = _changes(self._first, now, but=_CLASS)
+        self.after_pass = (_digest(sorted((name, own["training"]) for name, own in now.items())),)
         self._note_setting("the loop", self._before_pass, now)
 
     def digests(self) -> dict[str, int]:
@@ -103,11 +106,6 @@ class Modes:
         for _, module, root in self._modules():
             modes.setdefault(f"{root.name} (train or eval mode)", []).append(bool(module.training))
         return {name: xxh3_64_intdigest(bytes(each)) for name, each in modes.items()}
-
-    def saved_digest(self) -> int:
-        """Of the train or eval modes that a snapshot would hold."""
-        modes = [(name, own["training"]) for name, own in self.changed.items() if "training" in own]
-        return _digest(sorted(modes))
 
     def _note_setting(self, who: str, before: Settings, now: Settings) -> None:
         def digests(since: Settings) -> dict[int, int]:
