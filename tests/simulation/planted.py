@@ -12,6 +12,7 @@ from samestep.protocol.consensus.log import Log, LogCopy
 from samestep.protocol.consensus.node import Node
 from samestep.protocol.consensus.replication import LogFollower, LogLeader
 from samestep.protocol.leader import closing
+from samestep.protocol.leader.checkpoint_schedule import CheckpointSchedule
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.cover_review import CoverReview
 from samestep.protocol.leader.pace import Pace
@@ -110,6 +111,12 @@ JOB_BUGS = {
         closing._must_save_first,
         "names or lasting",
         "lasting",
+    ),
+    "pruning passes the shared history": (Term.reply, "self.port.entries_everywhere()", "1 << 60"),
+    "a pending checkpoint is pruned": (
+        CheckpointSchedule.unwanted,
+        "self._written and self._written.step",
+        "None",
     ),
     "any spare resumes the job": (Roster._asks_for_other_size, "or changed", "or True"),
     "a swap cuts a pass short": (Heartbeats._loop_progress, "each.in_pass and", "False and"),

@@ -31,6 +31,7 @@ class CheckpointSchedule:
         self._confirmed = False  # Whether that state is known to be the job's.
         self._asked: View | None = None  # The view of that step, with only its contributors.
         self._written: Checkpoint | None = None  # The entry, until the history has it.
+        self._carried = False  # Whether that view has ended, so that its writers may be gone.
         self._tried_at = 0.0
         self._synced_at: float | None = None  # When the first copy was synced.
 
@@ -44,7 +45,7 @@ class CheckpointSchedule:
         self.step, self.essential, self._tried_at = step, essential, date
         self._draft = None if step else Checkpoint(0, 0, date)
         self._asked = self._synced_at = self._written = None
-        self._confirmed = not step
+        self._confirmed, self._carried = not step, False
 
     def insist(
         self,
@@ -60,7 +61,7 @@ class CheckpointSchedule:
         No new one is written if the ledger keeps one as asked, and a live machine has its file.
         """
         known = self._history.retention.kept.get(step)
-        if self.step == step:
+        if self.step == step and not self._carried:
             self.essential = True
         elif (
             known is None
@@ -78,7 +79,7 @@ class CheckpointSchedule:
         is_sure = self._confirmed and not self.essential
         if self.step is not None and not (is_sure and self.step < self._history.cursor):
             self.step, self._tried_at = None, 0.0
-        self._written = None
+        self._written, self._carried = None, True
 
     def agreed(self, draft: Checkpoint, contributors: View, *, confirmed: bool) -> None:
         """Call when every rank has voted on the step, which lets its checkpoint count."""
