@@ -83,3 +83,18 @@ def test_a_fork_has_no_name_that_its_step_has_lost(shell):
     for at, named in (3, {}), (8, {"best": 8}):
         shell.run("fork", "run", "--at", at, "--dir", at)
         assert shell.run("status", "--dir", at, "--json").json["named"] == named
+
+
+@pytest.mark.parametrize("at", [20, 25])
+def test_a_later_step_that_cannot_be_repeated_does_not_keep_the_job_from_a_fork(shell, at):
+    glitch = "os.path.exists('glitch') and state['w'][0] == 25"
+    gradient = f"gradient = lambda part: {{'g': np.ones(2) * (len(part.ids) + ({glitch}))}}"
+    loop = "state['average'] = 0.9 * state['average'] + n"
+    write(shell, before=f"{LARGE}\n{gradient}", loop=loop, steps=50)
+    (shell.folder / "glitch").touch()
+    run(shell)
+    (shell.folder / "glitch").unlink()
+    assert "cannot be repeated" in shell.run("fork", "run", "--at", at, "--dir", "fork").err
+    assert average(shell, "fork", at) == true_average(at)
+    assert "unchecked" in shell.run("replay", "--dir", "run", "--step", at - 1).out
+    assert "cannot be" not in shell.run("replay", "--dir", "run", "--step", 25, code=4).err

@@ -184,3 +184,16 @@ def test_a_checkpoint_whose_metric_is_nan_is_recorded_once(shell):
     run(shell, workers=1)
     recorded = LedgerReader.read(shell.folder / "run").entries
     assert [each.step for each in recorded if isinstance(each, Checkpoint)] == [0, 2]
+
+
+@slow
+def test_diff_names_what_only_the_second_job_has_and_the_keys_that_both_have(shell):
+    write(shell, steps=2)
+    run(shell, workers=1, folder="a")
+    (shell.folder / "extra.py").write_text("FACTOR = 2")
+    write(shell, before="import extra", steps=2)
+    rewrite(shell, '{"g": np.ones(2)', '{"count": 1, "g": np.ones(2) * extra.FACTOR')
+    run(shell, workers=1, folder="b")
+    found = shell.run("diff", "a", "b", "--json", code=1).json
+    assert found["keys"] == ["count", "g"]
+    assert found["differences"]["file extra.py"][0] == "none"

@@ -6,7 +6,7 @@ from typer import Option
 
 from samestep.cli.options import Folder, Script, Workers
 from samestep.postmortem.ledger_reader import LedgerReader
-from samestep.postmortem.rerun import checked_at, refuse_parents_steps, rerun_to
+from samestep.postmortem.rerun import refuse_parents_steps, rerun_to
 from samestep.storage.run_files import RunFiles
 
 
@@ -21,10 +21,10 @@ def replay(
     ledger = LedgerReader.decode(files.payloads())
     commit = ledger.commit(step)
     refuse_parents_steps(ledger, step)
-    with rerun_to(step + 1, files, ledger, script, workers):
+    with rerun_to(step + 1, files, ledger, script, workers) as rerun:
         if ledger.history.skips(step):
             print(f"step {step} was skipped, and the state passes through it as the ledger says")
         else:
             print(f"step {step} gave the bits that the ledger holds, digest {commit.digest:016x}")
-        if ledger.state(checked_at(ledger, step + 1)) is None:
-            print("the state after it is unchecked, since the ledger has none to compare it with")
+        if not rerun.checked:
+            print("the state after it is unchecked, since the replay came to none in the ledger")

@@ -32,7 +32,8 @@ def compare(a: LedgerReader, b: LedgerReader) -> Comparison:
         agreed_at = step if same_state else agreed_at
         if same_state is False or not same_results:
             facts = [_facts(each, step, results=step < min(cursors)) for each in (a, b)]
-            pairs = {name: (facts[0][name], facts[1].get(name, "none")) for name in facts[0]}
+            names = facts[0] | facts[1]
+            pairs = {x: (facts[0].get(x, "none"), facts[1].get(x, "none")) for x in names}
             differences = {name: pair for name, pair in pairs.items() if pair[0] != pair[1]}
             return Comparison(cursors, step, same_state is False, agreed_at, keys, differences)
     return Comparison(cursors, states_agree_at=agreed_at)

@@ -11,11 +11,10 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from samestep.core.entries import Checkpoint, Entry, Evaluation, Fork, LateMetrics, Start
+from samestep.core.entries import Checkpoint, Entry, Evaluation, Fork, LateMetrics
 from samestep.core.errors import UsageError
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.rerun import (
-    checked_at,
     refuse_parents_steps,
     rerun_to,
     shared_entries,
@@ -66,9 +65,14 @@ def create_fork(
                     f"{files.given} has lost its first checkpoint: fork its parent instead"
                 )
             with rerun_to(at, files, ledger, script, workers) as rebuilt:
-                history = rebuilt.history()
-                _require_proof(ledger, at, history)
-                checkpoint = _copy_checkpoint(rebuilt, history, at, folder, job)
+                if not (rebuilt.checked or rebuilt.same_program):
+                    raise UsageError(
+                        f"the ledger has no state from step {at} on, so nothing can show that a "
+                        "changed program rebuilds the one that the job had. Name the program and "
+                        "the arguments that ran those steps: samestep fork ... -- old_train.py ARGS"
+                    )
+                source = rebuilt.files
+                checkpoint = _copy_checkpoint(source, source.history(), at, folder, job)
         assert checkpoint is not None
         names, metrics = ledger.history.names_of(at), entry.metrics.get(at - 1, {})
         added.append(replace(checkpoint, names=names, metrics=metrics, late_metrics={}))
@@ -84,22 +88,6 @@ def _metrics_left_out(ledger: LedgerReader, kept: Iterable[Entry]) -> LateMetric
             if repr(row.get(name)) != repr(value):  # NaN does not equal itself.
                 missing.setdefault(step, {})[name] = value
     return missing
-
-
-def _require_proof(ledger: LedgerReader, at: int, rebuilt: History) -> None:
-    """With no state in the ledger to compare it with, only the parent's program is trusted."""
-    if not at or ledger.state(checked_at(ledger, at)) is not None:
-        return
-    was, now = ledger.in_force(Start, at - 1), rebuilt.start
-    assert now is not None
-    # The files may have other names by now. Version 0.2 did not record them.
-    edited = not set(was.code.values()) <= set(now.code.values())
-    if edited or was.command[1:] != now.command[1:]:
-        raise UsageError(
-            f"the ledger has no state from step {at} on, so nothing can show that a changed "
-            "program rebuilds the one that the job had. Name the program and the arguments that "
-            "ran those steps: samestep fork ... -- old_train.py ARGS"
-        )
 
 
 def _copy_checkpoint(

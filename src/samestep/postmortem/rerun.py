@@ -7,6 +7,7 @@ It reaches the real job's checkpoints only through symbolic links.
 
 import math
 import os
+import re
 import sys
 import time
 from collections.abc import Iterable, Iterator
@@ -15,6 +16,7 @@ from datetime import timedelta
 from itertools import chain
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import NamedTuple
 
 from samestep.core import entries
 from samestep.core.entries import (
@@ -65,7 +67,7 @@ def refuse_parents_steps(ledger: LedgerReader, step: int) -> None:
         )
 
 
-def checked_at(ledger: LedgerReader, stop: int) -> int:
+def _checked_at(ledger: LedgerReader, stop: int) -> int:
     """How far a rerun must go to check the state of `stop`: to the next that the ledger has.
 
     If the program's steps end before there is one, their results are all that can be compared.
@@ -78,14 +80,62 @@ def checked_at(ledger: LedgerReader, stop: int) -> int:
     return end
 
 
+class Rerun(NamedTuple):
+    files: RunFiles  # A job with the checkpoint that was asked for.
+    checked: bool  # Whether it came to a state that the ledger has.
+    same_program: bool
+
+
 @contextmanager
 def rerun_to(
     stop: int, files: RunFiles, ledger: LedgerReader, script: list[str] | None, workers: int | None
-) -> Iterator[RunFiles]:
+) -> Iterator[Rerun]:
     """Reruns step `stop - 1`, and all that leads to it. Yields a job with a checkpoint of `stop`.
 
-    If that fails, it says why and exits as `samestep run` would.
+    If that fails, it says why and exits as `samestep run` would. But the steps from `stop` on only
+    serve as a check. If the job's own program cannot repeat one of those, it does without them.
     """
+    for end in _checked_at(ledger, stop), stop:
+        with TemporaryDirectory(prefix="samestep-") as name:
+            result = _run(Path(name), files, ledger, script, workers, stop=stop, end=end)
+            done = RunFiles(Path(name))
+            was, now = ledger.in_force(Start, max(stop - 1, 0)), done.history().last_recorded
+            same = now is not None and _is_same_program(was, now)
+            saved = any(at == stop for at, _ in done.checkpoints().paths())
+            if result.code is Exit.STOPPED and saved:
+                yield Rerun(done, not stop or ledger.state(end) is not None, same)
+                return
+        # The file is written once the steps before it have matched. If the later ones match too,
+        # and the state after them does not, that speaks against it.
+        is_later = saved and end > stop and not re.match(r"step \d+: the state", result.reason)
+        if not (same and is_later):
+            break
+        print(
+            f"samestep: a later step cannot be repeated ({result.reason}), so the state of step "
+            f"{stop} is rebuilt without that check",
+            file=sys.stderr,
+        )
+    if result.code is Exit.FINISHED:
+        RunResult(Exit.FAILED, f"the rerun never reached step {stop}: {result.reason}").exit()
+    RunResult(result.code, result.reason).exit()
+
+
+def _is_same_program(was: Start, now: Start) -> bool:
+    """The files may have other names by now. Version 0.2 did not record them."""
+    return set(was.code.values()) <= set(now.code.values()) and was.command[1:] == now.command[1:]
+
+
+def _run(
+    scratch: Path,
+    files: RunFiles,
+    ledger: LedgerReader,
+    script: list[str] | None,
+    workers: int | None,
+    *,
+    stop: int,
+    end: int,
+) -> RunResult:
+    """Runs a job in `scratch` that saves the state of `stop`, and goes on as far as `end`."""
     step = max(stop - 1, 0)
     start, view = ledger.in_force(Start, step), ledger.in_force(View, step)
     if not script and not Path(start.directory, start.command[0]).is_file():
@@ -94,8 +144,8 @@ def rerun_to(
             "name the script and its arguments at the end of this command"
         )
     # The commit and a checkpoint of `end` both tell whether the updates came out right.
-    end = checked_at(ledger, stop)
-    added: list[Entry] = [ledger.commit(end)] if 0 < end < _last(ledger, start) else []
+    commit = ledger.commit(end) if 0 < end < _last(ledger, start) else None
+    added: list[Entry] = [commit] if commit and (commit.state or commit.state_sample) else []
     added += (each for at, each in ledger.history.checkpoints.items() if at <= end)
     length = len(ledger.before(max(end - 1, 0))) + 1  # With that step's commit, if it has one.
     kept, later = ledger.entries[:length], ledger.entries[length:]
@@ -103,32 +153,23 @@ def rerun_to(
     added += (each for each in later if isinstance(each, Break) and stop < each.step == end)
     threads = start.environment.get("threads", "")
     store = files.checkpoints()
-    with TemporaryDirectory(prefix="samestep-") as name:
-        scratch = Path(name)
-        write_history(scratch, shared_entries(kept), added, "cut for a rerun")
-        with chdir("." if script else start.directory):
-            options = AgentOptions(
-                script or list(start.command),
-                workers=workers or min(view.world_size, _cores(), _DEFAULT_WORKERS),
-                threads=int(threads) if threads.isdecimal() else 1,
-                deadline=_PATIENCE_S,
-                checkpoint_every=_NEVER_S,
-                recover=view.policy.recover if view.policy else AgentOptions.recover,
-                no_self_test=True,
-                until=stop,
-                replay_from=step,
-            )
-            latest = latest_restore(RunFiles(scratch).history(), options.policy(1), ())
-            first = _link_checkpoints(store, scratch, below=stop, latest=latest)
-            print(f"samestep: {_work(ledger, range(first, end), options.workers)}", file=sys.stderr)
-            result = run_job(options, scratch, machines=1, spares=0, coordinators=1)
-        if result.code is Exit.FINISHED:
-            RunResult(Exit.FAILED, f"the rerun never reached step {stop}: {result.reason}").exit()
-        done = RunFiles(scratch)
-        saved = any(at == stop for at, _ in done.checkpoints().paths())
-        if result.code is not Exit.STOPPED or not saved:
-            RunResult(result.code, result.reason).exit()
-        yield done
+    write_history(scratch, shared_entries(kept), added, "cut for a rerun")
+    with chdir("." if script else start.directory):
+        options = AgentOptions(
+            script or list(start.command),
+            workers=workers or min(view.world_size, _cores(), _DEFAULT_WORKERS),
+            threads=int(threads) if threads.isdecimal() else 1,
+            deadline=_PATIENCE_S,
+            checkpoint_every=_NEVER_S,
+            recover=view.policy.recover if view.policy else AgentOptions.recover,
+            no_self_test=True,
+            until=stop,
+            replay_from=step,
+        )
+        latest = latest_restore(RunFiles(scratch).history(), options.policy(1), ())
+        first = _link_checkpoints(store, scratch, below=stop, latest=latest)
+        print(f"samestep: {_work(ledger, range(first, end), options.workers)}", file=sys.stderr)
+        return run_job(options, scratch, machines=1, spares=0, coordinators=1)
 
 
 def _work(ledger: LedgerReader, steps: range, workers: int) -> str:

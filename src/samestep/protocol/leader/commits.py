@@ -78,9 +78,15 @@ def differing_keys(
 
     A commit keeps only two bytes for each key, so on rare occasions no key can be named.
     """
-    if first_keys != second_keys:
+    if first_keys == second_keys:
+        return _differing_names(first_keys, first.key_digests, second.key_digests)
+    if max(len(first_keys), len(second_keys)) > MAX_SHORT_DIGESTS:  # Keys share their bytes.
         return sorted(set(first_keys) ^ set(second_keys))
-    return _differing_names(first_keys, first.key_digests, second.key_digests)
+    ours, theirs = (
+        {(key, commit.key_digests[2 * at : 2 * at + 2]) for at, key in enumerate(keys)}
+        for commit, keys in ((first, first_keys), (second, second_keys))
+    )
+    return sorted({key for key, _ in ours ^ theirs})
 
 
 def state_mismatch(history: History, recorded: StateCheck | None, tally: Tally) -> str:
