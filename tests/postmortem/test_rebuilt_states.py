@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 
 import samestep
+from samestep.storage.run_files import RunFiles
 from tests.interface import small_jobs
 from tests.interface.small_jobs import status, write
 
@@ -98,3 +99,11 @@ def test_a_later_step_that_cannot_be_repeated_does_not_keep_the_job_from_a_fork(
     assert average(shell, "fork", at) == true_average(at)
     assert "unchecked" in shell.run("replay", "--dir", "run", "--step", at - 1).out
     assert "cannot be" not in shell.run("replay", "--dir", "run", "--step", 25, code=4).err
+
+
+def test_until_keeps_its_checkpoint_when_it_checks_it_at_a_step_that_is_to_be_kept(shell):
+    program(shell, steps=100)
+    run(shell)
+    run(shell, "--until", 10, "--keep-every", 32, code=75)
+    assert 10 in RunFiles(shell.folder / "run").history().retention.kept
+    assert average(shell, "run", 10) == true_average(10)

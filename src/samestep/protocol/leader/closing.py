@@ -42,7 +42,7 @@ def close_step(
     stopping.require_proof(step)
     if settles(term, step) and (checkpoint := term.checkpoint_schedule.confirm()):
         return checkpoint
-    if _must_save_first(term, view, tally):
+    if _must_save_first(term, view, tally, stopping):
         return None
     if directive.action is Action.CLOSE:
         stops = stopping.saved is not None or view.stands_for
@@ -73,7 +73,7 @@ def close_step(
     return proofs.trial_of(commit, history, disputed=disputed, self_test=self_test) or commit
 
 
-def _must_save_first(term: Term, view: View, tally: Tally) -> bool:
+def _must_save_first(term: Term, view: View, tally: Tally, stopping: Stopping) -> bool:
     """Whether a checkpoint of this step has yet to be written, and no fault may skip it."""
     step, schedule = term.directive.step, term.checkpoint_schedule
     names, lasting = tally.findings.names or (), term.roster.policy.keeps(step)
@@ -85,7 +85,9 @@ def _must_save_first(term: Term, view: View, tally: Tally) -> bool:
         names = term.history.names_of(step) if known else ()
         lasting = lasting or bool(known and known.lasting)
         stops_next, metrics = False, ({}, {})
-        if term.roster.policy.replay_from is not None or term.recorded_state(step) is None:
+        # The steps that only check a stop's checkpoint save no other, which would release it.
+        only_checks = stopping.saved is not None or term.roster.policy.replay_from is not None
+        if only_checks or term.recorded_state(step) is None:
             names, lasting = (), False
     if names or lasting or stops_next:
         schedule.insist(step, term.roster.heartbeats, term.port.date(), names, lasting=lasting)
