@@ -35,8 +35,10 @@ been mended needs the option once.
 
 `state/outside/harmless.py` reads the source of the running function, after checking that it compiles
 to the running code. A variable passes if it is only ever given a reading of the clock, or if every
-read of it ends in `print`, in `logging`, or in another such variable. An `if` on it may hold only
-such statements, and anything that the rules do not list is a use. Such data is still named, and
+read of it ends in `print`, in `logging`, in tqdm, or in another such variable. An `if` on it may hold only
+such statements, and anything that the rules do not list is a use. A read in a branch that a
+setting rules out is none: the first version refused a program that counted by `enumerate` or by
+`step.number` as its argument chose, even when it chose the latter. Such data is still named, and
 still rebuilt when that is cheap, so that a short job prints what it always did.
 
 | Way | Why not |
@@ -46,10 +48,18 @@ still rebuilt when that is cheap, so that a short job prints what it always did.
 | Let pass what is read only after the loop | It cannot change the state, but it is often the exported model |
 | Follow attributes, as in `meter.sum` | Any code may hold the object |
 
+## False names
+
+38 further short programs were aimed at the search, with torch's schedulers, recurrent layers,
+parametrizations, `torch.compile` and a Llama. Two had false names, both for hooks: one that torch
+adds for loading old weights, and those that transformers adds when it is first asked for hidden
+states. Both are left out now. Two more name a variable that is set before each read, but under a
+repeated condition or in a loop that might not run. Those stay.
+
 ## The cost
 
-Of the 43 programs in `tests/programs`, 17 have data named, one fewer than before. Two of those pass.
-So 15 of 43 would be refused at a resume, or when they lose every worker, once they have run for a
+Of the 43 programs in `tests/programs`, 17 have data named, one fewer than before. Three of those pass.
+So 14 of 43 would be refused at a resume, or when they lose every worker, once they have run for a
 minute. None is stopped in a run without faults. All 43 end in the same bits through a kill and a
 resume. They are correct programs, so for their models the refusal is a cost and no gain.
 

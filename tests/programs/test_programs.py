@@ -40,7 +40,7 @@ CARRIED = {  # What the job names. No other program is warned at.
     "torch_by_hand": "running",
     "trainer_class": "the count in enumerate()",
 }
-ONLY_SHOWN = {"epochs_by_groupby", "trainer_class"}  # A long job resumes without their data.
+ONLY_SHOWN = {"epochs_by_groupby", "progress_bar", "trainer_class"}  # They resume without it.
 
 
 def words_and_numbers(text):

@@ -271,6 +271,10 @@ HARMLESS = {
         "losses, log = [], logging.getLogger()",
         "losses.append(total.get('loss')); log.info('%s', np.mean(losses[-3:]))",
     ),
+    "a branch that a setting rules out": (
+        "k, mode, decays = 0, 'plain', False",
+        "k += 1; state['w'] += k if mode == 'counted' else n\nif decays: state['w'] /= k",
+    ),
     "a best value": ("best = float('inf')", "best = min(best, total['loss']); print(best)"),
 }
 NEEDED = {
@@ -288,6 +292,8 @@ NEEDED = {
     "through an alias": "w = state['w']; w += k",
     "through a list's alias": "log = state['log']; log.append(k)",
     "through a list": "box = []; box.append(k); state['log'] += box",
+    "a branch that a setting chooses": "state['w'] += 0 if mode != 'counted' else k",
+    "a branch of a flag that changes": "if late: state['w'] += k\nlate = n > 99",
     "an output": "np.mean([[k] * 3], axis=0, out=state['w'])",
     "a function": "def f(): return k\nstate['w'] += f()",
     "a loop": "for _ in range(k): state['w'] += 1",
@@ -307,7 +313,10 @@ def test_a_timer_and_what_is_only_printed_are_not_needed(tmp_path, case, in_func
 @pytest.mark.parametrize("case", NEEDED)
 def test_a_count_with_any_way_to_the_state_is_needed(tmp_path, case, in_function):
     assert "k" in marked_names(
-        tmp_path, "k = 0", f"k += 1\n{NEEDED[case]}", in_function=in_function
+        tmp_path,
+        "k, mode, late = 0, 'counted', False",
+        f"k += 1\n{NEEDED[case]}",
+        in_function=in_function,
     )
 
 
@@ -341,6 +350,7 @@ HOOKS = {
     "state['t'].register_post_accumulate_grad_hook(nothing)": "t",
     "optimizer.register_step_post_hook(nothing)": "optimizer",
     "old = torch.nn.modules.module.register_module_forward_hook(nothing)": "torch",
+    "torch.nn.utils.parametrizations.weight_norm(model[1])": None,
     "with model.register_forward_hook(nothing): pass": None,
 }
 

@@ -2,7 +2,7 @@
 
 That holds in two cases. The variable only ever holds a reading of the clock, on which no state may
 depend and which no replay could bring back. Or all that is computed from it ends in `print`, in
-`logging`, or in other such variables. Whatever the rules below do not cover counts as a use.
+`logging`, in a bar of tqdm's, or in other such variables. Whatever the rules below do not cover counts as a use.
 """
 
 import ast
@@ -34,6 +34,7 @@ _MAKE_NUMBERS = (
 )
 _PURE = (*_MAKE_NUMBERS, min, max, sorted)
 _LOG_METHODS = {"debug", "info", "warning", "error"}
+_BAR_METHODS = {"write", "set_postfix", "set_description"}
 _LIST_METHODS = {"append", "clear"}
 _BY_TEXT = {"eval", "exec", "locals", "globals", "f_locals", "f_globals", "__main__"}
 _FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef
@@ -52,7 +53,7 @@ class Source:
         # Other modules may read a module's globals, and nothing imports the script.
         is_private = code.co_name != "<module>" or frame.f_globals.get("__name__") == "__main__"
         self._nodes, self._parents = _parsed(code, code.co_filename) if is_private else ([], {})
-        self._shared = set(code.co_freevars)
+        self._shared, self._variables = set(code.co_freevars), variables
 
     def is_harmless(self, name: str) -> bool:
         bindings = list(self._bindings(name))
@@ -76,11 +77,43 @@ class Source:
         if name in assumed:
             return True
         assumed.add(name)
-        is_own = name not in self._shared and not any(
+        reads = (x for x in self._named(name) if self._is_read(x) and self._may_run(x))
+        return self._is_own(name) and all(self._ends_in_text(x, assumed) for x in reads)
+
+    def _may_run(self, node: ast.AST) -> bool:
+        """False in a branch that a setting of this process rules out."""
+        parent = self._parents.get(node)
+        if isinstance(parent, ast.If | ast.IfExp) and node is not parent.test:
+            body = parent.body if isinstance(parent, ast.If) else [parent.body]
+            if self._outcome(parent.test) is (node not in body):
+                return False
+        return parent is None or self._may_run(parent)
+
+    def _outcome(self, test: ast.AST) -> bool | None:
+        """None unless it is the same for as long as this code runs."""
+        match test:
+            case ast.Name(name) if self._is_setting(name):
+                return bool(self._values[name])
+            case ast.Compare(
+                ast.Name(name), [ast.Eq() | ast.NotEq() as op], [ast.Constant(value)]
+            ) if self._is_setting(name):
+                return bool(self._values[name] == value) == isinstance(op, ast.Eq)
+        return None
+
+    def _is_setting(self, name: str) -> bool:
+        """Whether it has its one, plain value: it is set once, and outside any loop or function."""
+        stores = [x for x in self._named(name) if not isinstance(x.ctx, ast.Load)]
+        if len(stores) != 1 or len(list(self._bindings(name))) != 1 or not self._is_own(name):
+            return False
+        around: ast.AST = stores[0]
+        while isinstance(around := self._parents[around], ast.Tuple | ast.Assign | ast.With):
+            pass
+        return around is self._nodes[0] and type(self._variables.get(name)) in (str, int, bool)
+
+    def _is_own(self, name: str) -> bool:
+        return name not in self._shared and not any(
             isinstance(x, ast.Global | ast.Nonlocal) and name in x.names for x in self._nodes
         )
-        reads = (x for x in self._named(name) if self._is_read(x))
-        return is_own and all(self._ends_in_text(x, assumed) for x in reads)
 
     def _is_read(self, node: ast.Name) -> bool:
         parent = self._parents[node]
@@ -181,6 +214,9 @@ class Source:
         if isinstance(call.func, ast.Attribute) and call.func.attr in _LOG_METHODS:
             owner = self._value(call.func.value)
             return owner is logging or is_a(owner, logging.Logger)
+        if isinstance(call.func, ast.Attribute) and call.func.attr in _BAR_METHODS:
+            owner = self._value(call.func.value)
+            return (owner if is_a(owner, type) else type(owner)).__module__.startswith("tqdm.")
         return self._calls(call, (print,))
 
     def _calls(self, node: ast.AST, functions: tuple[Any, ...]) -> bool:

@@ -9,6 +9,8 @@ from samestep.state.outside.kinds import attributes_of, is_a
 from samestep.state.tensors import imported_torch
 
 _HAVE_GLOBAL_HOOKS = "torch.nn.modules.module", "torch.optim.optimizer"
+# These add their hooks whenever they miss them. Those of transformers collect the layers' outputs.
+_ADD_ON_DEMAND = "samestep.", "transformers.utils."
 # Torch's hooks of these classes compute an attribute afresh before each forward pass.
 _DERIVING = {"SpectralNorm", "WeightNorm"}
 
@@ -18,7 +20,7 @@ def hooks_on(value: Any) -> tuple[int, ...]:
     if is_a(value, imported_torch().Tensor):
         tables = [value._backward_hooks, value._post_accumulate_grad_hooks]
     else:
-        tables = [x for key, x in attributes_of(value).items() if key.endswith("_hooks")]
+        tables = [x for key, x in attributes_of(value).items() if _is_table(key)]
     hooks = (pair for table in tables if is_a(table, dict) for pair in dict.items(table))
     return tuple(key for key, hook in hooks if type(key) is int and not _comes_back(hook))
 
@@ -33,10 +35,15 @@ def derived_by_hooks(module: Any) -> set[str]:
     return {x.name for x in hooks if _home(x).startswith("torch.") and _kind(x) in _DERIVING}
 
 
+def _is_table(attribute: str) -> bool:
+    """A snapshot holds whatever the hooks of `state_dict` make of it, and a restore is checked."""
+    return attribute.endswith("_hooks") and "state_dict" not in attribute
+
+
 def _comes_back(hook: Any) -> bool:
-    """Whether a restarted worker gets it anyway: from samestep, or with the layer's pruning."""
+    """Whether a restarted worker gets it anyway: on demand, or with the layer's pruning."""
     prune = sys.modules.get("torch.nn.utils.prune")
-    return _home(hook).startswith("samestep.") or bool(
+    return _home(hook).startswith(_ADD_ON_DEMAND) or bool(
         prune and is_a(hook, prune.BasePruningMethod)
     )
 
