@@ -25,8 +25,10 @@ halts with code 2 before it records a view. `--recover origin` rebuilds, and `--
 | A flag of its own | `--recover` already says where a job goes on from, and `origin` with the flag would mean nothing |
 
 A rerun for `replay` or `fork` is not refused, since it commits nothing and is compared with the
-ledger. A fork is a new job that the user has asked to begin from a saved state. It begins without
-the data, and is not refused. That remains a way to another model.
+ledger. A fork cannot replay its parent's steps, so it needs `--recover lossy` for its first step,
+however young it is. It was first let through, as a new job that the user has asked to begin from a
+saved state. But a fork that only skips a bad batch would then have restarted its schedule. A fork of a
+job with `state=None` is still let through: it takes nothing along, and an existing test relies on that.
 
 The ledger's names are replaced once an edited program has proved itself, so a program that has
 been mended needs the option once.

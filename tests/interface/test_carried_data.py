@@ -55,6 +55,16 @@ def test_a_count_of_enumerate_around_the_real_loop_is_rebuilt(shell):
     assert result(run(shell)) == 112
 
 
+def test_a_fork_begins_without_its_parents_data_only_if_allowed(shell):
+    write(shell, before="count = 0", loop=COUNT)
+    run(shell)
+    for step in 0, 6:
+        shell.run("fork", "run", "--at", step, "--dir", f"at-{step}")
+    assert result(run(shell, folder="at-0")) == 112
+    assert "this fork begins without `count`" in run(shell, folder="at-6", code=2).err
+    assert result(run(shell, "--recover", "lossy", folder="at-6")) == 12
+
+
 def test_ranks_that_are_lost_one_after_the_other_lose_it_too(shell):
     kills = "if (n, job.rank) in [(3, 0), (7, 1)]: die_once(f'died-{n}')"
     write(shell, before="count = 0", loop=COUNT + kills)

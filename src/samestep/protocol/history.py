@@ -286,7 +286,8 @@ class History:
                 self.job = forked_job_id(self.job, entry)
                 self.finished, self.broke_at, self.trial = False, None, None
                 self.left_at, self._break_compared, self._break_final = None, False, False
-                self.checks.nans, self.checks.unsaved, self.run_s = [], [], 0.0
+                self.checks.note_fork()
+                self.run_s = 0.0
 
     def names_of(self, step: int) -> tuple[str, ...]:
         """The names that the checkpoint of this step holds now."""

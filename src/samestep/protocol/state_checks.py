@@ -24,6 +24,7 @@ class StateChecks:
         self.tidy_from = 0  # The step after the last one whose recorded state is not `tidy`.
         self.unsaved: list[str] = []  # The data that the program carries outside `state`, by name.
         self.bare = 0  # The last step on entering which it carried nothing that is `needed`.
+        self.left_behind: list[str] = []  # What was `needed` by the job of which this is a fork.
         self._outdated = False  # Whether `unsaved` is that of a program that has been edited since.
         self.nans: list[TurnedNan] = []
         self._nan_names: set[str] | None = None  # Every key of the state that has held a NaN.
@@ -36,6 +37,9 @@ class StateChecks:
     def note_edit(self) -> None:
         """An edited program has proved itself. Its workers' next report replaces `unsaved`."""
         self._outdated = True
+
+    def note_fork(self) -> None:
+        self.left_behind, self.unsaved, self.nans = self.needed, [], []
 
     def note(self, step: int, state: StateCheck, last_run: int) -> None:
         """`last_run` is the last step that was committed and not skipped."""

@@ -31,6 +31,20 @@ def is_lost(history: History, policy: Policy, start: int, kept: Iterable[Heartbe
     return policy.replay_from is None and min(starts) > max(history.checks.bare, history.origin)
 
 
+def check_fork(history: History, policy: Policy) -> None:
+    """Raises `MustHalt` before a fork's first step, since it cannot replay its parent's steps."""
+    names, start = history.checks.left_behind, history.start
+    # A fork of a job with no state is asked for the later steps alone, and takes nothing along.
+    is_allowed = policy.recover is Recover.LOSSY or bool(start and start.settings.stateless)
+    if names and history.cursor == history.origin and policy.replay_from is None and not is_allowed:
+        raise MustHalt(
+            Exit.USAGE,
+            f"this fork begins without {listed(names)}, which its parent's program carried from "
+            "pass to pass outside `state`, so it may not train as its parent would. To accept "
+            "that, run it with --recover lossy",
+        )
+
+
 def refusal(history: History, reason: str) -> MustHalt:
     return MustHalt(
         Exit.USAGE,

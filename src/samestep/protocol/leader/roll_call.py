@@ -121,6 +121,7 @@ class RollCall:
         if recovery is None:
             self._wait_for("a machine that holds a checkpoint")
             return None
+        carried.check_fork(self._history, roster.policy)
         answers = (roster.heartbeats.get(each.id) for each in machines)
         kept = [each for each in answers if each and each.step == recovery.start]
         is_live = recovery.source is StateSource.LIVE  # Such a plan has been checked.

@@ -2,7 +2,8 @@
 
 That holds in two cases. The variable only ever holds a reading of the clock, on which no state may
 depend and which no replay could bring back. Or all that is computed from it ends in `print`, in
-`logging`, in a bar of tqdm's, or in other such variables. Whatever the rules below do not cover counts as a use.
+`logging`, in a bar of tqdm's, or in other such variables. Whatever the rules below do not cover
+counts as a use.
 """
 
 import ast
