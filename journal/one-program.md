@@ -58,7 +58,7 @@ objection above.
 | Watch what the program opens for writing | Kept, by an audit hook. It misses a tool that the program runs, such as `protoc` |
 | A change between any worker's start and its `join` is the program's | [It ran an edit](bugs/edit-in-a-workers-start-runs.md) |
 | The same, but only in the first start, and after the program has run another | Kept. On a spare, an edit then differs from the job's digests, which stops it |
-| A change after the program has started a process, later than `join` | That could be either, so the job stops and names the file |
+| A change in a step in which the program has started a process | That could be either, so the job stops and names the file |
 
 Sending a spare the files was never an option, since an agent is sent no code. Sending it the ledger's names would cover
 folders that the program adds to `sys.path`, but an edit could still come first. Since a needless copy does no harm, the

@@ -14,6 +14,6 @@ copy and has changed stops the job by name. `../one-program.md` has the design.
 **Test.** `test_a_module_that_is_imported_late_is_that_of_the_launch` and
 `test_a_module_that_the_program_makes_is_never_an_older_one`, in `tests/worker/test_as_launched.py`.
 
-**Cost.** Up to 4 MiB of source is parsed at a launch, and each worker has an audit hook. If the
-program starts a process after `join`, and a module that it then first imports differs from its
-copy, the job stops, since an edit looks the same as that process's work.
+**Cost.** Up to 4 MiB of source is parsed at a launch, and each worker has an audit hook. If a
+module changes in a step in which the program has started a process, and is first imported later,
+the job stops, since an edit looks the same as that process's work.

@@ -246,3 +246,22 @@ def test_a_copy_does_not_hide_what_python_would_import(shell):
     put(shell.folder / "rates/__init__.py", 1)  # A package comes first, as a compiled module does.
     write(shell, before=READS["by name"][0], after="state['w'] *= RATE")
     assert result(run(shell)) == 12
+
+
+def test_a_tool_that_ran_steps_before_an_edit_is_not_suspected(shell):
+    put(shell.folder / "rates.py", 1)
+    late = "if n == 8: from rates import RATE; state['w'] *= RATE"
+    write(shell, loop=f"if n == 0: os.system('true'){WAITS}{late}")
+    command = hold(shell, lambda: shell.start(*RUN))
+    put(shell.folder / "rates.py", 2)
+    (shell.folder / "hold").unlink()
+    assert result(command.ends_with(0)) == 12
+
+
+def test_a_script_that_replaces_itself_is_still_the_worker(shell):
+    before = """
+        if "AGAIN" not in os.environ:
+            os.execve(sys.executable, [sys.executable, *sys.argv], os.environ | {"AGAIN": "1"})
+    """
+    write(shell, before=before)
+    assert result(run(shell)) == 12

@@ -137,7 +137,9 @@ class Session:
 
 @cache
 def session() -> Session:
-    descriptor = Program.running.link if Program.running else None
+    # The program may have cleared its variables, or have replaced itself and kept only those.
+    named = os.environ.pop("SAMESTEP_AGENT_FD", None)
+    descriptor = Program.running.link if Program.running else int(named) if named else None
     return Session(descriptor or start_own_job(), launched=descriptor is not None)
 
 

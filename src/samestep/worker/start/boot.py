@@ -36,7 +36,7 @@ def main() -> None:
     if not os.environ.pop(_NEW_INTERPRETER, None):
         _run_template(program, int(agent), log)
     del os.environ[sources.VARIABLE]  # A process that the program starts is not part of this job.
-    program.link = int(os.environ.pop("SAMESTEP_AGENT_FD"))  # The program may clear its variables.
+    program.link = int(os.environ["SAMESTEP_AGENT_FD"])
     os.set_inheritable(log, False)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     listen()

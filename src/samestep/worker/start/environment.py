@@ -67,8 +67,9 @@ def describe() -> dict[str, str]:
 
 
 def with_files(findings: Findings) -> Findings:
-    """Adds what this worker has come to know of the program's files since `join`."""
+    """Call at each vote. Adds what this worker has learned of the program's files since `join`."""
     if Program.running is None:
         return findings
     files = Program.running.files
+    files.step_ended()
     return replace(findings, code=files.late, written=files.written_inputs())

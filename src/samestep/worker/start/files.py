@@ -8,6 +8,8 @@ This module imports only the standard library. See journal/one-program.md.
 
 import os
 import sys
+import time
+from collections import deque
 from contextlib import suppress
 from hashlib import blake2b
 from math import inf
@@ -38,7 +40,9 @@ class Files:
         self._sources, self._script, self._package = sources, script, package
         self._directory, self._named = os.getcwd(), set(map(os.path.abspath, arguments))
         self._input_paths: dict[str, str] = {}
-        self._writes, self._has_joined, self._has_spawned, self._is_busy = 0, False, False, False
+        self._writes, self._has_joined, self._is_busy = 0, False, False
+        # Since `join`: from each start of another program, until the vote that followed it.
+        self._tool_times: deque[list[float]] = deque(maxlen=1000)
 
     def copy(self) -> None:
         """Call at the launch. A copy of a file that is never imported does no harm."""
@@ -92,6 +96,10 @@ class Files:
             self.late = self.late | digested(module, path, source)
         return source
 
+    def step_ended(self) -> None:
+        if self._tool_times and self._tool_times[-1][1] == inf:
+            self._tool_times[-1][1] = time.time()
+
     def written_inputs(self) -> tuple[str, ...]:
         """Other machines cannot see who writes these, and must not take that for an edit."""
         paths = self._input_paths
@@ -105,11 +113,13 @@ class Files:
     def _is_in_doubt(self, path: str, copy: bytes | None) -> bool:
         """Whether an edit of this module, which has changed, cannot be told from its making."""
         if copy is not None:
-            return self._has_spawned and copy != Path(path).read_bytes()
+            changed_at = self._changed_at(path)
+            by_tool = any(start < changed_at < stop for start, stop in self._tool_times)
+            return by_tool and copy != Path(path).read_bytes()
         # All that lay beside the script was copied. So a file there is new, as in a new folder.
         folders = self._sources.folders - {os.path.dirname(self._script), self._directory}
         inner = (each for each in folders if self._lies_with_program(f"{each}/"))
-        return not self._has_spawned and any(path.startswith(f"{each}/") for each in inner)
+        return not self._tool_times and any(path.startswith(f"{each}/") for each in inner)
 
     def _reached(self, further: list[str]) -> dict[str, str]:
         script = self._sources.read("__main__", self._script)
@@ -136,7 +146,8 @@ class Files:
     def _note(self, event: str, arguments: tuple[Any, ...]) -> None:
         if event in ("os.system", "subprocess.Popen"):
             if is_own_file(_caller()):
-                self._has_spawned |= self._has_joined
+                if self._has_joined and (not self._tool_times or self._tool_times[-1][1] < inf):
+                    self._tool_times.append([time.time() - _TICK_S, inf])
                 self._sources.note_time("spawn")
             return
         if isinstance(file := arguments[event == "os.rename"], int):

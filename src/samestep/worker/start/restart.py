@@ -59,6 +59,8 @@ def begin_script() -> None:
         return
     signals.listen()
     _earlier_children.update(_children())
+    if "SAMESTEP_AGENT_FD" in os.environ:
+        return  # It is a worker, which has replaced itself with variables of its own choice.
     with suppress(OSError, SyntaxError, ValueError):
         if not started_as_worker() and _calls_join(tree := ast.parse(Path(script).read_bytes())):
             is_unread = _has_only_imported(tree)
