@@ -40,6 +40,7 @@ def stand_in_for_torch(shell, text):
         default_generator = types.SimpleNamespace(seed=int, manual_seed=int)
         backends = types.SimpleNamespace(cpu=types.SimpleNamespace(get_cpu_capability=str))
         cuda = types.SimpleNamespace(device_count=int)
+        _C = types.SimpleNamespace(_jit_set_profiling_mode=int, _jit_set_num_profiled_runs=int)
         Tensor, Generator = type("Tensor", (), {}), type("Generator", (), {})
     """
     folder = shell.folder / "site-packages"
