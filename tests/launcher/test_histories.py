@@ -22,8 +22,10 @@ def ledgers(shell, letters):
 
 
 def test_a_host_from_before_a_move_catches_up(shell):
-    for until in 3, 6:
-        Hosts(shell, "ABC", *SHARED, "--until", until, *shell.endless).ends_with(75)
+    Hosts(shell, "ABC", *SHARED, "--until", 6, *shell.endless).ends_with(75)
+    with closing(Ledger(shell.folder / "A/coordinator-0", coordinators=3)) as ledger:
+        was = ledger.outline  # As after many more elections than the next hosts will hold.
+        ledger.write([Write(99, Outline((*was.openings, (99, was.length)), was.length), True)])
     moved = Hosts(shell, "DEF", *SHARED, *shell.endless)
     confirmed = moved.reach(60).committed_steps
     moved.kill()

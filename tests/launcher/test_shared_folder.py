@@ -73,6 +73,26 @@ def test_a_killed_jobs_commits_are_taken_up_at_its_world_size(shell):
 
 
 @slow
+def test_the_folder_knows_of_a_resume_before_its_first_commit(shell):
+    script, end = shell.folder / "looks.py", "        if args.steps >"
+    look = """        if step.number == 5:
+            print("halt:", RunFiles(Path("shared")).history().halt)
+"""
+    text = Path(shell.script).read_text().replace(end, look + end)
+    script.write_text(f"from samestep.storage.run_files import RunFiles\n{text}")
+    shell.run(*run("run", *SHARED, "--until", 5), script, code=75)
+    assert "halt: None" in shell.run(*run("run"), script).out
+
+
+@slow
+def test_a_damaged_history_is_refused_by_name(shell):
+    shell.run(*run("run", *SHARED, "--until", 5), shell.script, code=75)
+    file = min((shell.folder / "shared/history").iterdir())
+    file.write_bytes(file.read_bytes()[:-1] + b"!")
+    assert f"{file} is damaged" in shell.run(*run("new", *SHARED), shell.script, code=2).err
+
+
+@slow
 def test_a_host_that_was_never_given_the_folder_learns_it_from_the_ledger(shell):
     Hosts(shell, "ABC", *SHARED, "--until", 5, shell.script).ends_with(75)
     for note in shell.folder.glob("?/run.json"):

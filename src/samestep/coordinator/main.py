@@ -16,7 +16,7 @@ from samestep.coordinator.replica import Replica
 from samestep.coordinator.shared_history import GOOD, SharedFolder, SharedHistory
 from samestep.coordinator.watchers import Watchers
 from samestep.core import entries
-from samestep.core.entries import Checkpoint, Entry, Evaluation, Finish, Halt, Resize, View
+from samestep.core.entries import Checkpoint, Commit, Entry, Evaluation, Finish, Halt, Resize, View
 from samestep.core.errors import Exit, UsageError
 from samestep.core.messages.agents import (
     Accepted,
@@ -252,6 +252,10 @@ class Coordinator:
             halt = replace(halt, code=objection.code, reason=objection.reason)
         self.replica.append([entries.encode(replace(halt, time=self.date()))])
 
+    async def _commit_after_halt(self, copy: SharedHistory, commit: Commit) -> None:
+        await copy.share_resume()
+        self.replica.append([entries.encode(commit)])
+
     async def _share_halt(self, copy: SharedHistory, leader: Leader, halt: Halt) -> None:
         await copy.share_halt(insist=halt.code in GOOD)
         self._leader = leader
@@ -285,6 +289,8 @@ class Coordinator:
             self.replica.confirm(partial(self._refuse_unrecorded, entry))
         elif isinstance(entry, Halt) and entry.code in GOOD and self._copy:
             self._begin(self._halt_if_shared(self._copy, entry))
+        elif isinstance(entry, Commit) and self._shared.has_halted and self._copy:
+            self._begin(self._commit_after_halt(self._copy, entry))
         else:
             self.replica.append([entries.encode(entry)])
 

@@ -42,6 +42,7 @@ class SharedFolder:
     ) -> None:
         """With `remembered`, `given` is from an earlier run, and the ledger may name a later."""
         self.wanted = 0  # How many of the ledger's entries belong in the folder.
+        self.has_halted = False  # Whether there is a halt after the last commit.
         self._given, self._remembered, self.own = given, remembered, own
         self._coordinators = tuple(coordinators)
         self._tenancies: dict[Location, Tenancy] = {}
@@ -60,6 +61,8 @@ class SharedFolder:
         if self._has_progressed or (isinstance(entry, Halt) and entry.code in GOOD):
             self.wanted = index + 1
         self._has_progressed &= not isinstance(entry, Halt)
+        if isinstance(entry, Halt | Commit):
+            self.has_halted = isinstance(entry, Halt)
 
     def is_used(self, history: History) -> bool:
         return self._given is not None or bool(history.shared_folders)
@@ -195,6 +198,14 @@ class SharedHistory:
             with suppress(UsageError):
                 patience_s = _HALT_PATIENCE_S if insist else _BRIEF_S
                 await self._insist(self._shared.wanted, patience_s, audited=False)
+
+    async def share_resume(self) -> None:
+        """Call before a resume's first commit, which a folder that ends in a halt would deny.
+
+        A disk that fails or hangs holds the step up only briefly.
+        """
+        with suppress(UsageError):  # `follow` meets it too.
+            await self._insist(self._ledger.learned, _BRIEF_S, audited=False)
 
     async def _look(self) -> Archivist | None:
         """The archivist, if the folder has more entries than the ledger."""
