@@ -9,7 +9,8 @@ from samestep.core.entries import Policy, StateSource
 from samestep.core.errors import Exit
 
 from .job import Job
-from .world import World
+from .planted import ALONE_BUGS, plant
+from .world import Violation, World
 
 
 def new_job(*, steps=60, workers=(1,), slots=None, **options):
@@ -203,3 +204,24 @@ def test_a_stop_that_finds_a_machine_missing_saves_the_survivors_state(leader_di
     job.start_agents()
     assert world.run(60, job.ended)
     assert (job.referee.ending.code, history.view.world_size) == (Exit.FINISHED, 3)
+
+
+def name_a_checkpoint_while_a_worker_follows_alone():
+    job = new_job(workers=(3,), slots=8, steps=80, checkpoint_every_s=300.0)
+    job.start, job.habits.names_at = replace(job.start, balance=True), 60
+    world, history = job.world, job.referee.history
+    assert world.run(60, lambda: history.cursor == 10)
+    (agent,) = job.agents()
+    agent.local_workers[2].crash()
+    assert world.run(20, lambda: agent.member.context.local_workers.all[2].backlog)
+    assert history.cursor < 60
+    agent.local_workers[2].pause(40)
+    assert world.run(200, job.ended)
+    assert history.named == {"best": 60}
+
+
+def test_a_named_checkpoint_waits_for_a_worker_that_follows_alone():
+    name_a_checkpoint_while_a_worker_follows_alone()
+    bug = plant(*ALONE_BUGS["a named checkpoint passes it by"])
+    with bug, pytest.raises(Violation, match="checkpoint 60 passed a worker"):
+        name_a_checkpoint_while_a_worker_follows_alone()

@@ -91,7 +91,7 @@ def test_a_seed_replays_exactly(scenario, capsys):
             ("alone", ALONE_BUGS),
         ]
         for name, bug in bugs.items()
-        if name != "no confirm round"  # It takes a story.
+        if name not in ("no confirm round", "a named checkpoint passes it by")  # See the stories.
     ],
 )
 def test_a_planted_bug_is_caught(scenario, bug):
