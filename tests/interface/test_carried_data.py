@@ -86,3 +86,19 @@ def test_a_hook_that_a_pass_adds_is_there_after_the_only_worker_is_killed(shell,
     assert (result(done), "called" in done.out) == (
         (112, True) if "print" in hook else (212, False)
     )
+
+
+UNSEEN = {
+    "a queue": ("import queue; box = queue.SimpleQueue()", "box.put(1); count = box.qsize()"),
+    "a file's offset": ("file = os.memfd_create('')", "count = os.lseek(file, 1, os.SEEK_CUR)"),
+}
+
+
+@pytest.mark.xfail(strict=True, reason="no search sees this data, so a resume loses it in silence")
+@pytest.mark.parametrize("place", UNSEEN)
+def test_data_that_no_search_sees_is_kept_or_refused_by_default(shell, place):
+    before, counts = UNSEEN[place]
+    write(shell, before=before, loop=f"{counts}\nif count == 10: state['w'] += 100")
+    run(shell, "--until", 6, workers=1, code=75)
+    job = shell.start("run", "--dir", "run", "train.py")
+    assert job.process.wait() in (2, 4) or result(job) == 112

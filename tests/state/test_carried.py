@@ -362,3 +362,15 @@ def test_a_hook_that_outlives_its_pass_is_needed(tmp_path, line):
     inside = f"{TRAINS}    if n == 3:\n        {line}"
     found = marked_names(tmp_path, TORCH, inside, "old.remove()", in_function=True)
     assert found == ([f"{HOOKS[line]}.(hooks)"] if HOOKS[line] else [])
+
+
+@pytest.mark.slow
+def test_the_hooks_that_transformers_adds_on_demand_are_not_named(tmp_path):
+    pytest.importorskip("transformers")
+    before = """
+        import torch, transformers
+        sizes = dict(hidden_size=8, intermediate_size=8, num_attention_heads=2, num_hidden_layers=1)
+        model = state["model"] = transformers.BertModel(transformers.BertConfig(**sizes))
+    """
+    inside = "model(torch.ones(1, 4).long(), output_hidden_states=True)"
+    assert marked_names(tmp_path, before, inside, in_function=True) == []
