@@ -15,3 +15,7 @@ that had been edited.
 
 **Cost.** A tool that runs in the background for several steps, and then writes over a module of the
 launch, is taken for an edit, so the launch's copy runs.
+
+**What is left.** The case that showed it still exits 2, since it edits in the very pass that ran the
+other program. There an edit and that program's work look alike, so the job names the file, and the
+manual now says so.
