@@ -49,6 +49,14 @@ def test_the_tools_pass_over_a_minority_of_unreadable_ledgers(shell, bad_disk):
     shell.run("status", "--dir", "run", env=two, code=1)
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="a start needs every coordinator")
+def test_a_job_resumes_beside_one_ledger_that_stays_unreadable(shell, bad_disk):
+    shell.run("run", "--dir", "run", "--until", 15, shell.script, code=75)
+    (shell.folder / "reads").touch()
+    shell.run("run", "--dir", "run", shell.script, env={"BAD_LEDGERS": "*-1/*.sqlite"})
+
+
 def test_no_flipped_bit_in_the_first_page_leaves_a_ledger_unusable(tmp_path):
     sound = (fill(tmp_path / "sound") / DATABASE).read_bytes()
     column = sound.index(b"checksum INTEGER)")
