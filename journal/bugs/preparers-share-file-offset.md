@@ -16,5 +16,11 @@ overwrite each other.
 `tests/interface/test_prepare_beside_the_program.py`.
 
 **Cost.** Writes by `prepare` to a file that was opened with `w+` or `r+` no longer follow one
-another. A connection that the program opened before the loop is still shared, since a socket cannot
-be opened again.
+another.
+
+**Elsewhere.** Two preparers could also get each other's answers over a connection from before the
+loop. A socket cannot be opened again, so with several preparers each inherited TCP connection looks
+closed in them. A client then connects anew, or raises. Unix sockets stay shared, since queues and
+loggers rely on that. The test is `test_two_processes_never_talk_over_one_connection`.
+With a urllib3 pool that had been used once before the loop, d97963f gave 23 wrong answers of 400
+with exit 0, and this gave none, in one run each.

@@ -81,3 +81,15 @@ def test_a_skipped_step_is_not_prepared(tmp_path):
             for slot in range(8):
                 value(step, slot)
     assert {path.name for path in tmp_path.iterdir()} - {"4"} == {"0", "3"}
+
+
+def test_two_processes_never_talk_over_one_connection():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as ours,
+        server.accept()[0] as theirs,
+    ):
+        theirs.sendall(b"an answer that is meant for the program")
+        with preparing(lambda _part: ours.recv(1)) as value:
+            assert [value(0, slot) for slot in range(2)] == [b"", b""]  # As if it had been closed.
+        assert ours.recv(9) == b"an answer"

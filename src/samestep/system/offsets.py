@@ -1,11 +1,12 @@
-"""Gives a forked process its own position in each file that it has inherited open for reading.
+"""Keeps forked processes from reading through one another's files and connections.
 
-A fork shares those positions, so one process's `seek` would move another's `read`. Files that are
-open only for writing stay shared, so that two processes do not write over each other's lines.
+A fork shares the position in each open file, so one process's `seek` would move another's `read`.
+Files that are open only for writing stay shared, so that no process writes over another's lines.
 """
 
 import fcntl
 import os
+import socket
 import stat
 from contextlib import suppress
 
@@ -15,7 +16,7 @@ _KEPT_FLAGS = os.O_ACCMODE | os.O_APPEND | os.O_DIRECT | os.O_NONBLOCK | os.O_SY
 def read_offsets() -> dict[int, int]:
     """By descriptor. Call it before the fork, since the parent may move them at once."""
     offsets = {}
-    for descriptor in set(map(int, os.listdir("/proc/self/fd"))) - {1, 2}:
+    for descriptor in _descriptors():
         with suppress(OSError):  # It has been closed, or has no position.
             mode, flags = os.fstat(descriptor).st_mode, fcntl.fcntl(descriptor, fcntl.F_GETFL)
             if (stat.S_ISREG(mode) or stat.S_ISBLK(mode)) and flags & os.O_ACCMODE != os.O_WRONLY:
@@ -37,3 +38,34 @@ def unshare_offsets(offsets: dict[int, int]) -> None:
             own = os.open(os.devnull, os.O_PATH)
         os.dup2(own, descriptor, os.get_inheritable(descriptor))
         os.close(own)
+
+
+def hang_up() -> None:
+    """Makes each inherited TCP connection look, in this process alone, as if its peer had left.
+
+    Otherwise one process could get the answer to another's request. Most clients then connect anew.
+    """
+    timeout = socket.getdefaulttimeout()
+    socket.setdefaulttimeout(None)  # With one, looking at a socket would change its shared mode.
+    dead, peer = socket.socketpair()
+    peer.close()
+    with dead:
+        for descriptor in _descriptors():
+            with suppress(OSError):
+                if _is_tcp(descriptor):
+                    os.dup2(dead.fileno(), descriptor, os.get_inheritable(descriptor))
+    socket.setdefaulttimeout(timeout)
+
+
+def _is_tcp(descriptor: int) -> bool:
+    """Raises OSError if it is no socket."""
+    probe = socket.socket(fileno=descriptor)
+    try:
+        return probe.getsockopt(socket.SOL_SOCKET, socket.SO_PROTOCOL) == socket.IPPROTO_TCP
+    finally:
+        probe.detach()
+
+
+def _descriptors() -> set[int]:
+    """All that are open, apart from those of the output."""
+    return set(map(int, os.listdir("/proc/self/fd"))) - {1, 2}

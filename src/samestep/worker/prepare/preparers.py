@@ -27,7 +27,7 @@ from samestep.core.order.steps import whole_number
 from samestep.data.feed import Feed
 from samestep.state.tensors import imported_torch
 from samestep.system.linux import die_with
-from samestep.system.offsets import read_offsets, unshare_offsets
+from samestep.system.offsets import hang_up, read_offsets, unshare_offsets
 from samestep.worker.prepare import value_file
 from samestep.worker.seeding import prepare_seed, seed_generators
 
@@ -81,7 +81,7 @@ class Preparers:
         self._lock = threading.Lock()  # Answers are matched to requests by their order alone.
 
     def start(self) -> None:
-        self._processes.extend(_Process(self._prepare) for _ in range(self._count))
+        self._processes.extend(_Process(self._prepare, self._count > 1) for _ in range(self._count))
 
     def close(self) -> None:
         self._tasks.clear()
@@ -136,15 +136,21 @@ class _Task:
 class _Process:
     """One forked process. It answers its requests in order."""
 
-    def __init__(self, prepare: Callable[[Place], Any]) -> None:
+    def __init__(self, prepare: Callable[[Place], Any], has_rivals: bool) -> None:
         self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         for end in self._socket, theirs:
             end.setblocking(True)  # The program may have set a default time-out.
         self._begun: deque[_Task] = deque()
         offsets = read_offsets()
+
+        def set_apart() -> None:
+            unshare_offsets(offsets)
+            if has_rivals:
+                hang_up()
+
         self._worker, self._pid = os.getpid(), os.fork()
         if not self._pid:
-            _serve(theirs, self._worker, offsets, prepare)
+            _serve(theirs, self._worker, set_apart, prepare)
         theirs.close()
 
     def begin(self, place: Place) -> _Task:
@@ -176,11 +182,11 @@ class _Process:
 
 
 def _serve(
-    link: socket.socket, worker: int, offsets: dict[int, int], prepare: Callable[[Place], Any]
+    link: socket.socket, worker: int, set_apart: Callable[[], None], prepare: Callable[[Place], Any]
 ) -> NoReturn:
     try:
         die_with(worker)
-        unshare_offsets(offsets)
+        set_apart()
         # A batch scheduler signals every process, and the worker may need one more step.
         for number in signal.SIGTERM, signal.SIGINT:
             signal.signal(number, signal.SIG_IGN)
