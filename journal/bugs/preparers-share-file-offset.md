@@ -15,8 +15,7 @@ overwrite each other.
 **Test.** `test_each_process_has_its_own_place_in_an_open_file`, in
 `tests/interface/test_prepare_beside_the_program.py`.
 
-**Cost.** Writes by `prepare` to a file that was opened with `w+` or `r+` no longer follow one
-another.
+**Cost.** It first broke logs: see `preparers-overwrite-log`.
 
 **Elsewhere.** Two preparers could also get each other's answers over a connection from before the
 loop. A socket cannot be opened again, so with several preparers each inherited TCP connection looks

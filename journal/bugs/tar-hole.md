@@ -15,6 +15,5 @@ would have passed both.
 **Test.** `test_a_hole_in_a_tar_is_not_its_end` and `test_a_tar_may_be_filled_up_to_whole_records`,
 in `tests/data/test_every_byte.py`.
 
-**Cost.** An archive written with a blocking factor over 20 that is neither 126 nor a power of two
-may be refused. A hole that lies within one member, or within what could be padding, still cannot be
+**Cost.** Unusual padding is refused: see `sound-tar-called-damaged`. A hole that lies within one member, or within what could be padding, still cannot be
 seen.

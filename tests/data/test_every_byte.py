@@ -64,7 +64,7 @@ def test_a_hole_in_a_tar_is_not_its_end(put, indexed, hole):
         indexed()
 
 
-@pytest.mark.parametrize("record", [512, 10240, 126 * 512, 1 << 20])
+@pytest.mark.parametrize("record", [512, 10240, 100 * 512, 126 * 512, 1 << 20])
 @pytest.mark.parametrize("name", ["a.tar", "a.tgz"])
 def test_a_tar_may_be_filled_up_to_whole_records(put, indexed, name, record):
     data = tar(3, 512)[: 4 * 1024] if name == "a.tar" else gzip.compress(tar(3, 512))
@@ -99,3 +99,11 @@ def test_a_json_document_is_refused_under_any_ending(put, indexed, name, documen
     put({name: json.dumps(document)})
     with pytest.raises(DataError, match=f"{name}: it is one JSON"):
         indexed()
+
+
+def test_the_advice_for_a_tar_with_much_padding_works(put, indexed):
+    put({"a.tar": (data := tar(3, 512) + bytes(20480))})
+    with pytest.raises(DataError, match="truncate -s 4096"):
+        indexed()
+    put({"a.tar": data[:4096]})
+    assert indexed().records == 3

@@ -1,6 +1,7 @@
 """Folders whose own metadata says which files are data. `folders/make.py` wrote two of them."""
 
 import json
+import os
 import random
 import shutil
 from datetime import UTC, date, datetime
@@ -333,3 +334,23 @@ def test_the_hubs_folder_of_snapshots_gives_one_revision(corpus, numbers):
     with pytest.raises(UsageError, match="several revisions"):
         numbers(corpus / "snapshots")
     assert numbers(corpus / "snapshots/2b") == [2]
+
+
+def test_a_card_that_only_names_splits_leaves_no_file_out(put, corpus, numbers):
+    names = ["train", "train_2", "c4-train", "test"]
+    write_rows(corpus, {f"{name}.parquet": [number] for number, name in enumerate(names)})
+    put({"README.md": "---\ndataset_info:\n  splits:\n  - name: train\n  - name: test\n---\n"})
+    assert numbers(exclude=["test.*"]) == [0, 1, 2]
+
+
+def test_a_link_to_a_result_of_map_is_taken_like_a_copy(corpus, numbers):
+    (corpus / "mapped.arrow").symlink_to(next(SHARD.parent.glob("cache-*.arrow")))
+    shutil.copy(SHARD, corpus / "other.arrow")
+    assert numbers() == numbers(corpus / "mapped.arrow", corpus / "other.arrow") != [0, 1]
+
+
+def test_a_snapshot_of_links_follows_its_own_log(corpus, delta, numbers, tmp_path):
+    frozen = shutil.copytree(corpus, tmp_path / "frozen", copy_function=os.symlink)
+    paths = [f"kind=a%2520b/{path.name}" for path in corpus.glob("kind=*/*")]
+    commit(delta, 4, *({"remove": {"path": path}} for path in paths))
+    assert numbers(frozen) == [0, 1, 2, 4, 5]

@@ -7,11 +7,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 
 import numpy as np
+import pytest
 
 from samestep.core.order.order import Order
 from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
 from samestep.worker.prepare.preparers import Place, Preparers
+from samestep.worker.prepare.value_file import PrepareError
 
 DATA = Manifest.from_counts([1000])
 ORDER = Order(DATA, seed=0, global_batch=8)
@@ -93,3 +95,19 @@ def test_two_processes_never_talk_over_one_connection():
         with preparing(lambda _part: ours.recv(1)) as value:
             assert [value(0, slot) for slot in range(2)] == [b"", b""]  # As if it had been closed.
         assert ours.recv(9) == b"an answer"
+
+
+def test_no_process_writes_over_anothers_lines(tmp_path):
+    with open(tmp_path / "log", "w+b", 0) as log, preparing(lambda _: log.write(b"p")) as value:
+        for slot in range(8):
+            value(0, slot)
+            log.write(b"w")
+    text = (tmp_path / "log").read_bytes()
+    assert text.count(b"w") == 8 <= text.count(b"p")
+    with (
+        open(tmp_path / "log", "r+b", 0) as log,
+        preparing(lambda _: log.write(b"x")) as value,
+        pytest.raises(PrepareError, match="Bad file descriptor"),
+    ):
+        value(0)
+    assert (tmp_path / "log").read_bytes() == text

@@ -1,7 +1,8 @@
 """Keeps forked processes from reading through one another's files and connections.
 
 A fork shares the position in each open file, so one process's `seek` would move another's `read`.
-Files that are open only for writing stay shared, so that no process writes over another's lines.
+A file that is being written must keep one position, or processes would write over each other. So it
+stays shared if it is write-only or still empty, and is otherwise only readable, unless it appends.
 """
 
 import fcntl
@@ -18,8 +19,11 @@ def read_offsets() -> dict[int, int]:
     offsets = {}
     for descriptor in _descriptors():
         with suppress(OSError):  # It has been closed, or has no position.
-            mode, flags = os.fstat(descriptor).st_mode, fcntl.fcntl(descriptor, fcntl.F_GETFL)
-            if (stat.S_ISREG(mode) or stat.S_ISBLK(mode)) and flags & os.O_ACCMODE != os.O_WRONLY:
+            status = os.fstat(descriptor)
+            access = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE
+            is_file = stat.S_ISREG(status.st_mode)
+            is_output = access == os.O_WRONLY or (access == os.O_RDWR and not status.st_size)
+            if (is_file and not is_output) or stat.S_ISBLK(status.st_mode):
                 offsets[descriptor] = os.lseek(descriptor, 0, os.SEEK_CUR)
     return offsets
 
@@ -31,6 +35,8 @@ def unshare_offsets(offsets: dict[int, int]) -> None:
             flags = fcntl.fcntl(descriptor, fcntl.F_GETFL) & _KEPT_FLAGS
         except OSError:
             continue  # Another thread closed it before the fork.
+        if not flags & os.O_APPEND:
+            flags &= ~os.O_ACCMODE
         try:
             own = os.open(f"/proc/self/fd/{descriptor}", flags)
             os.lseek(own, offset, os.SEEK_SET)

@@ -26,6 +26,8 @@ class Description:
     """By file, the columns that the metadata adds to its rows."""
     options: dict[str, str] = field(default_factory=dict)
     """By file, an option with which the library reads it, and which samestep does not follow."""
+    is_guess: bool = False
+    """Whether the parts were made from names alone. They then leave no file out."""
     version_of: str = ""
     """The name of a dataset, if the library keeps its other versions in other folders."""
 

@@ -152,10 +152,13 @@ def _splits_by_name(source: Path, info: Any) -> Description | None:
                 names |= {str(split.get("name")) for split in splits if isinstance(split, dict)}
     parts: dict[str, set[str]] = {}
     for path in _matching(source.parent, "**"):
-        starts = (re.split("[-.]", name)[0] for name in Path(path).relative_to(source.parent).parts)
-        if split := next((start for start in starts if start in names), None):
+        below = Path(path).relative_to(source.parent).parts
+        named = [
+            n for n in names for each in below if re.match(rf"{re.escape(n)}([-._\d]|$)", each)
+        ]
+        if split := max(sorted(named), key=len, default=None):
             parts.setdefault(split, set()).add(path)
-    return Description(source, parts, binding=False) if len(parts) > 1 else None
+    return Description(source, parts, binding=False, is_guess=True) if len(parts) > 1 else None
 
 
 def _patterns(config: _Config) -> list[tuple[str, str]]:

@@ -41,13 +41,27 @@ Described = list[tuple[Description, set[str]]]
 
 
 def follow(selection: Selection) -> Described:
-    """Leave out what a library does not count among its files. Outer folders are asked first."""
+    """Leave out what a library does not count among its files.
+
+    The metadata beside a link's target has no say over a file that the user's own folder lists.
+    """
+    described = _follow(selection, selection.listed, through_links=False)
+    listed = set[str]().union(*(each.files for each, _ in described if each.binding))
+    return described + _follow(selection, selection.listed - listed, through_links=True)
+
+
+def _follow(selection: Selection, paths: set[str], *, through_links: bool) -> Described:
+    """Outer folders are asked first."""
     described = []
-    for folder, names in sorted(_files_by_folder(selection).items()):
+    for folder, names in sorted(_files_by_folder(selection, paths, through_links).items()):
         files = {path for paths in names.values() for path in paths}
         if files.isdisjoint(selection.listed) or not (own := _describe(Path(folder))):
             continue
-        described.append((description := own.renamed(names), files))
+        description = own.renamed(names)
+        picked = through_links and not description.files and all(map(os.path.islink, files))
+        if picked and own.source.name != "_delta_log":
+            continue  # Links to nothing but a result of `map`, say, are as good as naming it.
+        described.append((description, files))
         if description.binding:
             for path in sorted(own.files - selection.listed):
                 if not os.path.lexists(path):
@@ -91,6 +105,8 @@ def _choose_version(described: Described, selection: Selection) -> None:
 
 
 def _leave_out_unlisted(description: Description, files: set[str], selection: Selection) -> None:
+    if description.is_guess:
+        return
     unlisted, source = files - description.files, description.source
     selection.forget(path for path in unlisted if Path(path).is_relative_to(source))
     selection.leave_out(unlisted, f"by {source.name}")
@@ -110,17 +126,19 @@ def _describe(folder: Path) -> Description | None:
     return next(filter(None, descriptions), None)
 
 
-def _files_by_folder(selection: Selection) -> dict[str, dict[str, list[str]]]:
+def _files_by_folder(
+    selection: Selection, paths: set[str], through_links: bool
+) -> dict[str, dict[str, list[str]]]:
     """Each folder whose metadata may apply, with all the files below it.
 
     Each file is given by its path in that folder, and then by the paths that it was found under.
     """
     top_of, is_link, real = cache(_top), cache(os.path.islink), cache(os.path.realpath)
     named, below = set(selection.folders), defaultdict[str, dict[str, list[str]]](dict)
-    for path in selection.listed:
+    for path in paths:
         start = min(named.intersection(_upwards(path, "/")), key=len)
-        views = {path: top_of(start)}
-        for link in filter(is_link, _upwards(path, start)):
+        views = {} if through_links else {path: top_of(start)}
+        for link in filter(is_link, _upwards(path, start) if through_links else ()):
             if os.path.exists(target := real(link)):
                 folder = os.path.dirname(target) if link == path else target
                 views[target + path.removeprefix(link)] = top_of(folder)

@@ -19,7 +19,8 @@ from samestep.data.formats.base import Format, Scan, Unsound
 NAME = re.compile(r"((?:.*/)?[^./]+)\.([^/]*)", re.DOTALL)
 METADATA = re.compile(r"__[^/]*__($|/)")
 SHARD_EXTENSION = re.compile(r"(^|\.)(jsonl|ndjson|parquet|arrow|csv|tsv|tar)(\.\w+)?$")
-RECORD_SIZES = (tarfile.RECORDSIZE, 126 * tarfile.BLOCKSIZE, *(1 << n for n in range(14, 23)))
+BLOCKING_FACTORS = (20, 100, 126, 200, 400, 1000, 2000, *(1 << n for n in range(5, 14)))
+RECORD_SIZES = [factor * tarfile.BLOCKSIZE for factor in BLOCKING_FACTORS]
 """Writers end an archive with two blocks of zeros, and fill it up to a multiple of such a size."""
 
 
@@ -86,8 +87,15 @@ def _check_end(path: str, end: int) -> None:
     most = 2 * tarfile.BLOCKSIZE + max(record, tarfile.RECORDSIZE)
     with open(path, "rb") as stream:
         stream.seek(end)
-        if not tarfile.BLOCKSIZE <= size - end <= most or stream.read().strip(b"\0"):
+        chunks = iter(lambda: stream.read(1 << 20), b"")
+        if size - end < tarfile.BLOCKSIZE or any(chunk.strip(b"\0") for chunk in chunks):
             raise Unsound(f"it is truncated or damaged at byte {end:,}")
+    if size - end > most:
+        raise Unsound(
+            f"it is truncated or damaged at byte {end:,}, or else has more padding than is usual: "
+            f"only {size - end:,} zeros follow. If `tar -t` lists all its members, cut the padding "
+            f"with `truncate -s {end + 2 * tarfile.BLOCKSIZE}`"
+        )
 
 
 def _refuse_halves(samples: list[_Sample]) -> None:

@@ -1,0 +1,17 @@
+# Sound tar files were refused as damaged
+
+**Found by.** an independent test of the fix of `tar-hole`, which had caused it. No release had it.
+
+**How it showed.** Shards written with `tar -b 100`, or joined by `tar -A`, were refused with no way
+out.
+
+**Cause.** Their closing zeros exceeded the known record sizes.
+
+**Fix.** The usual decimal blocking factors are known too. Any longer run of zeros gets a message of
+its own, with the `truncate` command that makes a sound file pass.
+
+**Test.** `test_a_tar_may_be_filled_up_to_whole_records` and
+`test_the_advice_for_a_tar_with_much_padding_works`, in `tests/data/test_every_byte.py`.
+
+**Cost.** A file from `tar -A` passes only if its length happens to be a multiple of such a record.
+Its zeros cannot be told from a tail that never arrived, so the others are refused on purpose.
