@@ -50,6 +50,12 @@ We first gave a late worker the final state and an empty loop. It then took the 
 `for ... else`, or missed `stopped_early = True`, where 0.2.0 had been right by replaying everything.
 Now every worker takes the `break` itself, at the price of a replay when one dies after the loop.
 
+That replay also tests the `break`. If one rank broke and all others were killed, the leader believed the
+survivor. In the replay the others' loops then ended at that step without a `break`, and the job finished early, or
+stopped on whatever the one rank had skipped. A short job with random strikes found it. So the last vote says
+whether the rank broke, and ranks that ran the pass must agree, unless the loop had no more steps anyway. Not
+recording a lone survivor's `break` would have replayed the pass just the same, with one more rule in recovery.
+
 ## `step.replayed`
 
 The released manual put evaluations under `not step.replayed`, and people put the `break` and the

@@ -64,6 +64,12 @@ def test_a_break_on_one_rank_is_refused(shell):
     assert "rank 1 left the loop, while the others went on" in run(shell, code=3).err
 
 
+@slow
+def test_a_break_on_one_rank_is_refused_although_the_other_died_in_that_pass(shell):
+    write(shell, loop="if (n, job.rank) == (6, 1): break\nif n == 6: die_once()")
+    assert "rank 1 left the loop, while the others went on" in run(shell, code=3, workers=2).err
+
+
 def test_an_exit_with_an_error_ends_the_job_at_once(shell):
     write(shell, loop="if (n, job.rank) == (6, 0): print('leaving'); sys.exit('diverged')")
     done = run(shell, code=1)

@@ -1,7 +1,10 @@
 """How a check, on the leader or on an agent, says that the job cannot go on."""
 
+from collections.abc import Collection
+
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder
+from samestep.core.reduce.spec import spell
 
 
 class MustHalt(Exception):
@@ -10,3 +13,12 @@ class MustHalt(Exception):
     def __init__(self, code: Exit, reason: str) -> None:
         super().__init__(reason)
         self.exit_order = ExitOrder(code, reason)
+
+
+def left_early(step: int, ranks: Collection[int]) -> MustHalt:
+    who = f"rank{'s' if len(ranks) > 1 else ''} {spell(ranks)}"
+    return MustHalt(
+        Exit.MISMATCH,
+        f"before step {step}: {who} left the loop, while the others went on. "
+        "To end a job early, all ranks must leave at the same step.",
+    )

@@ -9,7 +9,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages.agents import Findings, Layers, LayerSettings, ResultDigest, Vote
 from samestep.core.reduce.spec import Spec, label
 from samestep.core.reduce.tree import Spans
-from samestep.protocol.halt import MustHalt
+from samestep.protocol.halt import MustHalt, left_early
 
 _MOST_UNSAVED = 16  # Names, so that a commit stays small.
 
@@ -96,6 +96,8 @@ class Tally:
                 f"step {self.step}: the ranks run different versions of the program's file {name}. "
                 "Give every machine the same files, and run the same command again.",
             )
+        if None not in (ours.names, theirs.names) and ours.broke != theirs.broke:
+            raise left_early(self.step, [(self._ranks if ours.broke else ranks)["names"]])
         if key := _differing(ours.state, theirs.state):
             raise MustHalt(
                 Exit.NOT_REPRODUCIBLE,
@@ -126,6 +128,7 @@ class Tally:
             code=ours.code | theirs.code,
             written=tuple(sorted({*ours.written, *theirs.written})),
             saved_modes=tuple(sorted({*ours.saved_modes, *theirs.saved_modes})[:2]),
+            broke=ours.broke or theirs.broke,
         )
 
 

@@ -126,7 +126,7 @@ class Job:
         state.admitted(admit.step, admit.tidy_from)
         program = digest_of((start.command, sorted(own_files().reached.items())))
         self._evaluator = Evaluator(link, state, order.seed, program=program)
-        self._loop = Loop(link, admit, order, feed, state, self._evaluator)
+        self._loop = Loop(link, admit, order, feed, state, self._evaluator, start.limit)
         self._end = LoopEnd(link, self._loop)
 
     @property

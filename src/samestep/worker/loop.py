@@ -12,6 +12,7 @@ from contextlib import suppress
 from typing import Any, TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
 from samestep.core.errors import JobFailed, UsageError
 from samestep.core.messages.agents import Action
@@ -51,6 +52,7 @@ class Loop:
         feed: Feed,
         state: State,
         evaluator: Evaluator,
+        limit: int,
     ) -> None:
         self.rank, self.world_size = admit.rank, admit.world_size
         self.self_check = SelfCheck(state)
@@ -58,7 +60,7 @@ class Loop:
         self.over = False  # The job has ended, or this worker waits for that.
         self.failure: BaseException | None = None  # Why this worker can never end the job.
         self._session, self._order, self._feed, self._state = session, order, feed, state
-        self._evaluator, self._step = evaluator, admit.step
+        self._evaluator, self._step, self._limit = evaluator, admit.step, limit
         self._begun = False
         self._preparers: Preparers | None = None
         self._resumed_at, session.waited_s = time.perf_counter(), 0.0
@@ -125,9 +127,10 @@ class Loop:
 
     def _vote_to_end(self, go: Go) -> None:
         findings = self.self_check.findings(self.self_check.look())
+        broke = findings.names is not None and go.assignment.step < self._limit
         # This vote commits no step, so it always ends with the agent's next `Go`.
         with suppress(Abandoned):
-            BodyRun(self._session, go).finish(findings, 0.0)
+            BodyRun(self._session, go).finish(replace(findings, broke=broke), 0.0)
 
     def _wait_for_go(self) -> Go:
         while not isinstance(go := self._session.receive()[0], Go):

@@ -152,6 +152,7 @@ class Findings(Record, frozen=True):
     saved_modes: tuple[int, ...] = ()  # Digests of the modes that snapshots hold, two at most.
     code: dict[str, int] = field(default_factory=dict)  # Own modules imported since `join`.
     written: tuple[str, ...] = ()  # See `Commit`.
+    broke: bool = False  # Whether it ran the last pass, and then left a loop that had more steps.
 
 
 class Vote(Record, frozen=True, tag=True):

@@ -12,7 +12,7 @@ from collections.abc import Collection, Sequence
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Stall
 from samestep.core.reduce.spec import KEY_LIST, Name, Spec, describe_kind, label, spell
-from samestep.protocol.halt import MustHalt
+from samestep.protocol.halt import MustHalt, left_early
 
 _MAX_NAMED = 5
 
@@ -22,11 +22,7 @@ def diagnose(stalls: Sequence[Stall], *, step: int) -> None:
     if any(stall.awaiting_state for stall in stalls):
         return
     if exited := [rank for stall in stalls for rank in stall.exited]:
-        raise MustHalt(
-            Exit.MISMATCH,
-            f"before step {step}: {_ranks(exited)} left the loop, while the others went on. "
-            "To end a job early, all ranks must leave at the same step.",
-        )
+        raise left_early(step, exited)
     specs: defaultdict[Name, dict[Spec, dict[int, bool]]] = defaultdict(dict)
     awaited: defaultdict[Name, set[int]] = defaultdict(set)
     for stall in stalls:

@@ -8,11 +8,9 @@ repeats slot 0 of one committed step, as its proof. See `protocol.leader.proofs`
 
 from collections.abc import Callable
 
-from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action, KnownWork
 from samestep.core.messages.workers import Admit, Result
-from samestep.core.reduce.spec import spell
-from samestep.protocol.halt import MustHalt
+from samestep.protocol.halt import left_early
 from samestep.protocol.leader.proofs import Evidence
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.following.fetcher import Fetcher
@@ -149,11 +147,3 @@ def deliver(
             port.workers.send(worker.local_rank, message, result.data)
     run.end_wait_if_delivered()
     return run.waiting is None
-
-
-def left_early(step: int, ranks: list[int]) -> MustHalt:
-    return MustHalt(
-        Exit.MISMATCH,
-        f"step {step}: rank {spell(ranks)} left the loop, while the others went on. "
-        "To end a job early, all ranks must leave at the same step.",
-    )
