@@ -6,8 +6,8 @@
 
 **Cause.** Only a mapping at the top level was converted.
 
-**Fix.** Mappings, lists and tuples of any class are converted at any depth. A named tuple arrives
-as one with the same name and fields, though without its class's methods.
+**Fix.** A mapping that is no `dict` is converted at any depth. For named tuples and other
+subclasses, see `prepare-changes-types`.
 
 **Test.** `test_containers_of_any_class_arrive_at_any_depth`, in
 `tests/interface/test_prepare_beside_the_program.py`.

@@ -9,6 +9,7 @@ from contextlib import closing, contextmanager
 import numpy as np
 import pytest
 
+from samestep.core.errors import UsageError
 from samestep.core.order.order import Order
 from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
@@ -73,8 +74,43 @@ def test_containers_of_any_class_arrive_at_any_depth():
     with preparing(prepare) as value:
         tokens, ordered, lists = value(0)
     assert (tokens.query["ids"].tolist(), tokens.passage) == ([0, 1], [{"a": {"b": 1}}])
+    assert (type(tokens), type(tokens.passage[0])) == (pair, Own)
     assert (type(ordered), ordered["c"].most_common()) == (OrderedDict, [("a", 2)])
     assert (lists["d"], lists["new"]) == ([(1,)], [])
+
+
+def test_a_packed_sequence_arrives_as_one():
+    torch = pytest.importorskip("torch")
+    rnn = torch.nn.utils.rnn
+    with preparing(lambda _: rnn.pack_sequence([torch.ones(2), torch.ones(1)])) as value:
+        packed = value(0)
+    assert type(packed) is rnn.PackedSequence
+    assert rnn.pad_packed_sequence(packed)[0].tolist() == [[1, 1], [1, 0]]
+
+
+class Noted(dict):
+    def __init__(self):
+        self.note = "not among the items"
+
+
+class Backwards(list):
+    def __iter__(self):
+        return reversed(self)
+
+
+@pytest.mark.parametrize(
+    ("name", "make"),
+    [
+        ("defaultdict", lambda: defaultdict(lambda: 7)),
+        ("Noted", Noted),
+        ("Backwards", lambda: Backwards([1, 2])),
+        ("struct_time", lambda: time.gmtime(0)),
+        ("Late", lambda: namedtuple("Late", "a")(1)),
+    ],
+)
+def test_a_container_that_cannot_arrive_as_it_is_is_refused_by_name(name, make):
+    with preparing(lambda _: [make()]) as value, pytest.raises(UsageError, match=name):
+        value(0)
 
 
 def test_a_skipped_step_is_not_prepared(tmp_path):

@@ -7,11 +7,11 @@ import json
 import mmap
 import os
 import traceback
-from collections import Counter, OrderedDict, defaultdict, namedtuple
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 from functools import cache
 from io import FileIO
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,11 +19,12 @@ from numpy.typing import NDArray
 from samestep.core.errors import DataError, UsageError
 from samestep.state import safetensors_file
 from samestep.state.tensors import ALIGNMENT, imported_torch, tensor_view
-from samestep.state.tree import Builder, Flattener, raw_bytes
+from samestep.state.tree import CONTAINERS, Builder, Flattener, class_name, raw_bytes
 from samestep.system.linux import memfd_create
 
 _LEAST_MAPPED_BYTES = 1 << 20  # A smaller array is copied, since a mapping holds a descriptor.
-_NAMED = "samestep: a named tuple"  # The only key of a dict that stands for one.
+_BASES = dict, list, tuple
+_SUBCLASS = "samestep: a subclass"  # The only key of a dict that stands for an instance of one.
 _KEPT_ERRORS = {each.__name__: each for each in (DataError, UsageError)}
 
 
@@ -63,7 +64,7 @@ def read(descriptor: int) -> Any:
     arrays, metadata = safetensors_file.read(mmap.mmap(descriptor, 0))
     outcome = json.loads(metadata["outcome"])
     if "value" in outcome:
-        return _named_again(_InPlace(arrays).build(outcome["value"]))
+        return _in_own_classes(_InPlace(arrays).build(outcome["value"]))
     kind, text, trace = outcome["error"]
     error = _KEPT_ERRORS[kind](text) if kind in _KEPT_ERRORS else PrepareError(f"{kind}: {text}")
     error.add_note(f"In the process that ran `prepare`:\n{trace}")
@@ -71,36 +72,63 @@ def read(descriptor: int) -> Any:
 
 
 def _plain(value: Any) -> Any:
-    """The value in containers that a state may hold. A tokenizer's result has its own class."""
+    """The value in containers that a state may hold. What has no such form stays, to be refused."""
+    kind: Any = type(value)
     if isinstance(value, Mapping):
-        items = {key: _plain(item) for key, item in value.items()}
-        if type(value) is defaultdict and value.default_factory in (int, float, list, dict, set):
-            return defaultdict(value.default_factory, items)
-        kind: Any = type(value)
-        return kind(items) if kind in (OrderedDict, Counter) else items
-    if not isinstance(value, list | tuple):
+        items: Any = {key: _plain(item) for key, item in value.items()}
+        if not isinstance(value, dict):
+            return items  # A tokenizer's result is a mapping of a class of its own.
+    elif isinstance(value, list | tuple):
+        items = list(map(_plain, value))
+    else:
         return value
-    members = list(map(_plain, value))
-    if fields := getattr(value, "_fields", None):
-        return {_NAMED: [type(value).__name__, tuple(fields), members]}
-    return members if isinstance(value, list) else tuple(members)
-
-
-def _named_again(value: Any) -> Any:
-    if isinstance(value, list | tuple):
-        return type(value)(map(_named_again, value))
-    if isinstance(value, dict):
-        for key, item in value.items():
-            value[key] = _named_again(item)
-        if _NAMED in value:
-            name, fields, members = value[_NAMED]
-            return _named_tuple(name, fields)(*members)
+    if kind is defaultdict:
+        return defaultdict(cast(Any, value).default_factory, items)
+    if kind in CONTAINERS:
+        return kind(items)
+    if base := _base_that_holds_all(value):
+        return {_SUBCLASS: [id(kind), class_name(kind), base(items)]}
     return value
 
 
+def _base_that_holds_all(value: Any) -> Any:
+    """`dict`, `list` or `tuple`, if the value is no more than one of those and a class."""
+    base: Any = next(each for each in type(value).__mro__ if each in CONTAINERS)
+    try:
+        base.__new__(type(value))
+    except TypeError:  # Its class is written in C.
+        return None
+    walk = "items" if base is dict else "__iter__"
+    gives_what_it_holds = getattr(type(value), walk) is getattr(base, walk)
+    is_bare = gives_what_it_holds and object.__getstate__(value) is None
+    return base if base in _BASES and is_bare else None
+
+
+def _in_own_classes(value: Any) -> Any:
+    if isinstance(value, list | tuple):
+        return type(value)(map(_in_own_classes, value))
+    if not isinstance(value, dict):
+        return value
+    for key, item in value.items():
+        value[key] = _in_own_classes(item)
+    if _SUBCLASS not in value:
+        return value
+    address, name, items = value[_SUBCLASS]
+    base: Any = type(items)
+    made = base.__new__(_subclass(base, address, name), items)
+    base.__init__(made, *([] if base is tuple else [items]))
+    return made
+
+
 @cache
-def _named_tuple(name: str, fields: tuple[str, ...]) -> Any:
-    return namedtuple(name, fields, rename=True)
+def _subclass(base: type, address: int, name: str) -> type:
+    """A class from before the fork has one address in both processes."""
+    kinds = [base]
+    for kind in kinds:
+        if id(kind) == address and class_name(kind) == name:
+            return kind
+        kinds += type.__subclasses__(kind)
+    raise UsageError(f"`prepare` returned a {name}: define or import that class before the loop")
 
 
 def _flattened(flat: Flattener, value: Any) -> Any:
