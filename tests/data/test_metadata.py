@@ -354,3 +354,20 @@ def test_a_snapshot_of_links_follows_its_own_log(corpus, delta, numbers, tmp_pat
     paths = [f"kind=a%2520b/{path.name}" for path in corpus.glob("kind=*/*")]
     commit(delta, 4, *({"remove": {"path": path}} for path in paths))
     assert numbers(frozen) == [0, 1, 2, 4, 5]
+
+
+@pytest.mark.parametrize(
+    "card", ["dataset_info: a: b: [", "configs:\n- data_dir: [1]", "configs:\n- sep: ';'"]
+)
+def test_a_card_above_does_not_refuse_files_that_it_does_not_name(put, corpus, indexed, card):
+    put({"README.md": f"---\n{card}\n---\n", "mine/a.jsonl": '{"n": 1}\n{"n": 2}\n'})
+    assert indexed(corpus / "mine").records == 2
+    with pytest.raises(DataError, match=r"README\.md"):
+        indexed()
+
+
+def test_a_card_above_has_its_say_on_files_that_it_names(put, corpus, numbers):
+    write_rows(corpus, {"odd/0.parquet": [2]})
+    put({"README.md": "---\nconfigs:\n- data_files: odd/*\n  columns: [m]\n---\n"})
+    with pytest.raises(DataError, match="with the option `columns`"):
+        numbers(corpus / "odd")

@@ -12,6 +12,7 @@ from typing import Any
 
 import msgspec
 
+from samestep.core.errors import DataError
 from samestep.data.discovery.description import Description, damaged, read_json, unsupported
 
 FRONT_MATTER = re.compile(rb"(?:\xef\xbb\xbf)?\s*---\r?\n(.*?)\n---", re.DOTALL)
@@ -104,7 +105,7 @@ def snapshots(source: Path) -> Description | None:
     return Description(source, parts, "revisions of one dataset")
 
 
-def card(source: Path) -> Description | None:
+def card(source: Path, is_above: bool = False) -> Description | None:
     """The files of each configuration and split, from a YAML file or the start of a README."""
     if not (text := _card_text(source)):
         return None
@@ -126,9 +127,18 @@ def card(source: Path) -> Description | None:
         for split, pattern in _patterns(config):
             files = _matching(source.parent / (config.data_dir or ""), pattern)
             parts.setdefault(f"{config.config_name}, {split}", set()).update(files)
-            if option := min(given.keys() - _FOLLOWED, default=None):
+            option = min(given.keys() - _FOLLOWED, default=None)
+            if option and (config.data_files or not is_above):
                 options |= dict.fromkeys(files, option)
     return Description(source, parts, "configurations or splits", binding=False, options=options)
+
+
+def card_above(source: Path) -> Description | None:
+    """A card above the chosen folder may be about other data, so it refuses only what it names."""
+    try:
+        return card(source, is_above=True)
+    except DataError:
+        return None
 
 
 def has_card(folder: Path) -> bool:

@@ -25,6 +25,7 @@ READERS = {
     **dict.fromkeys(huggingface.CARDS, huggingface.card),
 }
 """The reader of each name of metadata. The first reader that recognises a folder decides."""
+READERS_ABOVE = READERS | dict.fromkeys(huggingface.CARDS, huggingface.card_above)
 ICEBERG = "metadata/*.metadata.json*"
 UNSUPPORTED = {
     ".hoodie": "a Hudi table",
@@ -53,9 +54,11 @@ def follow(selection: Selection) -> Described:
 def _follow(selection: Selection, paths: set[str], *, through_links: bool) -> Described:
     """Outer folders are asked first."""
     described = []
-    for folder, names in sorted(_files_by_folder(selection, paths, through_links).items()):
+    below, chosen = _files_by_folder(selection, paths, through_links)
+    for folder, names in sorted(below.items()):
+        is_above = chosen.isdisjoint(_upwards(folder, "/"))
         files = {path for paths in names.values() for path in paths}
-        if files.isdisjoint(selection.listed) or not (own := _describe(Path(folder))):
+        if files.isdisjoint(selection.listed) or not (own := _describe(Path(folder), is_above)):
             continue
         description = own.renamed(names)
         picked = through_links and not description.files and all(map(os.path.islink, files))
@@ -112,7 +115,7 @@ def _leave_out_unlisted(description: Description, files: set[str], selection: Se
     selection.leave_out(unlisted, f"by {source.name}")
 
 
-def _describe(folder: Path) -> Description | None:
+def _describe(folder: Path, is_above: bool) -> Description | None:
     names = set(os.listdir(folder)) if os.access(folder, os.R_OK) else set()
     for marker, layout in UNSUPPORTED.items():
         if marker.partition("/")[0] in names and any(folder.glob(marker)):
@@ -122,30 +125,34 @@ def _describe(folder: Path) -> Description | None:
             raise unsupported(folder, "a Mosaic Streaming (MDS) dataset")
         case {"chunks": [{"chunk_bytes": _}, *_]}:
             raise unsupported(folder, "a LitData dataset")
-    descriptions = (read(folder / name) for name, read in READERS.items() if name in names)
+    readers = READERS_ABOVE if is_above else READERS
+    descriptions = (read(folder / name) for name, read in readers.items() if name in names)
     return next(filter(None, descriptions), None)
 
 
 def _files_by_folder(
     selection: Selection, paths: set[str], through_links: bool
-) -> dict[str, dict[str, list[str]]]:
+) -> tuple[dict[str, dict[str, list[str]]], set[str]]:
     """Each folder whose metadata may apply, with all the files below it.
 
     Each file is given by its path in that folder, and then by the paths that it was found under.
+    The second result has the folders that the user chose, by name or by a link.
     """
     top_of, is_link, real = cache(_top), cache(os.path.islink), cache(os.path.realpath)
     named, below = set(selection.folders), defaultdict[str, dict[str, list[str]]](dict)
+    chosen = set[str]()
     for path in paths:
         start = min(named.intersection(_upwards(path, "/")), key=len)
-        views = {} if through_links else {path: top_of(start)}
+        views = {} if through_links else {path: start}
         for link in filter(is_link, _upwards(path, start) if through_links else ()):
             if os.path.exists(target := real(link)):
                 folder = os.path.dirname(target) if link == path else target
-                views[target + path.removeprefix(link)] = top_of(folder)
-        for own, top in views.items():
-            for folder in _upwards(os.path.dirname(own), top):
+                views[target + path.removeprefix(link)] = folder
+        chosen.update(views.values())
+        for own, root in views.items():
+            for folder in _upwards(os.path.dirname(own), top_of(root)):
                 below[folder].setdefault(own, []).append(path)
-    return below
+    return below, chosen
 
 
 def _upwards(path: str, top: str) -> Iterator[str]:
