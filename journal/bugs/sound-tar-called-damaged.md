@@ -15,3 +15,10 @@ its own, with the `truncate` command that makes a sound file pass.
 
 **Cost.** A file from `tar -A` passes only if its length happens to be a multiple of such a record.
 Its zeros cannot be told from a tail that never arrived, so the others are refused on purpose.
+
+**Still open, and why.** Five small shards joined one at a time by GNU tar make 20,480 bytes: 5,120
+of members, and then zeros. A shard of 19 such members whose bytes after the fifth never arrived is
+the same file, byte for byte. A tar records neither its length nor a count of members, so whatever
+accepts the first drops 14 records of the second in silence.
+`test_a_lost_tail_with_the_bytes_of_joined_shards_is_refused` builds both, and
+`test_shards_that_tar_has_joined_are_indexed` is the expected failure.

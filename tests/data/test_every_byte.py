@@ -9,6 +9,8 @@ import random
 import struct
 import tarfile
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from samestep.core.errors import DataError
@@ -107,3 +109,33 @@ def test_the_advice_for_a_tar_with_much_padding_works(put, indexed):
         indexed()
     put({"a.tar": data[:4096]})
     assert indexed().records == 3
+
+
+def appended_tar():
+    """As `tar -A` leaves five small shards: with one more record of zeros."""
+    return tar(5, 2) + bytes(tarfile.RECORDSIZE)
+
+
+@pytest.mark.xfail(strict=True, raises=DataError, reason="its zeros may be a tail that was lost")
+def test_shards_that_tar_has_joined_are_indexed(put, indexed):
+    put({"a.tar": appended_tar()})
+    assert indexed().records == 5
+
+
+def test_a_lost_tail_with_the_bytes_of_joined_shards_is_refused(put, indexed):
+    whole = tar(19, 2)
+    damaged = whole[:5120].ljust(len(whole), b"\0")
+    assert damaged == appended_tar()
+    put({"a.tar": damaged})
+    with pytest.raises(DataError, match="truncated or damaged at byte 5,120"):
+        indexed()
+
+
+@pytest.mark.parametrize("text", ["PAR1PAR1", "in PAR1PAR1PAR1", "\1\0\0\0PAR1PAR1"])
+def test_a_string_in_a_page_index_is_no_seam_between_files(put, indexed, text):
+    pq.write_table(pa.table({"text": [text] * 3}), out := io.BytesIO(), write_page_index=True)
+    put({"a.parquet": out.getvalue()})
+    assert indexed().records == 3
+    put({"a.parquet": out.getvalue() * 2})
+    with pytest.raises(DataError, match="joined end to end"):
+        indexed()

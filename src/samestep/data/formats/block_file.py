@@ -4,6 +4,7 @@ A checksum covers stored bytes and never decoded ones, so no version of pyarrow,
 a program has registered with it, can change one.
 """
 
+import re
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator, Sequence
 
@@ -68,8 +69,13 @@ class BlockFile(ABC):
     def _refuse_seam(self, start: int, stop: int, magic: bytes) -> None:
         """Files that were joined have only the last one's list, and a seam after what it lists."""
         for at in range(start, stop, HASH_BYTES):
-            if 2 * magic in self.view().read(at, min(at + HASH_BYTES + 2 * len(magic), stop)):
+            data = self.view().read(at, min(at + HASH_BYTES + 2 * len(magic), stop))
+            seams = re.finditer(b"(?=%s)" % re.escape(2 * magic), data)
+            if any(self._may_end_a_footer(at + seam.start()) for seam in seams):
                 raise Unsound("it is several files joined end to end. Index those files instead")
+
+    def _may_end_a_footer(self, magic_at: int) -> bool:
+        return True
 
 
 def hash_range(digest: xxhash.xxh3_64, view: Pinned, start: int, length: int) -> None:

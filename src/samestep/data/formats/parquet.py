@@ -61,6 +61,11 @@ class _File(BlockFile):
         listed = max((sum(_range_of(chunk)) for chunk in last), default=0)
         self._refuse_seam(listed, self._footer_at, b"PAR1")
 
+    def _may_end_a_footer(self, magic_at: int) -> bool:
+        """A page index quotes the user's strings. A footer ends in a zero, and then its length."""
+        before = self.view().read(max(magic_at - 5, 0), magic_at)
+        return before[:1] == b"\0" and 0 < int.from_bytes(before[1:], "little") < magic_at
+
     def needs_copy(self, columns: Sequence[str], limit: int) -> bool:
         def size(chunk: pq.ColumnChunkMetaData) -> int:
             # Dictionary and run-length coding make a value far smaller than it is in memory.
