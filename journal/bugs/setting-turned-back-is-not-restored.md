@@ -5,13 +5,13 @@
 **How it showed.** The code before the loop set a rate, and the loop later set the first one again.
 A resume exited 4.
 
-**Cause.** Changes were counted from `join`, and not from the loop's start.
+**Cause.** A snapshot held only the settings that differed from those at `join`.
 
-**Fix.** What the code before the loop changes becomes part of the baseline.
+**Fix.** It also holds every setting that the code before the loop has touched.
 
 **Test.** `SettingIsTurnedBack` in `tests/state/test_layouts.py`, which fails on d97963f.
 
 **Cost.** None.
 
-**Other ways.** Taking the whole baseline anew at the loop's start would be wrong on a restored
-worker, whose layers the restore has changed.
+**Other ways.** Counting changes from the loop's start was the first fix, and broke another program:
+see `setting-before-loop-by-first-step.md`.

@@ -38,7 +38,9 @@ with {JOIN} as job:
     loss = lambda part: model(torch.ones(1, 2048)).sum()
     for step, _ in samestep.torch.train(job, model, optimizer, loss):{WAIT}"""
 
-for program, workers, mib in (NUMPY, 2, 1), (NUMPY, 8, 1), (NUMPY, 8, 64), (TORCH, 4, 128):
+JOBS = [(NUMPY, 2, 1), (NUMPY, 8, 1), (NUMPY, 2, 64), (NUMPY, 8, 64)]
+JOBS += [(TORCH, workers, mib) for workers in (2, 4) for mib in (16, 128)]
+for program, workers, mib in JOBS:
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "job.py").write_text(program)
         run = "-m", "samestep", "run", "--dir", "run", "--workers", str(workers), "job.py", str(mib)

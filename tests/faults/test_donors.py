@@ -1,7 +1,10 @@
-"""Survivors with equal states may describe them differently, and any one of them is a donor."""
+"""Survivors with equal states may describe them differently, and any one description will do."""
+
+import shutil
 
 import pytest
 
+import samestep
 from tests.interface import small_jobs
 
 
@@ -22,3 +25,32 @@ def test_a_variable_that_one_survivor_keeps_does_not_stop_a_recovery(shell):
     job = small_jobs.run(shell, "--machines", 3, workers=1)
     assert (shell.folder / "died").exists()
     assert small_jobs.result(job) == 12
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("lost", ["agent-0", "agent-1"])
+def test_each_writers_file_counts_though_their_bytes_differ(shell, lost):
+    small_jobs.write(
+        shell,
+        before="""
+            state["log"] = []
+            first = state["log"] if os.environ["RANK"] == "0" else None
+        """,
+        loop="""
+            state["log"] = [n]
+            if n == 3:
+                job.checkpoint("best")
+        """,
+    )
+    small_jobs.run(shell, "--machines", 2, "--until", 8, workers=1, code=75)
+    folder = shell.folder / "run"
+    assert len({each.name for each in folder.glob("agent-*/checkpoints/step-000000004-*")}) == 2
+    shutil.rmtree(folder / lost)
+
+    assert samestep.load_state(folder, "best")["log"] == [3]
+    assert {4, 8} <= set(small_jobs.status(shell)["checkpoints"])
+    shell.run("verify", "--dir", "run")
+    shell.run("fork", "run", "--at", 4, "--dir", "fork")
+    assert samestep.load_state(shell.folder / "fork", 4)["log"] == [3]
+    assert small_jobs.result(small_jobs.run(shell, "--machines", 2, workers=1)) == 12
+    assert samestep.load_state(folder, "best")["log"] == [3]

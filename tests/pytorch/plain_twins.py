@@ -148,6 +148,22 @@ class SwapsAndTiesBuffers(Program):
         return super().loss(x + model.a + model.c + self.held.sum())
 
 
+class EmptyBuffersGrowLater(Program):
+    """All empty tensors have one address."""
+
+    def build(self):
+        self.model.register_buffer("low", torch.empty(0))
+        self.model.register_buffer("high", torch.empty(0))
+
+    def loss(self, x):
+        return super().loss(x * (self.model.high.sum() - self.model.low.sum() + 1))
+
+    def after_update(self, number):
+        if number == 2:
+            self.model.low.resize_(1).fill_(1)
+            self.model.high.resize_(1).fill_(2)
+
+
 class ConstantBuffers(Program):
     def build(self):
         with open("table", "ab") as file:

@@ -6,7 +6,7 @@ pytestmark = pytest.mark.slow
 pytest.importorskip("torch")
 
 PROGRAM = """
-import torch, samestep, samestep.torch
+import sys, torch, samestep, samestep.torch
 
 def backend(graph, inputs):
     # It stands for a compiler whose general kernels round otherwise than its special ones.
@@ -23,12 +23,16 @@ def mean_loss(part):
 
 data, state = samestep.Manifest.from_counts([12]), dict(model=model, optimizer=optimizer)
 with samestep.join(data, seed=0, global_batch=12, slots=12, state=state) as job:
+    if sys.argv[1] == "evaluates":
+        ones = lambda part: {"total": total(torch.zeros(2 + part.slot))}
+        assert job.evaluate(data, ones, batch=1)["total"] == 12
     for _ in samestep.torch.train(job, model, optimizer, mean_loss):
         pass
 """
 
 
-def test_every_shape_gets_a_kernel_of_its_own(shell):
+@pytest.mark.parametrize("first", ["trains", "evaluates"])
+def test_every_shape_gets_a_kernel_of_its_own(shell, first):
     """There are more shapes than torch compiles by default."""
     (shell.folder / "train.py").write_text(PROGRAM)
-    shell.run("run", "--dir", "run", "train.py")
+    shell.run("run", "--dir", "run", "train.py", first)

@@ -25,6 +25,7 @@ has_grad_dtype = pytest.mark.skipif(not hasattr(torch.Tensor, "grad_dtype"), rea
         "CheckpointsBatchNorm",
         "AssignsBuffers",
         "SwapsAndTiesBuffers",
+        "EmptyBuffersGrowLater",
         "ConstantBuffers",
         "HandsGradientsToBlas",
         "SmallModelForBlas",

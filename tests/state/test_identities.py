@@ -4,6 +4,7 @@ import copy
 import random
 from collections import defaultdict, deque
 from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -132,6 +133,33 @@ def an_object_is_made_anew_with_other_settings():
     return values, update
 
 
+class Meter:
+    """It refers to a thing that changes inside, and lists its array under another name and type."""
+
+    def __init__(self, log):
+        self.log, self.counts = log, np.zeros(2, int)
+
+    def state_dict(self):
+        return {"histogram": self.counts.tolist()}
+
+    def load_state_dict(self, saved):
+        self.counts = np.array(saved["histogram"])
+
+
+def an_object_is_made_anew_in_the_same_way():
+    log = SimpleNamespace(lines=0)
+    values = {"meter": Meter(log)}
+
+    def update(step):
+        log.lines += 1
+        if step % 2:
+            values["meter"] = Meter(log)
+        values["meter"].counts += step
+        return values["meter"].counts.tolist()
+
+    return values, update
+
+
 def generators_join_and_part():
     streams = [np.random.default_rng(0), random.Random(1), np.random.RandomState(2)]
     values = {"streams": streams, "in use": streams[0], "inside": Holder(streams[1])}
@@ -244,6 +272,7 @@ def sets_are_walked_and_popped():
         an_object_gets_a_second_name,
         an_object_parts_from_its_second_name,
         an_object_is_made_anew_with_other_settings,
+        an_object_is_made_anew_in_the_same_way,
         generators_join_and_part,
         an_object_shares_a_container,
         the_state_moves_between_constants,

@@ -354,6 +354,20 @@ class SettingIsTurnedBack(Program):
             self.model[2].p = 0.5
 
 
+class OnlyAFirstWorkerPreparesASetting(Program):
+    def before_loop(self):
+        if self.first_step == 0:
+            self.model[2].p = 0.1
+
+
+class CopiesHoldTheHandleOfAHook(BestModel):
+    """A copy's handle has weak references to other dicts, which die at another time."""
+
+    def prepare(self):
+        self.model.handle = self.model[1].register_forward_hook(lambda *_: None)
+        self.values["best"] = copy.deepcopy(self.model)
+
+
 class BareTensorIsThawed(BareTensorIsTrainedLater):
     def prepare(self):
         self.values["scale"] = self.scale = nn.Parameter(torch.ones(()), requires_grad=False)
@@ -432,6 +446,7 @@ def run(kind, saved=None, start=0):
     state = State(program.values)
     if saved is not None:
         state.restore(saved)
+    program.first_step = start
     program.before_loop()
     state.begin_loop()
     history = []

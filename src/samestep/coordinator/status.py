@@ -35,7 +35,9 @@ def recorded(history: History, files: Collection[tuple[int, int]] | None = None)
     if files is None:
         saved = set(history.retention.kept)
     else:
-        saved = {at for at, each in history.checkpoints.items() if (at, each.digest) in files}
+        saved = {
+            at for at, each in history.checkpoints.items() if any(x in files for x in each.files)
+        }
     scalars = commits[-1].scalars if commits else {}
     return Status(
         state=_HALTED.get(history.halt.code, "failed") if history.halt else "interrupted",

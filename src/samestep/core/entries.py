@@ -230,6 +230,14 @@ class Checkpoint(Record, frozen=True, tag=4):
     lasting: bool = False  # `--keep-every` asked for it.
     metrics: dict[str, float] = {}  # As in `Commit`, since no commit may follow.
     late_metrics: LateMetrics = {}
+    # Of the files of writers that have the same state in other bytes. A snapshot also tells of the
+    # process that made it, such as which of the state's first arrays its variables still refer to.
+    other_digests: tuple[int, ...] = ()
+
+    @property
+    def files(self) -> list[tuple[int, int]]:
+        """The step and digest of each file that holds it."""
+        return [(self.step, each) for each in (self.digest, *self.other_digests)]
 
 
 class Finish(Record, frozen=True, tag=5):

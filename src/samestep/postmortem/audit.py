@@ -90,7 +90,7 @@ def check_checkpoints(
         if private and step > history.cursor:
             raise DataError(f"{paths[0]} lies ahead of the ledger, which has lost its last steps")
         named = history.checkpoints.get(step)
-        for path in paths if named and named.digest == digest else ():
+        for path in paths if named and (step, digest) in named.files else ():
             with trying_to(f"read {path}"), suppress(FileNotFoundError):  # It was just pruned.
                 if file_digest(path) != digest:
                     raise DataError(f"{path} does not have the digest that the ledger names")

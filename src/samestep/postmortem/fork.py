@@ -94,7 +94,8 @@ def _copy_checkpoint(
     source: RunFiles, history: History, step: int, folder: Path, job: int
 ) -> Checkpoint | None:
     named, store = history.checkpoints.get(step), source.checkpoints()
-    if named is None or store.sound_copy(step, named.digest) is None:
+    file = next((each for each in named.files if store.sound_copy(*each)), None) if named else None
+    if named is None or file is None:
         return None
     if step > history.origin and lacks_modes(history, named):
         return None
@@ -103,6 +104,6 @@ def _copy_checkpoint(
             f"the job stopped before step {step} with its ranks in different train or eval modes, "
             f"so a fork would not know which to train in. Fork it --at {step - 1}"
         )
-    state = store.load(step, named.digest, lambda size: np.empty(size, np.uint8))
+    state = store.load(*file, lambda size: np.empty(size, np.uint8))
     Checkpoints([folder]).save(step, state, job=job)
-    return replace(named, time=time.time())
+    return replace(named, digest=file[1], other_digests=(), time=time.time())

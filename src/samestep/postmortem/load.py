@@ -28,13 +28,16 @@ def load_state(run: str | os.PathLike[str], step: int | str | None = None) -> di
     if not known:
         raise DataError(f"{files.location} has no checkpoint yet")
     step = _step_meant(history, step, files.location)
-    kept = {at for at, digest in store.paths() if at in known and known[at].digest == digest}
+    found = [file for file in store.paths() if file[0] in known and file in known[file[0]].files]
+    kept = {at for at, _ in found}
     if step not in kept:  # It is an error, so that an older model never passes for the newest.
         raise DataError(
             f"{files.location} holds no checkpoint of step {step}. Its checkpoints are of steps "
             f"[{spell(kept)}]; `samestep fork RUN --at {step} --dir NEW` rebuilds a committed step"
         )
-    return decode(store.load(step, known[step].digest, lambda size: np.empty(size, np.uint8)))
+    *firsts, last = (file for file in known[step].files if file in found)
+    file = next((each for each in firsts if store.sound_copy(*each)), last)
+    return decode(store.load(*file, lambda size: np.empty(size, np.uint8)))
 
 
 def _step_meant(history: History, step: int | str | None, run: Location) -> int:

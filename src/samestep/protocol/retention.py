@@ -23,9 +23,8 @@ class Retention:
 
     def needs(self, file: File, *, entries: int) -> bool:
         """Whether the ledger, or a copy that has at least so many of its entries, needs it."""
-        step, digest = file
-        known = self.kept.get(step)
-        return bool(known and known.digest == digest) or self._released_by.get(file, -1) >= entries
+        known = self.kept.get(file[0])
+        return bool(known and file in known.files) or self._released_by.get(file, -1) >= entries
 
     def add(self, index: int, checkpoint: Checkpoint) -> None:
         if checkpoint.step in self.kept:
@@ -50,4 +49,4 @@ class Retention:
         self.settled = first_unusable == len(steps)
 
     def _release(self, index: int, step: int) -> None:
-        self._released_by[step, self.kept.pop(step).digest] = index
+        self._released_by |= dict.fromkeys(self.kept.pop(step).files, index)

@@ -11,8 +11,6 @@ or by a copy if that is still in the state. The record is empty while nothing ha
 """
 
 import copy
-import weakref
-from collections.abc import Callable
 from typing import Any
 
 from samestep.core.errors import UsageError
@@ -23,7 +21,7 @@ from samestep.state.outside.kinds import attributes_of, is_scratch
 from samestep.state.outside.saved import Saved
 from samestep.state.tensors import is_module, is_optimizer, parameters_of
 from samestep.state.torch.modules import replaced
-from samestep.state.tree import Builder, Flattener, class_name, is_stateful, unique_name
+from samestep.state.tree import Builder, Flattener, class_name, is_array, is_stateful, unique_name
 
 Record = dict[str, Any]
 
@@ -37,7 +35,7 @@ class Objects:
         places = _places(values)
         self._began = {place: labels.setdefault(id(x.get()), place) for place, x in places.items()}
         first = {label: places[label].get() for label in labels.values()}
-        self._first = {label: _reference(each) for label, each in first.items()}
+        self._first = {label: settings.reference(each) for label, each in first.items()}
         self._kinds = {label: type(each) for label, each in first.items()}
         self._settings = {x: settings.settings_of(_attributes(each)) for x, each in first.items()}
         self._playing: set[str] = set()  # Those that a restore has given another's settings.
@@ -142,11 +140,6 @@ def _places(values: dict[Any, Any]) -> dict[str, Content]:
     return found
 
 
-def _reference(value: Any) -> Callable[[], Any]:
-    """It is weak if it can be, so that an optimizer that was replaced frees its memory."""
-    return weakref.ref(value) if hasattr(type(value), "__weakref__") else lambda: value
-
-
 def _attributes(value: Any) -> dict[str, Any]:
     found = attributes_of(value)
     if not is_optimizer(value):
@@ -157,11 +150,19 @@ def _attributes(value: Any) -> dict[str, Any]:
     }
 
 
+def _is_listed(array: Any, lists: list[list[Any]]) -> bool:
+    alike = [each for each in lists if array.shape[:1] == (len(each),)]
+    return any(settings.plain_node(each) == settings.plain_node(array.tolist()) for each in alike)
+
+
 def _saved(value: Any, attributes: dict[str, Any]) -> set[str]:
     """The attributes that its `state_dict` lists, by their names or by their arrays' values."""
     listed, flat = value.state_dict(), Flattener()
     keys = {str(key).strip("_") for key in listed} if isinstance(listed, dict) else set()
     found = {key for key in attributes if key.strip("_") in keys}
+    lists = [each for each in listed.values() if type(each) is list] if keys else []
+    arrays = {key: each for key, each in attributes.items() if lists and is_array(each)}
+    found |= {key for key, each in arrays.items() if key not in found and _is_listed(each, lists)}
     digests: set[int] | None = None
     for key in attributes.keys() - found:
         own = Flattener()

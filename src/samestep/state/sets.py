@@ -6,12 +6,15 @@ those, so every worker forgets them at the same moments: after each pass, and af
 
 from collections import deque
 from collections.abc import Iterable
+from itertools import chain
 from typing import Any
 
+from samestep.state.outside.kinds import has_state_dict
 from samestep.state.tensors import is_module, is_optimizer
-from samestep.state.tree import CONTAINERS, in_one_order, is_stateful, items_of
+from samestep.state.tree import CONTAINERS, in_one_order, items_of
 
 _LEAVES = {int, float, str, bool, bytes, type(None)}
+_SETS = set, frozenset
 
 
 def settle_sets(values: dict[Any, Any]) -> None:
@@ -29,18 +32,22 @@ def settle_sets(values: dict[Any, Any]) -> None:
 
 def _sets_in(value: Any, objects: list[Any]) -> list[tuple[Any, Any]]:
     """The container and key of each set. It adds the objects that it meets to `objects`."""
-    found, todo, seen = [], [value] if type(value) in CONTAINERS else [], {id(value)}
-    for holder in todo:
-        if set(map(type, holder.values() if isinstance(holder, dict) else holder)) <= _LEAVES:
-            continue
-        for key, item in items_of(holder):
-            if type(item) in (set, frozenset):
-                found.append((holder, key))
-            elif type(item) in CONTAINERS and id(item) not in seen:
-                seen.add(id(item))
-                todo.append(item)
-            elif is_stateful(item) and not (is_module(item) or is_optimizer(item)):
-                objects += [] if any(item is each for each in objects) else [item]
+    found, level, seen = [], [value] if type(value) in CONTAINERS else [], {id(value)}
+    while level:
+        # A replay buffer has many small containers, so each level's types are first seen in bulk.
+        items = list(chain.from_iterable(x.values() if isinstance(x, dict) else x for x in level))
+        kinds = set(map(type, items)) - _LEAVES
+        if not kinds.isdisjoint(_SETS):
+            found += [(x, key) for x in level for key, item in items_of(x) if type(item) in _SETS]
+        for kind in kinds - CONTAINERS:
+            if has_state_dict(kind):
+                known = set(map(id, objects))
+                new = {id(x): x for x in items if type(x) is kind and id(x) not in known}.values()
+                objects += [x for x in new if not (is_module(x) or is_optimizer(x))]
+        inner = [x for x in items if type(x) in CONTAINERS] if kinds & CONTAINERS else []
+        # A container may hold itself, but not through tuples alone.
+        level = [x for x in inner if type(x) is tuple or id(x) not in seen]
+        seen.update(id(x) for x in level if type(x) is not tuple)
     return found
 
 

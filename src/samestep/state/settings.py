@@ -5,7 +5,8 @@ right if the two have the same settings, or differ in plain values, which a snap
 """
 
 import re
-from collections.abc import Collection
+import weakref
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from functools import partial
 from itertools import islice
@@ -31,6 +32,7 @@ from samestep.state.tree import (
 
 _DEEPEST, _MOST_ITEMS = 6, 200
 _LARGEST_BYTES = 1 << 20  # A larger array may be a mapped data set, and is known by its shape.
+_HANDLE = "torch.utils.hooks.RemovableHandle"
 _ADDRESS = re.compile(r" at 0x[0-9a-f]+")
 
 
@@ -42,11 +44,21 @@ class Difference(NamedTuple):
 class Setting(NamedTuple):
     whole: str
     functions: str
+    # The value itself, if it is an object whose insides may change, such as a logger.
+    same: Callable[[], Any] | None = None
 
 
 def setting_of(value: Any) -> Setting:
     describer = _Describer()
-    return Setting(_digest(describer.describe(value, _DEEPEST)), _digest(describer.functions))
+    whole = _digest(describer.describe(value, _DEEPEST))
+    is_shared = type(value) not in (set, *CONTAINERS) and not is_array(value)
+    same = reference(value) if is_shared else None
+    return Setting(whole, _digest(describer.functions), same)
+
+
+def reference(value: Any) -> Callable[[], Any]:
+    """It is weak if it can be, so that what training has replaced frees its memory."""
+    return weakref.ref(value) if type(value).__weakrefoffset__ else lambda: value
 
 
 def settings_of(attributes: dict[str, Any]) -> dict[str, Setting]:
@@ -67,8 +79,11 @@ def difference(
 ) -> Difference:
     """How the attributes differ from `first`. In the `saved` ones only functions count."""
     found = Difference({}, {})
-    for key, now in settings_of(attributes).items():
-        old, value = first.get(key, Setting("", _digest([]))), attributes[key]
+    for key, value in attributes.items():
+        old = first.get(key, Setting("", _digest([])))
+        if old.same is not None and old.same() is value and value is not None:
+            continue
+        now = setting_of(value)
         if key in saved:
             found.others.update({key: now.functions} if now.functions != old.functions else {})
         elif now.whole == old.whole:
@@ -91,6 +106,8 @@ class _Describer:
             return self._array(value)
         if has_state_dict(kind):
             return "data"  # It has a place of its own.
+        if isinstance(value, weakref.ref) or class_name(kind) == _HANDLE:
+            return "data"  # These say how an object is tied to others, and not how it was made.
         if isinstance(value, type | ModuleType):
             return value.__name__
         if not depth or id(value) in self._open or kind.__module__.startswith("samestep."):

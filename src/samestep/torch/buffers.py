@@ -167,7 +167,8 @@ def _address(buffer: Tensor | None) -> object:
     """Equal for buffers that have the very same elements."""
     if buffer is None:
         return None
-    return buffer.data_ptr(), buffer.device, buffer.dtype, buffer.shape, buffer.stride()
+    storage = buffer.untyped_storage()._cdata  # Not its address, which all empty ones share.
+    return storage, buffer.storage_offset(), buffer.dtype, buffer.shape, buffer.stride()
 
 
 def _new_tensor(value: NDArray[Any] | Tensor, like: Tensor | None) -> Tensor:

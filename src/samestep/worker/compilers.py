@@ -6,8 +6,6 @@ Workers differ in how many calls they have made, since they hold different slots
 import sys
 from typing import Any
 
-from samestep.state.tensors import imported_torch
-
 
 def forget_history() -> None:
     dynamo: Any = sys.modules.get("torch._dynamo.config")
@@ -16,8 +14,8 @@ def forget_history() -> None:
         # function after a few. Both add in other orders than a shape's own kernel does.
         dynamo.automatic_dynamic_shapes = False
         dynamo.cache_size_limit = dynamo.accumulated_cache_size_limit = 2**31
-    if (torch := imported_torch()) is not None:
+    if (native := sys.modules.get("torch._C")) is not None:
         # TorchScript profiles a function's first call, and runs later ones with other formulas.
-        torch._C._jit_set_profiling_mode(False)
+        native._jit_set_profiling_mode(False)
         # A function that was optimized before this would still profile each new shape.
-        torch._C._jit_set_num_profiled_runs(2**62)
+        native._jit_set_num_profiled_runs(2**62)

@@ -34,6 +34,7 @@ from samestep.state.tensors import as_array, tensor_copy, tensor_kind
 from samestep.state.torch.kept_settings import KeptSettings
 from samestep.system.own_code import is_own
 from samestep.worker.body.run import dtype_name
+from samestep.worker.compilers import forget_history
 from samestep.worker.map_reduce import names_in
 from samestep.worker.seeding import generators_kept, part_seed, seed_generators
 from samestep.worker.session import Session
@@ -103,6 +104,7 @@ class Evaluator:
             raise UsageError("the manifest has no records, so there is nothing to evaluate")
         if not isinstance(name, str | None):
             raise UsageError(f"the name of an evaluation must be a string, not {name!r}")
+        forget_history()
         parts = range(-(-manifest.records // batch))
         before = digests(self._state.values)
         # Without a name, what a rank evaluates may depend on how many ranks there are.

@@ -67,7 +67,7 @@ class CheckpointSchedule:
             known is None
             or not set(names) <= set(known.names)
             or (lasting and not known.lasting)
-            or not any((step, known.digest) in each.files for each in heartbeats.values())
+            or not any(file in each.files for file in known.files for each in heartbeats.values())
         ):
             self.begin(step, date, essential=True)
 
@@ -138,10 +138,11 @@ class CheckpointSchedule:
             self._tried_at = self._tried_at if writers else 0.0
             return None
         old = self._history.checkpoints.get(step) or draft
+        commonest, *others = (digest for digest, _ in digests.most_common())
         self._written = replace(
             draft,
-            # The files can still differ in a reference to an array that only some ranks keep.
-            digest=digests.most_common(1)[0][0],
+            digest=commonest,
+            other_digests=tuple(others),
             time=date,
             state=draft.state or old.state,
             names=tuple(sorted({*draft.names, *self._history.names_of(step)})),

@@ -3,6 +3,8 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from samestep.core.entries import Checkpoint, Machine, Policy, Recover, Restart, StateSource, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat, Trust
@@ -100,14 +102,21 @@ def _begins_again(history: History, policy: Policy) -> bool:
 def newest_checkpoint(
     history: History, heartbeats: Mapping[int, Heartbeat], first: int, last: int
 ) -> tuple[Checkpoint, list[Machine]] | None:
-    """The newest checkpoint from `first` to `last` that a live machine has, and who has it."""
+    """The newest checkpoint from `first` to `last` that a live machine has, and who has it.
+
+    Its `digest` is that of their file.
+    """
     for step in sorted(
         (each for each in history.checkpoints if first <= each <= last), reverse=True
     ):
-        file = step, history.checkpoints[step].digest
-        if keepers := [heartbeat for heartbeat in heartbeats.values() if file in heartbeat.files]:
-            quick = [heartbeat for heartbeat in keepers if not heartbeat.slow_disk]
-            return history.checkpoints[step], [heartbeat.machine for heartbeat in quick or keepers]
+        known = history.checkpoints[step]
+        keepers = [
+            (f, each) for f in known.files for each in heartbeats.values() if f in each.files
+        ]
+        if keepers := [pair for pair in keepers if not pair[1].slow_disk] or keepers:
+            file = keepers[0][0]
+            machines = [each.machine for held, each in keepers if held == file]
+            return replace(known, digest=file[1]), machines
     return None
 
 

@@ -2,8 +2,8 @@
 
 A dropout layer's `p` is another example. These settings are kept apart from the other state,
 because a program may also set them between `join` and the loop, or in the function that computes
-the loss. A snapshot holds those that have changed since the loop began, as they were at the end of
-its last pass.
+the loss. A snapshot holds those that have changed since `join`, as they were at the end of the
+loop's last pass. Train or eval mode counts from the loop's start.
 
 That function may set them to suit its own records, so ranks need not have the same settings. They
 have drifted only if they differ in one that the loop has just changed, or if that function has left
@@ -45,6 +45,7 @@ class Modes:
         self._roots = [part for part in parts if is_module(part.get())]
         self._first, self._before_pass = self._read(), self._read()
         self._originals = {name: module for name, module, _ in self._modules()}
+        self._prepared: Settings = {}
         self._rebuilt = False
 
     def follow(self, parts: list[Content]) -> None:
@@ -75,9 +76,9 @@ class Modes:
         """Call when the loop begins. Notes each module's mode, and applies restored settings."""
         now = self._read()
         self._note_setting("the code before the loop", self._before_pass, now)
-        prepared = _changes(self._before_pass, now, but=_CLASS)
+        self._prepared = _changes(self._before_pass, now, but="training")
         for name, module in self._originals.items():
-            self._first[name] |= prepared.get(name, {}) | {"training": module.training}
+            self._first[name]["training"] = module.training
         self._originals = {}
         for name, module, _ in self._modules():
             # A rebuilt model may have another module under a name whose settings are unchanged.
@@ -98,6 +99,10 @@ class Modes:
         """Call after each pass of the loop. Sets `changed` to the settings that now differ."""
         now = self._read()
         self.changed = _changes(self._first, now, but=_CLASS)
+        # A new worker's code before the loop may set these again, so any value of theirs counts.
+        for name in filter(now.__contains__, self._prepared):
+            keys = [key for key in self._prepared[name] if key in now[name] and key != _CLASS]
+            self.changed[name] = self.changed.get(name, {}) | {key: now[name][key] for key in keys}
         self.after_pass = (_digest(sorted((name, own["training"]) for name, own in now.items())),)
         self._note_setting("the loop", self._before_pass, now)
 
