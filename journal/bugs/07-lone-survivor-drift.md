@@ -21,3 +21,6 @@ went from 64 steps to that one pass.
 
 **The case's own check** cannot confirm this fix, and exits 2. It insists that the kill of step 8
 happens, but the job now stops for the drift at step 6, with exit 4, which is what it asks for.
+
+**What is left** is shown by an expected failure in `tests/open/test_remainders.py`:
+`test_a_change_in_the_pass_in_which_the_other_rank_dies_is_not_copied`.

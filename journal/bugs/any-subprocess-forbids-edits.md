@@ -19,3 +19,5 @@ launch, is taken for an edit, so the launch's copy runs.
 **What is left.** The case that showed it still exits 2, since it edits in the very pass that ran the
 other program. There an edit and that program's work look alike, so the job names the file, and the
 manual now says so.
+`test_an_edit_in_the_pass_that_ran_a_tool_does_not_stop_the_job`, in `tests/open/test_remainders.py`,
+is an expected failure.

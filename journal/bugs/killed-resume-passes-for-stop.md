@@ -14,3 +14,6 @@ every check, so a refused one still writes nothing. Saving at once after that co
 
 **Cost.** One write in each resume's first step. If the folder fails or hangs, that step waits five seconds and then
 goes on, since a bad checkpoint disk must not stop steps. The gap is then open until the folder is back.
+
+**What is left** is shown by an expected failure in `tests/open/test_remainders.py`:
+`test_a_resume_that_could_not_write_its_shared_history_does_not_pass_for_a_stop`.
