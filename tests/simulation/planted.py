@@ -151,6 +151,7 @@ ALONE_BUGS = {
 
 def plant(method, phrase, replacement):
     """A context in which the method's source reads differently."""
+    method = method.fget if isinstance(method, property) else method
     source = textwrap.dedent(inspect.getsource(method))
     if source.count(phrase) != 1:
         raise LookupError(f"{method.__qualname__} no longer says {phrase!r} once")
