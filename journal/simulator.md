@@ -94,3 +94,14 @@ Of 100,000 of `job`, one failed.
 | --- | --- |
 | 32107625 | Under `balance`, the leader changes in a replay, and one machine misses that a replayed step has passed. It follows through that step, and a follower's pass never counts as replayed, while the other ranks' did. A program that calls `job.checkpoint` under `not step.replayed` is then stopped with exit 2, though it kept the rules. The follower needs that step's `pass_done`, which no directive carries any more |
 | 17571359, of an earlier run | A spare that a new leader first hears as the job ends is taken for a resume. The manual states that limit, and the referee does not allow for it |
+
+## Two false alarms
+
+Each batch of 150 seeds had to contain every kind of event. A swap comes in about one seed of fifty (21 of the
+first 900 on d97963f, about as many now), so a change to the protocol, which reshuffles the seeds, could leave a
+batch without one. That happened from seed 1650. Picking other seeds would have lasted until the next change. Now
+such a batch runs up to 450 further seeds of its own, and fails if the event still has not come.
+
+In seed 2031 a worker stalled before it began a pass, got another rank in a shrink, and was evicted. The view
+reported the lost pass under the new rank, as it should. The referee followed a worker through a change of rank
+only once it had begun the pass. It now does so from the commit.

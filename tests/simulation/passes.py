@@ -9,7 +9,7 @@ class Passes:
     def __init__(self):
         self.ended = set()  # Ranks and steps.
         self._due = {}  # For each of those, the view in which it last became due.
-        self._workers = {}  # And the agent's id and the local rank that began it.
+        self._workers = {}  # And the agent's id and the local rank that it fell to.
         self._views = []
 
     def viewed(self, view):
@@ -17,8 +17,12 @@ class Passes:
 
     def committed(self, step, view, *, balance):
         """With `balance`, a new worker has no pass for the steps that go by while it starts."""
-        if not balance:
-            self._due |= {(rank, step): view.number for rank in range(view.world_size)}
+        if balance:
+            return
+        for machine, ranks in zip(view.machines, ranks_by_place(view), strict=True):
+            for local_rank, rank in enumerate(ranks):
+                self._due[rank, step] = view.number
+                self._workers.setdefault((rank, step), (machine.id, local_rank))
 
     def began(self, worker, rank):
         self._due[rank, worker.step - 1] = worker.agent.member.context.view.number
@@ -30,7 +34,7 @@ class Passes:
     def _reports(self, view, rank, step):
         """A view names the rank that the worker last had, which a shrink may have changed."""
         before = self._views[view.number - 2]
-        agent, local_rank = self._workers.get((rank, step), (0, 0))
+        agent, local_rank = self._workers[rank, step]
         places = zip(before.machines, ranks_by_place(before), strict=True)
         last = [ranks[local_rank] for machine, ranks in places if machine.id == agent]
         return not {rank, *last}.isdisjoint(view.cut_short)

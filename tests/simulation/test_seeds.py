@@ -57,7 +57,12 @@ _QUICKLY_FOUND = {
 )
 def test_every_promise_holds(scenario, first):
     events = sum((run_seed(scenario, seed) for seed in range(first, first + 150)), Counter())
-    assert MUST_HAPPEN[scenario] <= events.keys()
+    # The rarest events come in one seed of fifty, so a batch may need more. None is shared.
+    further = iter(range(10_000 + 3 * first, 10_450 + 3 * first))
+    while missing := MUST_HAPPEN[scenario] - events.keys():
+        seed = next(further, None)
+        assert seed is not None, f"no seed had {missing}"
+        events += run_seed(scenario, seed)
 
 
 @pytest.mark.parametrize("seed", [32107625, 17571359])
