@@ -4,8 +4,9 @@ BIN := .venv/bin
 INSTALLED := .venv/installed
 WITH_TORCH := .venv/with-torch
 OLD ?= .venv-old-torch
+NEW ?= .venv-new-python
 
-.PHONY: bytecode demo test test-slow test-old-torch lint
+.PHONY: bytecode demo test test-slow test-old-torch test-new-python lint
 
 demo: $(INSTALLED)
 	rm -rf runs/demo
@@ -30,6 +31,13 @@ test-old-torch: bytecode
 	$(OLD)/bin/pytest -m '' --dist worksteal -n $$(( $$(nproc) / 3 + 1 )) \
 		tests/pytorch $$(grep -rl torch tests --include 'test_*.py' --exclude-dir pytorch \
 			--exclude test_released_runs.py)
+
+# The quick tests on a later Python, which PYTHON names.
+test-new-python:
+	$(PYTHON) -m venv $(NEW)
+	$(NEW)/bin/pip install --quiet --editable '.[dev]'
+	$(NEW)/bin/python -m compileall -q src
+	$(NEW)/bin/pytest --dist worksteal -n $$(( $$(nproc) / 4 + 3 ))
 
 # Under PYTHONDONTWRITEBYTECODE, each process that a test starts would compile the source again.
 bytecode: $(INSTALLED)

@@ -686,3 +686,15 @@ million parameters ran three at a time. The gaps of torchft, and of 1f57569 but 
 The 4 KiB step is under 3.3 ms in two rounds of three, and in all six runs of the last two rules for polling on calmer hosts.
 The gap after a fault is within 3 steps, but for one hung worker of three. A swap, growth and the killed worker at 135 million
 parameters were to take one step, and take 1.3 to 1.9. The slow rank misses 1.25 with 32 slots, and meets it with 64.
+
+## 0.3.0 on one machine
+
+Results were not copied then. Medians of three runs on 32 AMD EPYC cores, with their ranges.
+
+| Summing, ms a step | `part.buffer` | `map_reduce` | Gloo | MPI |
+| --- | --- | --- | --- | --- |
+| 8 workers, 64 MiB | 16.6 (15.2 to 16.9) | 28.1 (27.5 to 30.5) | 115 (109 to 127) | 58.0 (52.9 to 63.1) |
+| 32 workers, 64 MiB | 40.8 (39.8 to 45.9) | 77.6 (76.3 to 77.9) | 324 (318 to 342) | 188 (176 to 189) |
+| 8 workers, 4 KiB | 2.6 (2.4 to 3.9) | 2.2 (2.2 to 2.7) | 5.4 (5.2 to 7.1) | 0.019 (0.018 to 0.023) |
+| 4 agents over loopback, 64 MiB | 38.2 (37.5 to 48.0) | | 95.7 (89.1 to 101) | |
+| 8 agents over loopback, 64 MiB | 95.0 (82.9 to 103) | | 144 (135 to 154) | |

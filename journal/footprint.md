@@ -35,3 +35,16 @@ with 101, and by 1,160 with 1,001.
 `experiments/footprint.py` repeats four of the rows, with programs of its own. It gave 219, 282, 843 and 1,852 MiB,
 where the formulas give 210, 276, 906 and 1,718, so they hold within a tenth. With samestep imported before NumPy,
 8 workers took 380 MiB for 282, since the template then leaves NumPy to each worker.
+
+## After weights stopped moving
+
+`experiments/footprint.py` now has eight jobs, run once each. With NumPy they gave 221, 293, 406 and 846 MiB, as before:
+that program keeps only one element of its result. AdamW under `train` gave:
+
+| Workers | 16 MiB of parameters | 128 MiB |
+| --- | --- | --- |
+| 2 | 826 MiB | 1,779 MiB |
+| 4 | 1,293 MiB | 2,732 MiB |
+
+That fits (2.2 W + 4) times the parameters, and 110 MiB for torch with 190 for each worker. Each worker now holds its own
+weights, and imports by itself what its optimizer needs. The formula for `backward` was not measured again.

@@ -1,0 +1,24 @@
+# What the fixes cost
+
+d97963f and c825c67 took turns on a virtual machine with 32 AMD EPYC cores that ran nothing else, three
+times each. `docs/performance.md` has the commands. These are all the runs, in their order.
+
+| Figure | d97963f | c825c67 |
+| --- | --- | --- |
+| 8 workers sum 64 MiB, median step in ms | 14.1, 13.5, 14.1 | 33.8, 34.4, 35.8 |
+| Their peak memory, MiB | 942, 942, 942 | 1,524, 1,652, 1,397 |
+| 8 workers sum 4 KiB, ms | 3.7, 3.5, 6.5 | 4.7, 4.6, 3.8 |
+| The GPT under `train`, ms | 375, 279, 308 | 318, 282, 393 |
+| Its memory, GiB | 1.88, 1.92, 1.90 | 2.91, 2.91, 2.92 |
+| The gap after a killed worker, s | 0.12, 0.13, 0.16 | 1.38, 1.21, 1.25 |
+| The gap after a killed leader, s | 0.04, 0.04, 0.04 | 0.05, 0.05, 0.04 |
+
+The fixes were measured only together, so what follows is by reading.
+
+- The large sum takes 20 ms more, since each worker copies its result: `bugs/result-changes-in-child.md`.
+  `samestep.torch` does not make that copy.
+- The GPT's step is level within the noise. Its memory has grown by each worker's own weights
+  (`bugs/15-data-ptr-goes-stale.md`), and by the modules that each now imports for itself.
+- A new worker takes a second longer for the same imports: `bugs/18-template-imports-too-early.md`.
+
+Nothing was tuned. Jobs on several machines were not measured again.
