@@ -39,7 +39,7 @@ class Files:
         self.altered: dict[str, int] = {}  # See `Start`.
         self._sources, self._script, self._package = sources, script, package
         self._directory, self._named = os.getcwd(), set(map(os.path.abspath, arguments))
-        self._input_paths: dict[str, str] = {}
+        self._input_paths: dict[str, set[str]] = {}  # A write to any of them changes the input.
         self._writes, self._has_joined, self._is_busy = 0, False, False
         # Since `join`: from each start of another program, until the vote that followed it.
         self._tool_times: deque[list[float]] = deque(maxlen=1000)
@@ -103,7 +103,7 @@ class Files:
     def written_inputs(self) -> tuple[str, ...]:
         """Other machines cannot see who writes these, and must not take that for an edit."""
         paths = self._input_paths
-        return tuple(name for name in paths if paths[name] in self._sources.written)
+        return tuple(name for name in paths if paths[name] & self._sources.written)
 
     def _may_be_a_tools(self, path: str) -> bool:
         """Whether it changed as the first workers started, after they had run another program."""
@@ -156,7 +156,13 @@ class Files:
         if path.startswith(_SYSTEM) or path.endswith(".pyc"):
             return
         if event == "os.rename" or arguments[2] & (os.O_WRONLY | os.O_RDWR):
-            self._note_write(path)
+            # A file that is renamed replaces a link, and one that is opened is written through it.
+            folder, name = os.path.split(path)
+            real = os.path.realpath(path if event == "open" else folder)
+            real = real if event == "open" else os.path.join(real, name)
+            end = "/" if event == "os.rename" and os.path.isdir(arguments[0]) else ""
+            for each in {path, real}:
+                self._note_write(each + end)
         elif not self._has_joined and len(self._input_paths) < _MOST_INPUTS:
             caller = _caller()
             is_near = path in self._named or self._lies_with_program(path)
@@ -177,8 +183,12 @@ class Files:
         if os.path.getsize(path) > _LARGEST_INPUT or b"\0" in (text := Path(path).read_bytes()):
             return
         first = self._sources.first_input(path, digest := _digest(text))
-        self._input_paths[name] = path
-        if path not in self._sources.written:
+        spellings = {path, os.path.realpath(path)}
+        folders = {f"{folder}/" for each in spellings for folder in Path(each).parents}
+        self._input_paths[name] = spellings | folders
+        if self._may_be_a_tools(path):
+            self._sources.note_written(path)
+        if not self._input_paths[name] & self._sources.written:
             self.inputs[name] = digest
             if first != digest or self._is_altered(path):
                 self.altered[name] = first

@@ -1,0 +1,33 @@
+"""What the program writes is never taken for an edit, however it gets there."""
+
+import pytest
+
+from tests.interface.small_jobs import result, run, write
+
+pytestmark = pytest.mark.slow
+DIES = "\nif job.rank == 1 and n in (3, 7): die_once(f'died{n}')"
+WRITES = {
+    "renamed": "os.mkdir('new'); put('new/note'); os.rename('out', f'old{n}'); "
+    "os.rename('new', 'out')",
+    "read by a link": "put('out/note')",
+    "written by a link": "put('link/note')",
+}
+
+
+@pytest.mark.parametrize("how", WRITES)
+def test_an_export_that_is_read_before_join_stops_nothing(shell, how):
+    (shell.folder / "out").mkdir()
+    (shell.folder / "out/note").write_text("none")
+    (shell.folder / "link").symlink_to("out")
+    before = f"""
+        from pathlib import Path
+        put = lambda path: Path(path).write_text(str(n))
+        Path("{"link" if how == "read by a link" else "out"}/note").read_text()
+    """
+    write(shell, before=before, loop=f"if job.rank == 0 and n in (1, 5): {WRITES[how]}{DIES}")
+    assert result(run(shell)) == 12
+
+
+def test_what_a_tool_writes_in_each_start_stops_nothing(shell):
+    write(shell, before="os.system('echo $$ >note'); open('note').read()", loop=DIES)
+    assert result(run(shell)) == 12
