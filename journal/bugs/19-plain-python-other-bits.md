@@ -16,5 +16,5 @@ only read a model.
 `tests/worker/test_as_launched.py`.
 
 **Cost.** What precedes that import, or that `join`, runs twice. Work before `join` has one thread.
-The bug remains in a notebook, under a debugger, and for a script that reads a pipe and calls `join`
-in another module, since none of them can be started again.
+The bug remains in a notebook, under a debugger, and for a script that a second start could harm.
+docs/cli.md lists those, and the files restart-*.md here say why.

@@ -8,10 +8,12 @@ trained with the defaults.
 
 **Cause.** Only a pipe was guarded, and only when the second start came at `join`.
 
-**Fix.** A file is rewound. With a pipe or socket, as the input or among the arguments, Python is
-started again only if the script has so far run nothing but imports of installed libraries.
+**Fix.** With a pipe or socket, as the input or among the arguments, or an input file that is not at
+its start, Python is started again only if the script has so far run nothing but imports of installed libraries.
+
+Rewinding the file was tried first, and failed: see restart-rewinds-shells-input.md.
 
 **Test.** `test_plain_python_never_starts_again_with_its_input_gone`, in
 `tests/worker/test_as_launched.py`.
 
-**Cost.** Otherwise a script with a pipe keeps Python's own hash seed, and all threads until `join`.
+**Cost.** Otherwise such a script keeps Python's own hash seed, and all threads until `join`.

@@ -8,10 +8,10 @@ the job, so `python train.py | tee log` never ended.
 
 **Cause.** `execve` keeps a process's children.
 
-**Fix.** `multiprocessing`'s children, and any that were started since `import samestep`, are killed
-first. Older ones may be the shell's.
+**Fix.** A script that has a child is not started again. Killing the children was tried first, and
+failed: see restart-kills-tee.md.
 
-**Test.** `test_plain_python_ends_the_processes_of_its_first_start`, in
+**Test.** `test_plain_python_leaves_no_processes_of_a_first_start`, in
 `tests/worker/test_as_launched.py`.
 
-**Cost.** A `subprocess` that was started before `import samestep` is left running.
+**Cost.** Such a script keeps Python's own hash seed, and all threads until `join`.

@@ -229,7 +229,7 @@ def test_plain_python_never_starts_again_with_its_input_gone(shell, source, firs
     assert result(shell.run(f"{source} {sys.executable} train.py", program=["sh", "-c"])) == 24
 
 
-def test_plain_python_ends_the_processes_of_its_first_start(shell):
+def test_plain_python_leaves_no_processes_of_a_first_start(shell):
     before = """
         import multiprocessing
         multiprocessing.Process(target=time.sleep, args=[999], daemon=True).start()
@@ -237,7 +237,7 @@ def test_plain_python_ends_the_processes_of_its_first_start(shell):
     write(shell, before=before)
     (shell.folder / "outer.py").write_text("import train")
     shell.environment.pop("PYTHONHASHSEED", None)
-    assert "starts again" in shell.run("outer.py", **PYTHON).err
+    assert "cannot start again" in shell.run("outer.py", **PYTHON).err
     assert shell.processes() == []
 
 

@@ -7,21 +7,33 @@ library. See journal/no-launcher.md.
 
 import ast
 import os
-import signal
 import stat
 import sys
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from traceback import walk_stack
-from typing import Any
 
 from samestep.system.cores import THREAD_VARIABLES
 from samestep.worker.leaving import signals
 
 _INSTALLED = os.path.dirname(os.__file__), f"{Path(__file__).parents[2]}/"
-_PID, _DIRECTORY = os.getpid(), os.path.realpath("/proc/self/cwd")
-_earlier_children: set[int] = set()  # They may be the shell's, as for `> >(tee log)`.
+
+
+def _scripts_directory() -> str | None:
+    """The folder in which Python began, if it has put that before a relative script's name."""
+    main = sys.modules.get("__main__")
+    file = str(getattr(main, "__file__", ""))
+    for each in () if getattr(main, "__spec__", None) else sys.orig_argv[1:]:
+        if each == file:
+            break
+        if each.endswith(".py") and file.endswith(f"/{each}"):
+            return file.removesuffix(f"/{each}") or "/"
+    return None
+
+
+_PID, _DIRECTORY = os.getpid(), _scripts_directory() or os.path.realpath("/proc/self/cwd")
+_began_in_directory = False  # Whether that is known.
 
 
 @cache
@@ -55,39 +67,81 @@ def first_command() -> tuple[tuple[str, ...], str]:
 
 def begin_script() -> None:
     """Call when samestep is imported, since little of the script has run by then."""
+    global _began_in_directory
     if (script := _script()) is None:
         return
     signals.listen()
-    _earlier_children.update(_children())
     if "SAMESTEP_AGENT_FD" in os.environ:
         return  # It is a worker, which has replaced itself with variables of its own choice.
     with suppress(OSError, SyntaxError, ValueError):
-        if not started_as_worker() and _calls_join(tree := ast.parse(Path(script).read_bytes())):
-            is_unread = _has_only_imported(tree)
-            if is_unread or _rewind_input():
+        if not started_as_worker():
+            is_untouched = _has_only_imported(tree := ast.parse(Path(script).read_bytes()))
+            _began_in_directory = is_untouched or _knows_first_directory(script)
+            if _calls_join(tree) and (is_untouched or _is_harmless()):
                 _restart()
 
 
 def restart_at_join() -> None:
     """It returns only if there is no need, or no way, to run the script's start again."""
-    if _script() and not started_as_worker() and _rewind_input():
-        print(
-            "samestep: the script starts again, with a worker's threads and hash seed. Set "
-            f"PYTHONHASHSEED=0 and {'=1 '.join(THREAD_VARIABLES)}=1 to avoid that",
-            file=sys.stderr,
-        )
+    if not _script() or started_as_worker():
+        return
+    is_harmless = _is_harmless()
+    what = "starts again, with" if is_harmless else "cannot start again, so it began without"
+    print(
+        f"samestep: the script {what} a worker's threads and hash seed. Set "
+        f"PYTHONHASHSEED=0 and {'=1 '.join(THREAD_VARIABLES)}=1 to avoid that",
+        file=sys.stderr,
+    )
+    if is_harmless:
         _restart()
 
 
-def _rewind_input() -> bool:
-    """Returns False if the script may have read from a pipe, since that cannot be read again."""
+def _is_harmless() -> bool:
+    """Whether a second start would get what the first got: folder, input, output and no child.
+
+    Nothing is rewound or killed to make it so, since what the process has may be the shell's too.
+    """
+    return _began_in_directory and not (_may_have_read() or _reads_own_output() or _has_child())
+
+
+def _knows_first_directory(script: str) -> bool:
+    if _scripts_directory():
+        return True
+    if sys.modules["__main__"].__spec__ and _DIRECTORY not in sys.path:
+        return False  # `-m` puts the first folder there.
+    if os.path.realpath(first_variables().get("PWD", "/proc/self")) == _DIRECTORY:
+        return True
+    # Only shells keep $PWD right.
+    return not any(b"chdir" in Path(each).read_bytes() for each in (script, *_own_modules()))
+
+
+def _may_have_read() -> bool:
+    """Whether some input may be gone: a pipe, a socket, or a file that is not at its start."""
     for path in "/dev/stdin", *(each.rpartition("=")[2] for each in sys.orig_argv[1:]):
         with suppress(OSError, ValueError):
             if stat.S_ISFIFO(mode := os.stat(path).st_mode) or stat.S_ISSOCK(mode):
-                return False
+                return True
     with suppress(OSError):
-        os.lseek(0, 0, os.SEEK_SET)
-    return True
+        return os.lseek(0, 0, os.SEEK_CUR) != 0
+    return False
+
+
+def _reads_own_output() -> bool:
+    """Whether the other end of its output may be among the descriptors that `execve` closes."""
+    outputs = {os.path.realpath(f"/proc/self/fd/{each}") for each in (1, 2)}
+    ends = {each for each in outputs if "pipe:[" in each} | {"/dev/ptmx", "/dev/pts/ptmx"}
+    for each in map(int, os.listdir("/proc/self/fd")):
+        with suppress(OSError):
+            if not os.get_inheritable(each) and os.path.realpath(f"/proc/self/fd/{each}") in ends:
+                return True
+    return False
+
+
+def _has_child() -> bool:
+    with suppress(ChildProcessError):
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        return True
+    return False
 
 
 def _has_only_imported(script: ast.Module) -> bool:
@@ -96,13 +150,15 @@ def _has_only_imported(script: ast.Module) -> bool:
     lines = [at for frame, at in walk_stack(sys._getframe()) if frame.f_globals is vars(main)]
     line = max(lines, default=sys.maxsize)
     run = [x for x in script.body[ast.get_docstring(script) is not None :] if x.lineno <= line]
-    others = (each for each in list(sys.modules.values()) if each is not main)
-    files = (getattr(each, "__dict__", {}).get("__file__") for each in others)
-    return all(isinstance(each, ast.Import | ast.ImportFrom) for each in run) and all(
-        _is_installed(each)
-        for each in files
-        if isinstance(each, str) and os.path.isabs(each) and each != main.__file__
-    )
+    return all(isinstance(x, ast.Import | ast.ImportFrom) for x in run) and not _own_modules()
+
+
+def _own_modules() -> list[str]:
+    """The files of the loaded modules that are neither installed nor the script."""
+    main = sys.modules["__main__"]
+    files = (getattr(x, "__dict__", {}).get("__file__") for x in list(sys.modules.values()))
+    paths = (each for each in files if isinstance(each, str) and os.path.isabs(each))
+    return [each for each in paths if each != main.__file__ and not _is_installed(each)]
 
 
 def _is_installed(file: str) -> bool:
@@ -143,22 +199,9 @@ def _with_workers_settings(variables: dict[str, str]) -> dict[str, str]:
     return {"PYTHONHASHSEED": "0"} | variables | threads
 
 
-def _children() -> set[int]:
-    found: set[int] = set()
-    for listing in Path("/proc/self/task").glob("*/children"):
-        with suppress(OSError):
-            found.update(map(int, listing.read_text().split()))
-    return found
-
-
 def _restart() -> None:
     for stream in sys.stdout, sys.stderr:
         with suppress(OSError, ValueError, AttributeError):
             stream.flush()
-    pools: list[Any] = getattr(sys.modules.get("multiprocessing"), "active_children", list)()
-    for child in (_children() - _earlier_children) | {each.pid for each in pools}:
-        with suppress(OSError):  # The script is about to start it again.
-            os.kill(child, signal.SIGKILL)
-            os.waitpid(child, 0)
     os.chdir(_DIRECTORY)
     os.execve(sys.executable, sys.orig_argv, _with_workers_settings(first_variables()))
