@@ -1,0 +1,19 @@
+# Plain `python` can keep its own hash seed
+
+This bug is open. It was noted as a limit of a fix, and then reproduced on real processes.
+
+## How it showed
+
+A script trained with Python's random hash seed in three cases: run by `exec`, as a notebook runs a
+cell; under `pdb` with a breakpoint; and with a pipe on stdin and a statement before `import
+samestep`. The order of a set of strings then differs from a worker's. The test does not check the
+number of threads, which is set in the same way.
+
+## The cause
+
+The seed is fixed when Python starts, so samestep starts the script again. It does not where there
+is no script, a debugger is tracing, or the script may have read from a pipe.
+
+## The test
+
+`test_plain_python_has_a_workers_hash_seed_however_it_is_started` in `tests/open/test_gaps.py`.

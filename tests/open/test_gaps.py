@@ -1,0 +1,200 @@
+"""Limits that the fixes have left. Each reason names the bug's file in journal/bugs."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from samestep import load_state
+from tests.interface.small_jobs import result, run, write
+from tests.launcher.hosts import Hosts, kill_all
+from tests.worker.test_as_launched import launch
+
+pytestmark = pytest.mark.slow
+RUN = "run", "--coordinators", 1, "--dir"
+LOOP = "for step, total in job.map_reduce(gradient):"
+
+
+def rewrite(shell, old, new):
+    script = shell.folder / "train.py"
+    assert old in script.read_text()
+    script.write_text(script.read_text().replace(old, new, 1))
+
+
+@pytest.mark.xfail(reason="stateless-fork-loses-carried-data", strict=True)
+def test_a_fork_of_a_job_without_state_keeps_its_carried_data_or_is_refused(shell):
+    write(shell)
+    rewrite(shell, "state=state", "state=None")
+    assert result(run(shell, workers=1)) == 12
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    fork = shell.start(*RUN, "fork", "train.py")
+    assert fork.process.wait(120) == 2 or result(fork) == 12
+
+
+LEAVES = {
+    "a tracer": "sys.settrace(lambda *_: None)\n    for x in held:\n        if ends(x): break",
+    "any": "any(map(ends, held))",
+}
+
+
+@pytest.mark.xfail(reason="leaving-seen-late", strict=True)
+@pytest.mark.parametrize("how", LEAVES)
+def test_a_change_after_a_wrapped_loop_is_left_is_not_saved(shell, how):
+    before = """
+        def ends(step):
+            state["w"] += 1
+            return step.number == 5
+    """
+    write(shell, before=before)
+    start = (shell.folder / "train.py").read_text().partition(LOOP)[0]
+    held = "held = (step for step, _ in job.map_reduce(gradient))"
+    (shell.folder / "train.py").write_text(
+        f"{start}{held}\n    {LEAVES[how]}\n    state['w'] += 100"
+    )
+    run(shell, workers=1)
+    assert load_state(shell.folder / "run")["w"][0] == 6
+
+
+INPUTS = {
+    "binary": ("\0", "open('rate', 'rb').read(1)"),
+    "large": (" " * 2**20, "open('rate', 'rb').read(1)"),
+    "opened from C": ("", "os.read(__import__('ctypes').CDLL(None).open(b'rate', 0), 1)"),
+}
+
+
+@pytest.mark.xfail(reason="edited-input-unseen", strict=False)
+@pytest.mark.parametrize("kind", INPUTS)
+def test_a_new_worker_does_not_train_on_an_edited_file(shell, kind):
+    padding, read = INPUTS[kind]
+    (shell.folder / "rate").write_text("1" + padding)
+    loop = """
+        if n == 4:
+            once("waiting")
+            while not os.path.exists("edited"): time.sleep(0.01)
+            die_once()
+        if n == 11: state["w"] *= rate
+    """
+    write(shell, before=f"rate = int({read})", loop=loop)
+    job = shell.start(*RUN, "run", "train.py")
+    shell.until((shell.folder / "waiting").exists)
+    (shell.folder / "rate").write_text("2" + padding)
+    (shell.folder / "edited").touch()
+    assert job.process.wait(120) == 2 or result(job) == 12
+
+
+@pytest.mark.xfail(reason="prepare-import-not-compared", strict=False)
+def test_machines_whose_prepare_imports_different_copies_are_refused(shell):
+    before = """
+        prepare = lambda part: __import__("ra" + "tes").RATE
+        gradient = lambda part: {"g": np.ones(2) * part.prepared}
+    """
+    write(shell, before=before)
+    rewrite(shell, "(gradient)", "(gradient, prepare=prepare, preparers=1)")
+    for host in 2, 3:
+        (home := shell.folder / f"home{host}").mkdir()
+        (home / "rates.py").write_text(f"RATE = {host}")
+        (home / "train.py").write_text((shell.folder / "train.py").read_text())
+    hosts = launch(shell, (2, 3), cwd=lambda host: f"home{host}").values()
+    assert [each.process.wait(120) for each in hosts] == [2, 2]
+
+
+STARTS = {
+    "a notebook": ("-c", "exec(open('train.py').read())"),
+    "a debugger": ("-m", "pdb", "-c", "break 9", "-c", "continue", "train.py"),  # Never reached.
+    "a pipe": ("train.py",),
+}
+
+
+@pytest.mark.xfail(reason="plain-python-keeps-hash-seed", strict=False)  # Debuggers differ.
+@pytest.mark.parametrize("how", STARTS)
+def test_plain_python_has_a_workers_hash_seed_however_it_is_started(shell, how):
+    write(shell, steps=2, after="print('RANDOM', sys.flags.hash_randomization)")
+    rewrite(shell, "import samestep", "began = time.time()\nimport samestep")
+    shell.environment.pop("PYTHONHASHSEED", None)
+    stdin = subprocess.PIPE if how == "a pipe" else subprocess.DEVNULL
+    job = shell.start(*STARTS[how], program=(sys.executable,), stdin=stdin)
+    job.process.communicate(timeout=120)
+    assert "RANDOM 0" in job.ends_with(0).out
+
+
+@pytest.mark.xfail(reason="preparers-share-unix-socket", strict=False)  # The preparers race.
+def test_preparers_do_not_get_each_others_answers_over_a_unix_socket(shell):
+    before = """
+        import socket, threading
+        client, server = socket.socketpair()
+        def echo():
+            while True: server.send(server.recv(1))
+        threading.Thread(target=echo, daemon=True).start()
+        def prepare(part):
+            client.send(asked := bytes([int(part.ids[0])]))
+            time.sleep(asked[0] % 5 / 100)
+            return client.recv(1) == asked
+        gradient = lambda part: {"g": np.ones(2) * part.prepared}
+    """
+    write(shell, before=before)
+    rewrite(shell, "(gradient)", "(gradient, prepare=prepare, preparers=4)")
+    job = shell.start(*RUN, "run", "train.py")
+    assert job.process.wait(120) != 0 or result(job) == 12
+
+
+@pytest.mark.xfail(reason="one-split-word-joined", strict=True)
+def test_index_does_not_join_a_test_split_of_an_unknown_ending(shell):
+    (shell.folder / "texts").mkdir()
+    for name in "corpus.en", "test.en":
+        (shell.folder / "texts" / name).write_text(f"a line of {name}\n")
+    index = "index", "texts", "--format", "text", "--include", "*.en"
+    assert "several splits" in shell.run(*index, code=2).err
+
+
+@pytest.mark.xfail(reason="copied-folder-steers-original", strict=False)  # It copies live files.
+def test_a_copy_of_a_running_hosts_folder_does_not_stop_the_original(shell):
+    job = Hosts(shell, "a", *shell.endless)
+    try:
+        job.reach(3)
+        subprocess.call(["cp", "-a", "a", "copy"], cwd=shell.folder)  # Files may vanish meanwhile.
+        shell.start("stop", "--dir", "copy", "--timeout", 3).process.wait(120)
+        with pytest.raises(subprocess.TimeoutExpired):
+            job.commands[0].process.wait(5)
+    finally:
+        job.kill()
+
+
+@pytest.mark.xfail(reason="blocked-handler-holds-job", strict=False)  # It waits for a deadline.
+def test_a_rank_that_blocks_after_its_pass_has_failed_is_replaced(shell):
+    write(shell, loop="if (n, job.rank) == (5, 1) and once('failed'): raise OSError")
+    start, _, rest = (shell.folder / "train.py").read_text().partition(LOOP)
+    body = rest.partition("if job.rank == 0")[0].replace("\n", "\n    ").rstrip()
+    handler = "except OSError:\n        time.sleep(999)"
+    (shell.folder / "train.py").write_text(f"{start}try:\n        {LOOP}{body}\n    {handler}")
+    job = shell.start(*RUN, "run", "--workers", 2, "--deadline", 1, "train.py")
+    try:
+        shell.until((shell.folder / "failed").exists)
+        assert job.process.wait(20) in (0, 1)
+    finally:
+        kill_all(shell, job)
+
+
+@pytest.mark.xfail(reason="timer-taken-for-carried-data", strict=False)  # It reads a clock.
+def test_a_timer_on_an_object_is_not_taken_for_carried_data(shell):
+    before = """
+        class Timer: pass
+        timer = Timer()
+        timer.last = time.time()
+    """
+    write(shell, before=before, loop="print(time.time() - timer.last); timer.last = time.time()")
+    run(shell, workers=1)
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    assert result(run(shell, workers=1, folder="fork")) == 12
+
+
+@pytest.mark.xfail(reason="checkpoint-dir-owner-unchecked", strict=True)
+def test_another_users_checkpoint_dir_is_refused(shell):
+    write(shell)
+    (shared := shell.folder / "shared").mkdir()
+    shared.chmod(0o777)
+    try:
+        os.chown(shared, 4243, -1)
+    except OSError:
+        pytest.skip("it needs a root that can give files away")
+    assert "another user" in run(shell, "--checkpoint-dir", "shared", workers=1, code=2).err
