@@ -19,3 +19,6 @@ same. Not measured.
 
 **Other ways.** Leaving the record out of the comparison would not do, since it lies in the file's
 header and moves every byte after it.
+
+**A test that changed.** `test_a_fault_during_a_resize` strikes a worker while it gives its state. It waited for
+rank 1, which is no longer asked, and now strikes rank 0, which is.

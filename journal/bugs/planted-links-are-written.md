@@ -16,3 +16,6 @@ still followed, since users put checkpoints on other disks that way.
 `tests/cli/test_foreign_folders.py`.
 
 **Cost.** A log that the user had linked elsewhere must be unlinked. `logs` itself may be a link.
+
+**What the first fix broke.** It refused a log that was a link to a device, so
+`test_a_job_finishes_though_nothing_can_be_written` exited 2. Such a link is now let be, and not followed.

@@ -65,7 +65,7 @@ def test_resizes_consume_each_record_once_and_replay_on_fewer_machines(make):
         (4, "returning", 5, 1),
         (4, "starting", 0, 3),
         (4, "restoring", 6, 3),
-        (4, "donating", 6, 1),
+        (4, "donating", 6, 0),
         (2, "returning", 5, 2),
         (2, "committed", 5, 1),
     ],

@@ -26,7 +26,8 @@ class RunFolder(RunFiles):
     def __init__(self, path: Path) -> None:
         super().__init__(path)
         require_own(self.path, self.secret_file, self._note)
-        refuse_links(*self.path.glob("logs/*.log"))
+        # No link is followed. One to a device such as /dev/null only discards that log.
+        refuse_links(*(log for log in self.path.glob("logs/*.log") if not log.is_char_device()))
 
     def lock(self) -> int:
         """Returns a descriptor that holds the lock. The run's processes inherit it."""
