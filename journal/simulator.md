@@ -100,7 +100,8 @@ Of 100,000 of `job`, one failed.
 Each batch of 150 seeds had to contain every kind of event. A swap comes in about one seed of fifty (21 of the
 first 900 on d97963f, about as many now), so a change to the protocol, which reshuffles the seeds, could leave a
 batch without one. That happened from seed 1650. Picking other seeds would have lasted until the next change. Now
-such a batch runs up to 450 further seeds of its own, and fails if the event still has not come.
+such a batch runs up to 450 further seeds of its own, until every event has come once in 150 seeds, as before.
+A first version asked only that it come at all. An independent review found that weaker than the old test.
 
 In seed 2031 a worker stalled before it began a pass, got another rank in a shrink, and was evicted. The view
 reported the lost pass under the new rank, as it should. The referee followed a worker through a change of rank

@@ -57,12 +57,12 @@ _QUICKLY_FOUND = {
 )
 def test_every_promise_holds(scenario, first):
     events = sum((run_seed(scenario, seed) for seed in range(first, first + 150)), Counter())
-    # The rarest events come in one seed of fifty, so a batch may need more. None is shared.
-    further = iter(range(10_000 + 3 * first, 10_450 + 3 * first))
-    while missing := MUST_HAPPEN[scenario] - events.keys():
-        seed = next(further, None)
-        assert seed is not None, f"no seed had {missing}"
-        events += run_seed(scenario, seed)
+    # The rarest events come in one seed of fifty, so a batch may need more to show their rate.
+    seeds = 150
+    while rare := {name for name in MUST_HAPPEN[scenario] if 150 * events[name] < seeds}:
+        assert seeds < 600, f"fewer than one in 150 seeds had {rare}"
+        events += run_seed(scenario, 10_000 + 3 * first + seeds - 150)
+        seeds += 1
 
 
 @pytest.mark.parametrize("seed", [32107625, 17571359])
