@@ -32,8 +32,10 @@ test-old-torch: bytecode
 		tests/pytorch $$(grep -rl torch tests --include 'test_*.py' --exclude-dir pytorch \
 			--exclude test_released_runs.py)
 
-# The quick tests on a later Python, which PYTHON names.
+# The quick tests on a later Python, which PYTHON names. The C modules that it builds do not run on
+# an earlier one, so the other targets must build theirs again.
 test-new-python:
+	rm -f $(INSTALLED)
 	$(PYTHON) -m venv $(NEW)
 	$(NEW)/bin/pip install --quiet --editable '.[dev]'
 	$(NEW)/bin/python -m compileall -q src
