@@ -118,3 +118,15 @@ not installed as a command. So on separate machines only what workers saw was ch
 `test_a_leader_with_a_full_disk_gives_way` got the right model, but found no word of the full disk
 in the log. The coordinator logged it only after a second of waiting, and the job had become quick
 enough to finish first. A disk's error is now logged at once.
+
+## Two tests whose fault could come too late
+
+Each failed once in a whole run, with a right result, because the job ended before the fault reached it.
+
+- The test of a lock that is taken late sent SIGTERM and at once let a job take its last ten steps. That job now
+  has no end of its own.
+- `test_train_under_random_faults` pauses an agent for up to 7 s, and strikes nothing else meanwhile. Under `balance`
+  the other machines took the last 33 steps in that time, so the loops were never changed. The first job's bits
+  are still compared. Only if that fault was never sent does a job four times as long meet the same faults. A first
+  version did so whenever the fault had not struck, and an independent review found that it would hide a lost stop.
+  Holding the job until every fault has been sent would be stricter still, and is not built.

@@ -208,7 +208,7 @@ def test_a_bare_agent_that_was_not_given_the_folder_saves_there(shell):
 def test_a_lock_that_could_not_be_taken_at_the_start_is_taken_later(shell):
     lock = shell.folder / "shared/samestep.lock"
     lock.mkdir(parents=True)
-    first = shell.start(*run("run", *SHARED), shell.script, "--gate", "open")
+    first = shell.start(*run("run", *SHARED), *shell.endless, "--gate", "open")
     shell.status_when(lambda now: now.committed_steps == 10)
     assert not Archive(lock.parent).length()
     lock.rmdir()
