@@ -130,3 +130,10 @@ Each failed once in a whole run, with a right result, because the job ended befo
   are still compared. Only if that fault was never sent does a job four times as long meet the same faults. A first
   version did so whenever the fault had not struck, and an independent review found that it would hide a lost stop.
   Holding the job until every fault has been sent would be stricter still, and is not built.
+
+## A full disk that did not stay full
+
+`test_with_every_disk_full_the_job_goes_on_but_cannot_finish` failed about once in 40 runs, because the job
+finished. It was right to: it had saved four checkpoints before the disks were filled, and pruning one of them
+made room for the last. The test now holds those files open, so that pruning frees nothing. Its job, its fault
+and its assertions are the same, and it passed 120 runs of 120.

@@ -25,11 +25,24 @@ class SmallDisk:
         if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "tmpfs", folder]).returncode:
             pytest.skip("mounting a small disk needs root")
         job.cleanup.callback(subprocess.run, ["umount", "--lazy", folder], check=True)
+        self._cleanup, self._held = job.cleanup, set()
 
     def fill(self):
-        with suppress(OSError):
-            self._filler.write_bytes(bytes(8 << 20))
-        assert os.statvfs(self._filler).f_bavail == 0
+        """It stays full: the checkpoints are held open, so pruning one frees no room."""
+        while self._has_room() or self._holds_more() or self._has_room():
+            with suppress(OSError), self._filler.open("ab", buffering=0) as filler:
+                filler.write(bytes(8 << 20))
+
+    def _has_room(self):
+        return os.statvfs(self._filler.parent).f_bavail > 0
+
+    def _holds_more(self):
+        new = set(self._filler.parent.glob("checkpoints/*")) - self._held
+        for path in new:
+            with suppress(FileNotFoundError):
+                self._cleanup.enter_context(path.open("rb"))
+        self._held |= new
+        return bool(new)
 
     def make_room(self):
         self._filler.unlink()
