@@ -1,5 +1,6 @@
 """Coordinators and agents started by hand, and what strangers get from their ports."""
 
+import os
 import random
 import signal
 import struct
@@ -10,6 +11,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from samestep.client import Target
+from samestep.core.messages.agents import StopRequest
 from samestep.transport import frames
 from samestep.transport.handshake import Handshake
 
@@ -37,6 +39,7 @@ def prove(connection, secret):
     connection.sendall(handshake.challenge)
     while handshake.wanted:
         connection.sendall(handshake.feed(connection.recv(handshake.wanted)))
+    return handshake.seals()[0]
 
 
 def heard_until_closed(connection, data):
@@ -58,18 +61,23 @@ def test_bad_bytes_and_wrong_secrets_cost_only_the_connection(shell):
     agent = shell.start("agent", cluster.flag, "--dir", "a", shell.script, "--gate", "open")
     before = shell.status_when(lambda now: now.committed_steps == 10, cluster.target)
     garbage = random.Random(1).randbytes(100_000)
+    stop = frames.encode(StopRequest())
     for address in cluster.addresses[0], before.agents[0].address:
         assert len(heard_until_closed(shell.connect(address), garbage)) <= 48  # The handshake.
-        for data in (
+        for frame in (
             garbage,
             struct.pack("<IIQ", 2**32 - 1, 0, 0),
             struct.pack("<IIQ", 1, 2**32 - 1, 0),
-            frames.encode(["StopRequest"])[:-1] + b"?",
             frames.encode(["no such message"]),
             frames.encode(["ResizeRequest", "many"]),
         ):
-            prove(connection := shell.connect(address), shell.secret.encode())
-            heard_until_closed(connection, data)
+            seal = prove(connection := shell.connect(address), shell.secret.encode())
+            heard_until_closed(
+                connection, frame if frame is garbage else frames.sealed(frame, seal)
+            )
+        for spoil in lambda _: stop, lambda sealed: sealed[:-17] + b"?" + sealed[-16:]:
+            seal = prove(connection := shell.connect(address), shell.secret.encode())
+            assert not heard_until_closed(connection, spoil(frames.sealed(stop, seal)))
 
     wrong = {"SAMESTEP_SECRET": "another secret that is long enough"}
     refused = shell.run("stop", cluster.flag, "--timeout", 1, env=wrong, code=69)
@@ -78,6 +86,21 @@ def test_bad_bytes_and_wrong_secrets_cost_only_the_connection(shell):
     (shell.folder / "open").touch()
     assert f"total {shell.total}," in agent.ends_with(0).out
     cluster.end()
+
+
+@pytest.mark.slow
+def test_a_flood_of_idle_connections_gets_a_small_share_of_the_descriptors(shell):
+    limited = "prlimit", "--nofile=256:256", *shell.program
+    line = "run", "--dir", "run", "--coordinators", 1, shell.script, "--gate", "open"
+    job = shell.start(*line, program=limited)
+    before = shell.status_when(lambda now: now.committed_steps == 10)
+    for process in before.coordinators[0], before.agents[0]:
+        flood = [shell.connect(process.address) for _ in range(300)]
+        assert flood[-1].recv(1)  # So all have been accepted.
+        assert len(os.listdir(f"/proc/{process.pid}/fd")) < 128
+    (shell.folder / "open").touch()
+    job.ends_with(0)
+    assert f"total {shell.total}," in job.out and "open files" not in job.err
 
 
 @pytest.mark.slow

@@ -3,8 +3,12 @@
 The header holds both lengths and a checksum of the message. A payload's checksum travels inside
 its message, because the sum that made the payload has already computed it. A message may be
 compressed, which the top bit of its length says.
+
+On a network, frames are sealed: a code of the lengths takes the checksum's place, and a code of
+the whole follows the message. See `seal.py`.
 """
 
+import hmac
 import struct
 from collections.abc import Callable
 from functools import cache
@@ -14,6 +18,7 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from samestep.system.zstd import zstd
+from samestep.transport.seal import CODE_BYTES, Seal
 
 MAX_BYTES = 64 << 20
 """The limit on a message, and on a payload."""
@@ -21,7 +26,11 @@ MAX_BYTES = 64 << 20
 Place = Callable[[Any, int], memoryview]
 """Given a message and the size of its payload, returns the memory to receive the payload in."""
 
+DAMAGED = "a frame was damaged or altered on its way"
+"""Why a link is closed when a frame does not bear its seal."""
+
 _HEADER = struct.Struct("<IIQ")
+_LENGTHS_BYTES = 8
 _COMPRESSED = 1 << 31
 _SMALL_BYTES = 4096
 _encode = msgspec.msgpack.Encoder().encode
@@ -45,15 +54,21 @@ def encode_compactly(message: object) -> bytes:
     return _HEADER.pack(len(body) | _COMPRESSED, 0, xxh3_64_intdigest(body)) + body
 
 
+def sealed(frame: bytes, seal: Seal) -> bytes:
+    lengths, body = frame[:_LENGTHS_BYTES], memoryview(frame)[_HEADER.size :]
+    return b"".join((seal.header(lengths), body, seal.code(lengths, body)))
+
+
 class Parser:
     """Turns a byte stream back into `(message, payload)` pairs.
 
     While `hole` is set, the stream's next bytes belong there: read straight into it and call
-    `filled`. Otherwise, `feed` whatever was read.
+    `filled`. Otherwise, `feed` whatever was read. Once `seal` is set, every frame must bear it.
     """
 
     def __init__(self, message_type: Any, place: Place | None = None) -> None:
         self.hole: memoryview | None = None
+        self.seal: Seal | None = None
         self._decode = _decoder(message_type).decode
         self._place = place
         self._rest = bytearray()
@@ -66,14 +81,17 @@ class Parser:
         at = 0
         with memoryview(self._rest or data) as view:
             while len(view) - at >= _HEADER.size:
-                size, payload_bytes, checksum = _HEADER.unpack_from(view, at)
+                header = bytes(view[at : at + _HEADER.size])
+                if self.seal:
+                    _require(header, self.seal.header(header[:_LENGTHS_BYTES]))
+                size, payload_bytes, _ = _HEADER.unpack(header)
                 compressed, size = divmod(size, _COMPRESSED)
                 if max(size, payload_bytes) > MAX_BYTES:
                     raise BadFrame(f"a frame is over the limit of {MAX_BYTES} bytes")
-                end = at + _HEADER.size + size
+                end = at + _HEADER.size + size + (CODE_BYTES if self.seal else 0)
                 if end > len(view):
                     break
-                message = self._message(view[end - size : end], compressed, payload_bytes, checksum)
+                message = self._message(header, view[at + _HEADER.size : end], compressed)
                 at = end
                 if not payload_bytes:
                     frames.append((message, None))
@@ -98,8 +116,12 @@ class Parser:
         frame, self.hole, self._unfinished = self._unfinished, None, None
         return [frame]
 
-    def _message(self, body: memoryview, compressed: int, payload_bytes: int, checksum: int) -> Any:
-        if xxh3_64_intdigest(body, payload_bytes) != checksum:
+    def _message(self, header: bytes, body: memoryview, compressed: int) -> Any:
+        _, payload_bytes, checksum = _HEADER.unpack(header)
+        if self.seal:
+            body, code = body[:-CODE_BYTES], bytes(body[-CODE_BYTES:])
+            _require(code, self.seal.code(header[:_LENGTHS_BYTES], body))
+        elif xxh3_64_intdigest(body, payload_bytes) != checksum:
             raise BadFrame("a frame's checksum is wrong")
         try:
             return self._decode(
@@ -107,3 +129,8 @@ class Parser:
             )
         except (msgspec.DecodeError, zstd.ZstdError) as error:
             raise BadFrame(f"a frame holds no known message: {error}") from None
+
+
+def _require(code: bytes, expected: bytes) -> None:
+    if not hmac.compare_digest(code, expected):
+        raise BadFrame(DAMAGED)

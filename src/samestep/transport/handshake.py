@@ -1,17 +1,26 @@
 """Both ends of a connection prove that they hold the job's secret, without revealing it.
 
-Each end opens with a random challenge, then answers the other's with an HMAC of both challenges
-and its own role. Nothing else is read until that answer is right.
+Each end opens with a random challenge. The caller then sends an HMAC of both challenges, and only
+if that is right does the listener send its own. So a stranger who calls gets nothing that depends
+on the secret. The same challenges give the keys that seal the connection's frames.
 """
 
 import hmac
 import os
 
 from samestep.transport.frames import BadFrame
+from samestep.transport.seal import Seal
 
-_PROTOCOL = b"samestep wire 2 "
+_PROTOCOL = b"samestep wire 3 "
 _CHALLENGE_BYTES = 16
 _PROOF_BYTES = 32
+
+REFUSAL = bytes(_PROOF_BYTES)
+"""The answer to a wrong proof, from which the caller can tell why it is shut out."""
+
+
+class WrongSecret(BadFrame):
+    pass
 
 
 class Handshake:
@@ -30,13 +39,20 @@ class Handshake:
     def feed(self, data: bytes) -> bytes:
         """Takes at most `wanted` bytes, and returns what to send back."""
         self._heard += data
-        theirs, proof = self._heard[:_CHALLENGE_BYTES], self._heard[_CHALLENGE_BYTES:]
-        if len(self._heard) == _CHALLENGE_BYTES:
-            return self._proof(self._dialled, theirs + self.challenge)
-        expected = self._proof(not self._dialled, self.challenge + theirs)
-        if not self.wanted and not hmac.compare_digest(proof, expected):
-            raise BadFrame("the other end holds a different secret")
-        return b""
+        if self.wanted:
+            is_due = self._dialled and len(self._heard) == _CHALLENGE_BYTES
+            return self._derive(b"proof", self._dialled) if is_due else b""
+        expected = self._derive(b"proof", not self._dialled)
+        if not hmac.compare_digest(self._heard[_CHALLENGE_BYTES:], expected):
+            raise WrongSecret("the other end holds a different secret, or runs another version")
+        return b"" if self._dialled else self._derive(b"proof", self._dialled)
 
-    def _proof(self, dialled: bool, challenges: bytes) -> bytes:
-        return hmac.digest(self._secret, _PROTOCOL + bytes([dialled]) + challenges, "sha256")
+    def seals(self) -> tuple[Seal, Seal]:
+        """For what this end sends, and for what it receives."""
+        ours, theirs = (self._derive(b"seals", end) for end in (self._dialled, not self._dialled))
+        return Seal(ours), Seal(theirs)
+
+    def _derive(self, purpose: bytes, of_caller: bool) -> bytes:
+        theirs = self._heard[:_CHALLENGE_BYTES]
+        both = self.challenge + theirs if self._dialled else theirs + self.challenge
+        return hmac.digest(self._secret, _PROTOCOL + purpose + bytes([of_caller]) + both, "sha256")

@@ -9,11 +9,13 @@ from array import array
 from asyncio import AbstractEventLoop
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from itertools import islice
 from typing import Any, Protocol
 
-from samestep.transport.frames import BadFrame, Parser, Place, encode
-from samestep.transport.handshake import Handshake
+from samestep.transport.frames import BadFrame, Parser, Place, encode, sealed
+from samestep.transport.handshake import REFUSAL, Handshake, WrongSecret
+from samestep.transport.seal import Seal
 
 _READ_BYTES = 32 << 10  # Small, since a payload that is read along with its header is copied.
 _LOCAL_READ_BYTES = 120 << 10
@@ -38,8 +40,9 @@ class Link:
 
     `on_progress()` is called whenever more of an unfinished payload has come.
 
-    With a `handshake`, frames wait until the peer has proved itself. Without one the socket is a
-    Unix socket, and files may travel with the messages: received ones queue in `descriptors`.
+    With a `handshake`, frames wait until the peer has proved itself, and are sealed. Without one
+    the socket is a Unix socket, and files may travel with the messages: received ones queue in
+    `descriptors`.
     """
 
     def __init__(
@@ -68,6 +71,8 @@ class Link:
         self._handshake = handshake
         self._local = handshake is None
         self._greeting = handshake.challenge if handshake else b""
+        self._seal: Seal | None = None
+        self._early: list[tuple[bytes, memoryview | None]] = []  # They await the seal.
         self._queue: deque[bytes | memoryview] = deque()
         self._files: deque[File] = deque()
         self._flush_due = self._blocked = False
@@ -85,19 +90,21 @@ class Link:
         """Queues a frame. The payload is not copied, so it must not change until it has left."""
         if self.closed:
             return
-        self.send_frame(encode(message, len(payload) if payload else 0))
-        if payload:
-            self._queue.append(payload)
-            self.queued_bytes += len(payload)
+        self.send_frame(encode(message, len(payload) if payload else 0), payload)
         if file is not None:
             self._files.append(file)
 
-    def send_frame(self, frame: bytes) -> None:
+    def send_frame(self, frame: bytes, payload: memoryview | None = None) -> None:
         """Queues a message that is encoded already."""
         if self.closed:
             return
-        self._queue.append(frame)
-        self.queued_bytes += len(frame)
+        if self._seal:
+            frame = sealed(frame, self._seal)
+        self.queued_bytes += len(frame) + (len(payload) if payload else 0)
+        if not self.proven:
+            self._early.append((frame, payload))
+            return
+        self._queue += (frame, payload) if payload else (frame,)
         if not self._flush_due and not self._blocked:
             self._flush_due = True
             self._loop.call_soon(self.flush)
@@ -110,7 +117,7 @@ class Link:
         try:
             while self._greeting:
                 self._greeting = self._greeting[self.socket.send(self._greeting) :]
-            while self._queue and self.proven:
+            while self._queue:
                 self._write()
         except BlockingIOError:
             self._wait_for_room(True)
@@ -126,6 +133,15 @@ class Link:
             seen = self.received_bytes
             self._read()
 
+    def require_proof(self) -> None:
+        """Fails unless the peer's proof has arrived, though this end may have been slow to read."""
+        seen = -1
+        while not (self.closed or self.proven) and seen != self.received_bytes:
+            seen = self.received_bytes
+            self._read()
+        if not self.proven:
+            self.fail("it did not prove the secret in time")
+
     def close(self) -> None:
         """Closes the link without calling `on_close`."""
         if not self.closed:
@@ -133,6 +149,7 @@ class Link:
             self._wait_for_room(False)
             self._loop.remove_reader(self._fd)
             self.socket.close()
+            self._early.clear()
             self._queue.clear()
             self._files.clear()
             while self.descriptors:
@@ -192,12 +209,7 @@ class Link:
 
     def _receive(self) -> list[tuple[Any, Any]]:
         if self._handshake is not None:
-            data = self.socket.recv(self._handshake.wanted)
-            self._count(len(data))
-            self._greeting += self._handshake.feed(data)
-            if not self._handshake.wanted:
-                self._handshake = None
-            self.flush()
+            self._shake_hands(self._handshake)
             return []
         if self._parser.hole is not None:
             received = self._count(self.socket.recv_into(self._parser.hole))
@@ -212,6 +224,22 @@ class Link:
         if self._parser.hole is not None and not frames:
             return self._receive()  # The rest of the payload is probably there already.
         return frames
+
+    def _shake_hands(self, handshake: Handshake) -> None:
+        data = self.socket.recv(handshake.wanted)
+        self._count(len(data))
+        try:
+            self._greeting += handshake.feed(data)
+        except WrongSecret:
+            with suppress(OSError):
+                self.socket.send(REFUSAL)
+            raise
+        if not handshake.wanted:
+            self._seal, self._parser.seal = handshake.seals()
+            early, self._early, self._handshake, self.queued_bytes = self._early, [], None, 0
+            for frame, payload in early:
+                self.send_frame(frame, payload)
+        self.flush()
 
     def _count(self, received: int) -> int:
         if not received:

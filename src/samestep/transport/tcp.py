@@ -15,6 +15,7 @@ from samestep.transport.flow import retry_steadily
 from samestep.transport.frames import Place
 from samestep.transport.handshake import Handshake
 from samestep.transport.link import Link
+from samestep.transport.lobby import Lobby
 from samestep.transport.names import ip_address_of
 from samestep.transport.watch import Watch, Watched
 
@@ -81,7 +82,6 @@ class Endpoint:
         self._message_type = message_type
         self._on_message = on_message
         self._on_close = on_close
-        self._timeout_s = timeout_s
         self._place, self._on_progress = place, on_progress
         self._watch = Watch(loop, timeout_s)
 
@@ -107,7 +107,7 @@ class Endpoint:
         except OSError as error:
             raise UsageError(f"cannot listen on {address}: {error.strerror}") from None
         server.setblocking(False)
-        self.loop.add_reader(server.fileno(), self._accept, server)
+        self._resume(server, Lobby(self.loop))
         return server
 
     def watch(self, sock: socket.socket, address: str, fail: Callable[[str], None]) -> None:
@@ -120,14 +120,27 @@ class Endpoint:
 
         self._watch.add(Watched(link.socket, fail, way, lambda: not link.proven))
 
-    def _accept(self, server: socket.socket) -> None:
+    def _accept(self, server: socket.socket, lobby: Lobby) -> None:
+        if wait_s := lobby.make_room():
+            self._pause(server, lobby, wait_s)
+            return
         try:
-            self._watch_link(self._link(server.accept()[0], dialled=False), None)
+            link = self._link(server.accept()[0], dialled=False)
         except OSError as error:
             if error.errno in (errno.EMFILE, errno.ENFILE):  # Wait for links to time out.
                 log.warning("cannot accept a connection: %s", error.strerror)
-                self.loop.remove_reader(server.fileno())
-                self.loop.call_later(1, self.loop.add_reader, server.fileno(), self._accept, server)
+                self._pause(server, lobby, 1)
+        else:
+            lobby.add(link)
+            self._watch_link(link, None)
+
+    def _pause(self, server: socket.socket, lobby: Lobby, wait_s: float) -> None:
+        self.loop.remove_reader(server.fileno())
+        self.loop.call_later(wait_s, self._resume, server, lobby)
+
+    def _resume(self, server: socket.socket, lobby: Lobby) -> None:
+        if server.fileno() >= 0:
+            self.loop.add_reader(server.fileno(), self._accept, server, lobby)
 
     def _link(self, sock: socket.socket, *, dialled: bool) -> Link:
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
