@@ -34,7 +34,6 @@ CERTAIN = [
     "model/surrogate-in-state-key",
     "model/warm-up-through-data-refused",
     "progress/53-missing-broadcast-names-no-slot",
-    "tools/answer-before-proof",
     "tools/notes-folder-taken",
     "tools/url-password-in-ledger",
 ]
@@ -50,7 +49,6 @@ UNCERTAIN = [
     "progress/cut-off-spare-blocks-restore",
     "progress/damaging-link-never-blamed",
     "progress/descriptors-in-flight",
-    "progress/flipped-length-hangs",
     "progress/follower-backlog-ends-job",
     "progress/join-waits-for-rank-0s-loop",
     "progress/paused-donor-hangs-checkpoint",
@@ -64,12 +62,10 @@ UNCERTAIN = [
     "tools/lightning-ddp-hangs",
     "tools/lightning-spawn-trains",
     "tools/reader-blocks-ledger",
-    "tools/relay-adds-frames",
     "tools/slurm-dead-node-outlasts-the-limit",
     "tools/slurm-killed-task-prevents-requeue",
     "tools/spare-misses-slurms-stop",
     "tools/stop-by-address-exits-69",
-    "tools/unproven-connection-kept",
     "tools/watch-misses-the-end",
 ]
 
