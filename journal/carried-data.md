@@ -28,7 +28,7 @@ A rerun for `replay` or `fork` is not refused, since it commits nothing and is c
 ledger. A fork cannot replay its parent's steps, so it needs `--recover lossy` for its first step,
 however young it is. It was first let through, as a new job that the user has asked to begin from a
 saved state. But a fork that only skips a bad batch would then have restarted its schedule. A fork of a
-job with `state=None` is still let through: it takes nothing along, and an existing test relies on that.
+job with `state=None` is [held to the same](bugs/stateless-fork-loses-carried-data.md).
 
 The ledger's names are replaced once an edited program has proved itself, so a program that has
 been mended needs the option once.

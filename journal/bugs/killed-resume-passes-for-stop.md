@@ -10,10 +10,13 @@ history still ended in the stop, so new machines took another world size, and ra
 **Fix.** The first commit after a halt waits until the folder has the entries before it. By then the run has passed
 every check, so a refused one still writes nothing. Saving at once after that commit would only have narrowed the gap.
 
-**Test.** `test_the_folder_knows_of_a_resume_before_its_first_commit`, in `tests/launcher/test_shared_folder.py`.
+At first that commit waited five seconds for a folder that failed or hung, and then went on. A resume on a full disk
+thus opened the gap again. If nothing can be written, no later run can learn of the resume, so one of the two must
+give way. Refusing another world size after every stop would end the plain way to move a job. So a job without `slots`
+now commits nothing until the folder knows: it waits 30 s, and then exits 1. With `slots`, steps that are run again
+get the same bits, and the job goes on as before.
 
-**Cost.** One write in each resume's first step. If the folder fails or hangs, that step waits five seconds and then
-goes on, since a bad checkpoint disk must not stop steps. The gap is then open until the folder is back.
+**Test.** `test_the_folder_knows_of_a_resume_before_its_first_commit` and
+`test_without_slots_a_resume_commits_nothing_that_the_folder_would_deny`, in `tests/launcher/test_shared_folder.py`.
 
-**What is left** is shown by an expected failure in `tests/open/test_remainders.py`:
-`test_a_resume_that_could_not_write_its_shared_history_does_not_pass_for_a_stop`.
+**Cost.** One write in each resume's first step. A job without `slots` cannot resume while its shared folder is full.

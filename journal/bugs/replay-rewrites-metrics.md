@@ -1,26 +1,19 @@
-# A replay overwrites the metrics that a step has recorded
+# A replay overwrote the metrics that a step had recorded
 
-This bug is open. It was found by an independent test of the operator's tools, at commit d97963f.
+**Found by** an independent test of the operator's tools, at commit d97963f.
 
-## How it showed
+**How it showed.** The loop recorded a timing in `step.metrics`, and the job was stopped at step 10 and resumed.
+`steps` then listed the replay's timing for step 9.
 
-The body records a timing in `step.metrics`. The job is stopped at step 10 and resumed, or is run
-with `--until 5` later.
+**Cause.** A step's metrics travel in the next commit or checkpoint. The first commit after a resume carries those of
+the last replayed pass, and `postmortem/series.py` let the last entry win.
 
-Expected: `steps` goes on listing what it listed before.
+**Fix.** Once a view has restored all workers, later entries only add names to the steps that were committed before it.
+Other entries for one step are reports of the same pass by different ranks, and the largest value is kept, as the manual says.
 
-Got: steps 9 and 4 now have the values of the replay. The control lists the steps twice with no
-replay.
+The leader could have left those metrics out. But after a kill the replay is the only source of the last step's, and
+mending the reader also gives back the first values of runs that are already stored.
 
-You can hit it if you record timings or other unrepeatable numbers in `step.metrics`, and stop and
-resume the job.
+**Test.** `test_a_replay_leaves_recorded_metrics_alone`, in `tests/interface/test_metrics.py`.
 
-## Cause
-
-The next commit or checkpoint carries the replayed pass's metrics (`protocol/leader/commits.py`,
-`protocol/leader/closing.py`), and `postmortem/series.py` lets the last entry win.
-
-## Test
-
-`test_a_replay_leaves_recorded_metrics_alone` in `tests/open/test_operator.py` asserts the right
-behaviour, and is marked as an expected failure.
+**Cost.** None. `status` and Prometheus still show the latest value that any pass gave.

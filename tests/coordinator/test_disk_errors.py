@@ -50,11 +50,29 @@ def test_the_tools_pass_over_a_minority_of_unreadable_ledgers(shell, bad_disk):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="a start needs every coordinator")
 def test_a_job_resumes_beside_one_ledger_that_stays_unreadable(shell, bad_disk):
-    shell.run("run", "--dir", "run", "--until", 15, shell.script, code=75)
+    run, bad = ("run", "--dir", "run"), shell.folder / "run/coordinator-1" / DATABASE
+    shell.run(*run, "--until", 15, shell.script, code=75)
     (shell.folder / "reads").touch()
-    shell.run("run", "--dir", "run", shell.script, env={"BAD_LEDGERS": "*-1/*.sqlite"})
+    before, one = bad.read_bytes(), {"BAD_LEDGERS": "*-1/*.sqlite"}
+    assert str(bad) in shell.run(*run, "--until", 18, shell.script, code=75, env=one).err
+    assert bad.read_bytes() == before
+    # It is now behind, and another is unreadable.
+    other = {"BAD_LEDGERS": "*-0/*.sqlite"}
+    assert shell.run("status", "--dir", "run", "--json", env=other).json["committed_steps"] == 18
+    assert f"total {shell.total}," in shell.run(*run, shell.script, env=other).out
+    (shell.folder / "reads").unlink()
+    shell.run(*run, shell.script)
+    shell.run("verify", "--dir", "run")
+
+
+@pytest.mark.slow
+def test_an_empty_ledger_does_not_outvote_an_unreadable_one(shell, bad_disk):
+    run = "run", "--dir", "run", "--until", 15, shell.script
+    shell.run(*run, code=75)
+    shutil.rmtree(shell.folder / "run/coordinator-0")
+    (shell.folder / "reads").touch()
+    shell.run(*run, code=1, env={"BAD_LEDGERS": "*-1/*.sqlite"})
 
 
 def test_no_flipped_bit_in_the_first_page_leaves_a_ledger_unusable(tmp_path):

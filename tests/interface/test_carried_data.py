@@ -65,6 +65,16 @@ def test_a_fork_begins_without_its_parents_data_only_if_allowed(shell):
     assert result(run(shell, "--recover", "lossy", folder="at-6")) == 12
 
 
+def test_a_fork_of_a_job_without_state_is_held_to_the_same(shell):
+    write(shell)
+    script = shell.folder / "train.py"
+    script.write_text(script.read_text().replace("state=state", "state=None"))
+    assert result(run(shell, workers=1)) == 12
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    assert "this fork begins without `state" in run(shell, folder="fork", code=2).err
+    assert result(run(shell, "--recover", "lossy", folder="fork")) == 6
+
+
 def test_ranks_that_are_lost_one_after_the_other_lose_it_too(shell):
     kills = "if (n, job.rank) in [(3, 0), (7, 1)]: die_once(f'died-{n}')"
     write(shell, before="count = 0", loop=COUNT + kills)

@@ -63,6 +63,15 @@ def test_no_step_loses_its_metrics_to_a_kill_a_stop_or_a_break(shell, state):
 
 
 @pytest.mark.slow
+def test_a_replay_leaves_recorded_metrics_alone(shell):
+    more = "step.metrics['run'] = float(os.environ['RUN'])"
+    for number, until in enumerate([("--until", 6), (), ("--until", 3)]):
+        shell.environment["RUN"] = str(number)
+        run(shell, more, *until, code=75 if until else 0)
+    assert [value for _, value in listed(shell, "run")[1:]] == ["0.0"] * 6 + ["1.0"] * 4
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("more", "message"),
     [

@@ -84,6 +84,42 @@ def test_the_folder_knows_of_a_resume_before_its_first_commit(shell):
     assert "halt: None" in shell.run(*run("run"), script).out
 
 
+FULL_HISTORY = """
+import errno, sys
+def audit(event, arguments):
+    if event == "os.rename" and "shared/history/" in str(arguments[1]):
+        raise OSError(errno.ENOSPC, "No space left on device")
+sys.addaudithook(audit)
+"""
+
+
+def resume_on_a_full_disk(shell, script):
+    shell.run(*run("run", *SHARED, "--workers", 2, "--until", 5), script, code=75)
+    (shell.folder / "full").mkdir()
+    (shell.folder / "full/sitecustomize.py").write_text(FULL_HISTORY)
+    full = {"PYTHONPATH": str(shell.folder / "full")}
+    return shell.start(*run("run", "--workers", 2), script, "--gate", "open", env=full)
+
+
+@slow
+def test_without_slots_a_resume_commits_nothing_that_the_folder_would_deny(shell):
+    script = shell.folder / "no_slots.py"
+    script.write_text(Path(shell.script).read_text().replace("slots=4, ", ""))
+    (shell.folder / "open").touch()
+    assert "No space left on device" in resume_on_a_full_disk(shell, script).ends_with(1).err
+    assert shell.committed_steps() == 5
+    shell.run(*run("run", "--workers", 2), script)
+    assert steps_in(shell.folder / "shared") == 20
+
+
+@slow
+def test_with_slots_a_resume_goes_on_while_the_folder_is_full(shell):
+    job = resume_on_a_full_disk(shell, shell.script)
+    shell.status_when(lambda now: now.committed_steps == 10)
+    assert steps_in(shell.folder / "shared") == 5
+    kill_all(shell, job)
+
+
 @slow
 def test_a_damaged_history_is_refused_by_name(shell):
     shell.run(*run("run", *SHARED, "--until", 5), shell.script, code=75)

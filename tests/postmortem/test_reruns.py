@@ -2,6 +2,7 @@
 
 import pytest
 
+from samestep import load_state
 from tests.interface.small_jobs import run, status, write
 
 pytestmark = pytest.mark.slow
@@ -41,3 +42,30 @@ def test_status_lists_the_checkpoints_that_exist(shell):
     assert status(shell)["named"] == {"early": 4}
     on_disk()[4].unlink()
     assert (status(shell)["checkpoints"], status(shell)["named"]) == (sorted(on_disk()), {})
+
+
+@pytest.mark.parametrize("ending", ["stopped", "failed"])
+def test_a_job_is_replayed_and_forked_where_a_resume_changed_its_batch(shell, ending):
+    """A run that fails leaves no checkpoint of that step, so only its commit has the state."""
+    script, loop = shell.folder / "train.py", "state['w'] += n == 5 and os.path.exists('other')"
+    before = """
+        def gradient(part):
+            if part.ids.size and state["w"][0] == 6 and os.path.exists("fail"): raise ValueError
+            return {"g": np.ones(2) * len(part.ids)}
+    """
+    write(shell, before=before, loop=loop)
+    if ending == "stopped":
+        run(shell, "--until", 6, code=75)
+    else:
+        (shell.folder / "fail").touch()
+        run(shell, code=1)
+        (shell.folder / "fail").unlink()
+    script.write_text(script.read_text().replace("batch=4", "batch=[(0, 4), (6, 8)]"))
+    run(shell)
+    for path in shell.folder.glob("run/*/checkpoints/step-000000006-*"):
+        path.unlink()
+    shell.run("replay", "--dir", "run", "--step", 5)
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    assert load_state(shell.folder / "fork")["w"][0] == 6
+    (shell.folder / "other").touch()
+    assert "the state" in shell.run("fork", "run", "--at", 6, "--dir", "wrong", code=4).err

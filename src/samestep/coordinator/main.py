@@ -253,8 +253,10 @@ class Coordinator:
         self.replica.append([entries.encode(replace(halt, time=self.date()))])
 
     async def _commit_after_halt(self, copy: SharedHistory, commit: Commit) -> None:
-        await copy.share_resume()
-        self.replica.append([entries.encode(commit)])
+        if (objection := await copy.share_resume()) is None:
+            self.replica.append([entries.encode(commit)])
+        elif self._leader is not None:
+            self._leader.halt_instead(objection)
 
     async def _share_halt(self, copy: SharedHistory, leader: Leader, halt: Halt) -> None:
         await copy.share_halt(insist=halt.code in GOOD)

@@ -199,13 +199,25 @@ class SharedHistory:
                 patience_s = _HALT_PATIENCE_S if insist else _BRIEF_S
                 await self._insist(self._shared.wanted, patience_s, audited=False)
 
-    async def share_resume(self) -> None:
+    async def share_resume(self) -> ExitOrder | None:
         """Call before a resume's first commit, which a folder that ends in a halt would deny.
 
-        A disk that fails or hangs holds the step up only briefly.
+        With `slots`, steps that are run again get the same bits, so a disk that fails or hangs
+        holds the step up only briefly. Without, this returns the halt to append in its place.
         """
-        with suppress(UsageError):  # `follow` meets it too.
-            await self._insist(self._ledger.learned, _BRIEF_S, audited=False)
+        is_safe = bool(self._history.start and self._history.start.settings.slots)
+        patience_s = _BRIEF_S if is_safe else _HALT_PATIENCE_S
+        try:
+            if await self._insist(self._ledger.learned, patience_s, audited=False) or is_safe:
+                return None
+        except UsageError as error:
+            return ExitOrder(Exit.USAGE, str(error))
+        return ExitOrder(
+            Exit.FAILED,
+            f"the shared folder cannot be told that the job has resumed: {self.trouble}. Other "
+            "machines could then run the next steps with other bits, so none was committed. Mend "
+            "the folder, and run the same command again",
+        )
 
     async def _look(self) -> Archivist | None:
         """The archivist, if the folder has more entries than the ledger."""

@@ -19,6 +19,7 @@ from samestep.launcher.outdated import retire_outdated_ledgers
 from samestep.launcher.progress import Progress
 from samestep.launcher.run_folder import RunFolder
 from samestep.launcher.supervisor import RunResult, Service, Supervisor
+from samestep.launcher.unreadable import coordinators_to_start
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.rollback_guard import remove_note
 from samestep.storage.run_files import Note
@@ -58,7 +59,7 @@ def run_job(
             folder=home.path,
             secret_file=home.secret_file,
             addresses=addresses,
-            coordinators=range(len(addresses)),
+            coordinators=coordinators_to_start(home.path, addresses),
             machines=machines,
             crew=machines + spares,
             agent_listen="127.0.0.1:0",

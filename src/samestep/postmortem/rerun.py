@@ -35,6 +35,7 @@ from samestep.launcher.local import run_job
 from samestep.launcher.options import AgentOptions
 from samestep.launcher.supervisor import RunResult
 from samestep.postmortem.ledger_reader import LedgerReader
+from samestep.protocol.data_plan import plan_of
 from samestep.protocol.leader.recovery import latest_restore
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import Checkpoints
@@ -144,8 +145,7 @@ def _run(
             "name the script and its arguments at the end of this command"
         )
     # The commit and a checkpoint of `end` both tell whether the updates came out right.
-    commit = ledger.commit(end) if 0 < end < _last(ledger, start) else None
-    added: list[Entry] = [commit] if commit and (commit.state or commit.state_sample) else []
+    added = _state_in_commit(ledger, start, end)
     added += (each for at, each in ledger.history.checkpoints.items() if at <= end)
     length = len(ledger.before(max(end - 1, 0))) + 1  # With that step's commit, if it has one.
     kept, later = ledger.entries[:length], ledger.entries[length:]
@@ -170,6 +170,20 @@ def _run(
         first = _link_checkpoints(store, scratch, below=stop, latest=latest)
         print(f"samestep: {_work(ledger, range(first, end), options.workers)}", file=sys.stderr)
         return run_job(options, scratch, machines=1, spares=0, coordinators=1)
+
+
+def _state_in_commit(ledger: LedgerReader, start: Start, step: int) -> list[Entry]:
+    """The entry that gives a rerun the state on entering `step`, if its commit has that.
+
+    If the data plan changed there, the commit would forbid either the old plan or the new. The
+    state is then given as that of a checkpoint whose file is gone.
+    """
+    commit = ledger.commit(step) if 0 < step < _last(ledger, start) else None
+    if commit is None or not (commit.state or commit.state_sample):
+        return []
+    if plan_of(ledger.in_force(Start, step)) == plan_of(start):
+        return [commit]
+    return [Checkpoint(step, 0, commit.time, commit.state)]
 
 
 def _work(ledger: LedgerReader, steps: range, workers: int) -> str:

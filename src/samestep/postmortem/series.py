@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable
 
-from samestep.core.entries import Checkpoint, Commit, Entry, Fork, Trial
+from samestep.core.entries import Checkpoint, Commit, Entry, Fork, StateSource, Trial, View
 from samestep.protocol.commit_index import distinct
 from samestep.protocol.tally import largest
 
@@ -12,21 +12,29 @@ Rows = dict[int, dict[str, int | float]]
 
 
 def rows_of(ledger: Iterable[Entry]) -> Rows:
+    """A pass that is replayed only adds the metrics that its first run had not recorded."""
     rows: Rows = {}
+    metrics: Rows = {}
     keys: tuple[str, ...] = ()
+    replayed = 0  # The passes before this step have run again since.
     for each in ledger:
         # The pass before a trial counts as done, so a replay may leave its metrics out.
         entry = each.commit if isinstance(each, Trial) else each
         if isinstance(each, Commit):
             keys = keys if each.keys is None else distinct(each.keys)
             rows[each.step] = {keys[place]: value for place, value in each.scalars.items()}
-        if isinstance(entry, Commit | Checkpoint) and entry.step - 1 in rows:
-            rows[entry.step - 1] |= entry.metrics
-            for step in entry.late_metrics.keys() & rows.keys():
-                rows[step] |= largest(rows[step], entry.late_metrics[step])
+        if isinstance(entry, View) and entry.source is not StateSource.LIVE:
+            replayed = len(rows)
+        if isinstance(entry, Commit | Checkpoint):
+            for step, new in (entry.step - 1, entry.metrics), *entry.late_metrics.items():
+                if new and step in rows:
+                    old = metrics.get(step, {})
+                    metrics[step] = largest(old, new) | (old if step < replayed else {})
         if isinstance(entry, Fork):
-            for step, metrics in entry.metrics.items():
-                rows[step] |= metrics
+            for step, new in entry.metrics.items():
+                metrics[step] = metrics.get(step, {}) | new
+    for step, recorded in metrics.items():
+        rows[step] |= recorded
     return rows
 
 

@@ -33,9 +33,7 @@ def is_lost(history: History, policy: Policy, start: int, kept: Iterable[Heartbe
 
 def check_fork(history: History, policy: Policy) -> None:
     """Raises `MustHalt` before a fork's first step, since it cannot replay its parent's steps."""
-    names, start = history.checks.left_behind, history.start
-    # A fork of a job with no state is asked for the later steps alone, and takes nothing along.
-    is_allowed = policy.recover is Recover.LOSSY or bool(start and start.settings.stateless)
+    names, is_allowed = history.checks.left_behind, policy.recover is Recover.LOSSY
     if names and history.cursor == history.origin and policy.replay_from is None and not is_allowed:
         raise MustHalt(
             Exit.USAGE,

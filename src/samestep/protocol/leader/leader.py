@@ -95,6 +95,11 @@ class Leader:
     def request_halt(self, why: ExitOrder) -> None:
         self._must_halt = self._must_halt or why
 
+    def halt_instead(self, why: ExitOrder) -> None:
+        """The entry that this leader last gave to its port was not appended."""
+        self._appended_at, self._must_halt = None, why
+        self._decide()
+
     def request_resize(self, machines: int) -> None:
         self._queued.append(Resize(machines, self.term.roster.policy.machines))
 
