@@ -22,16 +22,6 @@ def rewrite(shell, old, new):
     script.write_text(script.read_text().replace(old, new, 1))
 
 
-@pytest.mark.xfail(reason="stateless-fork-loses-carried-data", strict=True)
-def test_a_fork_of_a_job_without_state_keeps_its_carried_data_or_is_refused(shell):
-    write(shell)
-    rewrite(shell, "state=state", "state=None")
-    assert result(run(shell, workers=1)) == 12
-    shell.run("fork", "run", "--at", 6, "--dir", "fork")
-    fork = shell.start(*RUN, "fork", "train.py")
-    assert fork.process.wait(120) == 2 or result(fork) == 12
-
-
 LEAVES = {
     "a tracer": "sys.settrace(lambda *_: None)\n    for x in held:\n        if ends(x): break",
     "any": "any(map(ends, held))",

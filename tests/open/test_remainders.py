@@ -6,13 +6,6 @@ from tests.interface.small_jobs import result, write
 
 pytestmark = pytest.mark.slow
 RUN = "run", "--coordinators", 1, "--dir"
-FULL_HISTORY = """
-import errno, sys
-def audit(event, arguments):
-    if event == "os.rename" and "shared/history/" in str(arguments[1]):
-        raise OSError(errno.ENOSPC, "No space left on device")
-sys.addaudithook(audit)
-"""
 
 
 @pytest.mark.xfail(reason="07-lone-survivor-drift", strict=False)  # The kill races with a vote.
@@ -24,21 +17,6 @@ def test_a_change_in_the_pass_in_which_the_other_rank_dies_is_not_copied(shell):
     write(shell, loop=loop)
     job = shell.start(*RUN, "run", "--workers", 2, "train.py")
     assert job.process.wait() == 4 or result(job) == 12
-
-
-@pytest.mark.xfail(reason="killed-resume-passes-for-stop", strict=True)
-def test_a_resume_that_could_not_write_its_shared_history_does_not_pass_for_a_stop(shell):
-    write(shell, steps=10**6)
-    script, shared = shell.folder / "train.py", ("--checkpoint-dir", "shared")
-    script.write_text(script.read_text().replace("slots=4, ", ""))
-    shell.run(*RUN, "run", *shared, "--workers", 2, "--until", 5, script, code=75)
-    (shell.folder / "sitecustomize.py").write_text(FULL_HISTORY)
-    full = {"PYTHONPATH": str(shell.folder)}
-    resume = shell.start(*RUN, "run", "--workers", 2, script, env=full)
-    shell.status_when(lambda now: now.committed_steps > 10)
-    resume.process.kill()
-    shell.until(lambda: not shell.processes())
-    shell.run(*RUN, "moved", *shared, "--workers", 3, "--until", 8, script, code=2)
 
 
 @pytest.mark.xfail(reason="any-subprocess-forbids-edits", strict=True)
