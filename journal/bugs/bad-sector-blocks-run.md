@@ -19,7 +19,8 @@ touched, and catches up in the first run that can read it.
 | Move the ledger aside after some failed starts | Nothing tells a lasting error from a long one, and it may be sound |
 | Let its coordinator use a second, empty folder | What that one acknowledged would be forgotten when the first can be read again |
 
-**Not changed.** Under `launch`, a host sees only its own ledger, so that folder must still be moved away.
+`launch` keeps its addresses, so its notes last, and it already resumed beside such a ledger. After a reboot of every
+machine it needs all coordinators, as always.
 
 **Test.** `test_the_tools_pass_over_a_minority_of_unreadable_ledgers`,
 `test_a_job_resumes_beside_one_ledger_that_stays_unreadable` and `test_an_empty_ledger_does_not_outvote_an_unreadable_one`,

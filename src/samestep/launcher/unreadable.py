@@ -1,8 +1,8 @@
 """Lets a job whose ledgers are all in one folder start without a minority that cannot be read.
 
-A start needs every coordinator, since any one ledger may be an old copy. An unreadable ledger counts
-as damaged, and at most a minority is, so the others are then current and may vote at once. The
-unreadable one is left as it is, and catches up in the first run that can read it.
+A start needs every coordinator, since any one ledger may be an old copy. An unreadable ledger
+counts as damaged, and at most a minority is, so the others are then current and may vote at once.
+The unreadable one is left as it is, and catches up in the first run that can read it.
 """
 
 import logging
