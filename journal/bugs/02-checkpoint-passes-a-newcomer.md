@@ -8,11 +8,11 @@ and a resume skipped its passes 85 to 121 with no warning.
 **Cause.** The leader took a follower to owe nothing if its last heartbeat, up to three periods old, showed no state. But a follower
 gets its state from a peer.
 
-**Fix.** The guess is deleted: every follower counts as owing. The other option was for the leader to acknowledge each `join` before a
-state may be fetched. That keeps the guess, and adds a message whose loss must be handled.
+**Fix.** The guess is deleted: a follower counts as owing unless the leader itself holds it back from taking a state. The first fix counted
+every follower, which caused `stuck-newcomer-blocks-resize`.
 
-**Tests.** `test_no_checkpoint_passes_a_newcomer_that_the_leader_has_not_heard_join`. One row of `tests/protocol/test_cover.py` asserted the
+**Tests.** `test_no_checkpoint_passes_a_newcomer_whose_heartbeats_are_lost`. One row of `tests/protocol/test_cover.py` asserted the
 guess, and now asserts the opposite.
 
-**Cost.** A periodic checkpoint or a resize is put off while a machine starts. If either has been due for one deadline, the job
+**Cost.** A periodic checkpoint or a resize is put off while a machine catches up. If either has been due for one deadline, the job
 waits for that machine. A resize had no such bound before, and the outside check met one that a slow follower put off until the job's end. Commits record no check of the state meanwhile, so more passes may run again with `step.replayed` false.

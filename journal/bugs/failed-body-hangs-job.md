@@ -13,5 +13,4 @@ it.
 **Test.** `test_a_rank_that_blocks_after_its_body_has_failed_is_replaced`, in
 `tests/interface/test_leaving_unseen.py`.
 
-**Cost.** A program that blocks for ever after an exception in its pass still holds the job. Ending
-it by a deadline would skip the rest of that pass.
+**Cost.** None. For an exception in the pass, see `blocked-handler-holds-job`.

@@ -47,3 +47,19 @@ def test_a_wait_that_is_over_excuses_nothing_in_the_next():
     assert not review(deadlines, idle(500), {})
     assert not review(deadlines, idle(0.5), {"busy": (1,)})
     assert review(deadlines, idle(61), {"busy": (1,)}) == "ranks 1 missed the deadline of 60 s"
+
+
+def evaluating(quiet_s, **more):
+    return {"evaluating": (0,), "unhurried": True, "quiet_s": quiet_s, **more}
+
+
+def test_a_lone_evaluation_is_given_up_only_if_it_ends_no_part_for_30_deadlines():
+    waiting = {**idle(9000), "quiet_s": 9000}
+    assert not review(Deadlines(), evaluating(1799), waiting)
+    assert review(Deadlines(), evaluating(1801), waiting) == "ranks 0 were silent for 1800 s"
+
+
+def test_an_unhurried_rank_is_named_and_never_given_up():
+    deadlines, unhurried = Deadlines(), {"exempt": (1,), "unhurried": True, "quiet_s": 9000}
+    assert not review(deadlines, evaluating(9000), unhurried)
+    assert deadlines.waiting_for.startswith("ranks 0-1, silent")

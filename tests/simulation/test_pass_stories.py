@@ -114,7 +114,7 @@ def test_a_job_without_a_state_goes_back_to_the_passes_that_a_follower_owes(faul
     assert {(1, each) for each in range(step, step + 8)} <= job.referee.passes.ended
 
 
-def test_no_checkpoint_passes_a_newcomer_that_the_leader_has_not_heard_join():
+def test_no_checkpoint_passes_a_newcomer_whose_heartbeats_are_lost():
     job = job_at(10, balance=True, checkpoint_every_s=0.01)
     world, history, old = job.world, job.referee.history, agent_at(job, 1)
     old.die()
@@ -126,6 +126,9 @@ def test_no_checkpoint_passes_a_newcomer_that_the_leader_has_not_heard_join():
     world.run(1.5)
     send = new.to_leader
     new.to_leader = lambda message: isinstance(message, Heartbeat) or send(message)
+    assert world.run(5, lambda: known(new).phase is Phase.JOINING)
+    assert not world.run(0.5, lambda: known(new).step)  # The leader takes it to have no state.
+    send(new.member.heartbeats.build())
     assert world.run(5, lambda: known(new).phase is Phase.IN_PASS)
     owed = known(new).step - 1
     new.local_workers[0].pause(100)

@@ -78,6 +78,10 @@ class WorkerProcesses:
     def kill(self, local_rank: int, *, show_stack: bool = False) -> None:
         worker = self._workers.pop(local_rank)
         worker.process.kill(show_stack=show_stack)
+        if show_stack and not worker.link.link.closed:
+            # It runs on for a moment, in which a closed link would look like a crash.
+            kept = worker.process.socket.dup()
+            worker.process.exited.add_done_callback(lambda _: kept.close())
         worker.link.close()
         if show_stack and not worker.process.pid and worker.process.template is self._template:
             # The template never forked this worker, so it is stuck and would hold up the next too.

@@ -124,6 +124,8 @@ class Job:
         if snapshot is not None:
             state.restore(snapshot)
         state.admitted(admit.step, admit.tidy_from)
+        if snapshot is None:
+            link.give_initial_state()
         program = digest_of((start.command, sorted(own_files().reached.items())))
         self._evaluator = Evaluator(link, state, order.seed, program=program)
         self._loop = Loop(link, admit, order, feed, state, self._evaluator, start.limit)
@@ -205,8 +207,8 @@ class Job:
 
         Each record counts once, and the bits are the same at any world size. Ranks that pass the
         same `name` share the work. Without a name, each rank that calls makes the whole pass
-        itself. The sums are stored, so a replay gets them back. No deadline applies, and no digest
-        includes them.
+        itself. The sums are stored, so a replay gets them back. It may take any time as long as
+        its parts keep ending, and no digest includes the sums.
         """
         if self._session.in_body:
             raise UsageError("evaluate belongs in the loop or after it, not in a body or function")

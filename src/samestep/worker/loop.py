@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from samestep.core.errors import JobFailed, UsageError
 from samestep.core.messages.agents import Action
-from samestep.core.messages.workers import Admit, Go, Left, Unhurried
+from samestep.core.messages.workers import Admit, Go, Left, PassFailed
 from samestep.core.order.order import Order
 from samestep.core.reduce.work import Work
 from samestep.data.feed import Feed
@@ -116,9 +116,9 @@ class Loop:
         """The state may be half updated, so this worker never votes or gives it out again."""
         self.failure, was_in_pass, self.in_pass = self.failure or failure, self.in_pass, False
         self._evaluator.reached(self._step, in_pass=False)
-        if was_in_pass:  # If a deadline ended it before it has failed, the pass would be skipped.
+        if was_in_pass:  # If it were replaced as a late rank, the pass would be skipped.
             with suppress(OSError):  # The failure may be that the agent has gone.
-                self._session.tell(Unhurried(True))
+                self._session.tell(PassFailed())
 
     def _end_pass(self) -> None:
         self.in_pass = False

@@ -87,6 +87,10 @@ class Session:
                 self.waited_s += time.perf_counter() - began
                 return message, data
 
+    def give_initial_state(self) -> None:
+        """The other ranks wait in `join` for it, so it cannot be left until the loop begins."""
+        self._donate(self._read_only(Donate)[0].step)
+
     def receive_in_run(self) -> tuple[ToWorker, Bytes | None]:
         """Like `receive`, but raises `Abandoned` if the agent starts a new run of the body."""
         self._channel.flush()

@@ -81,6 +81,9 @@ class Directive(Record, frozen=True, tag=True):
     hashes: bool = False  # Report the digests of slot 0, since a new worker is to repeat it.
     reading: Reading = Reading()  # For new workers.
     written: tuple[str, ...] = ()  # All that the ledger has. See `Commit`.
+    held_back: tuple[
+        int, ...
+    ] = ()  # Machines of the view's `behind` that may not take a state yet.
 
 
 class HeartbeatReply(Record, frozen=True, tag=True):
@@ -105,10 +108,11 @@ class KnownWork(Record, frozen=True, tag=True):
 
 
 class Evict(Record, frozen=True, tag=True):
-    """These ranks have missed two deadlines, so their agent is to replace their workers."""
+    """These ranks have had all their time, so their agent is to replace their workers."""
 
     view: int
     ranks: tuple[int, ...]
+    repeat: bool = False  # They may only have been slow, so a pass that this ends must run again.
 
 
 class ExitOrder(Record, frozen=True, tag=True):
@@ -200,10 +204,13 @@ class Activity(Record, frozen=True):
     preparing: bool = False  # The ranks that are starting are the first that this agent has had.
     joining: bool = False  # Its new workers have all called `join`, and wait for the state.
     passing: bool = False  # A worker is in the loop's pass, or is loading the state.
-    unhurried: bool = False  # Some rank is at work that no deadline applies to.
+    unhurried: bool = False  # Some rank is at work in which it may lag the others.
     waited_s: float = 0.0  # How long a rank has been blocked, with nothing moving.
     idle: bool = False  # Every rank is blocked or gone, and nothing moves.
     stall: Stall | None = None
+    quiet_s: float = 0.0  # How long nothing has moved, whether or not a rank is blocked.
+    evaluating: tuple[int, ...] = ()  # Ranks that compute parts of an evaluation.
+    exempt: tuple[int, ...] = ()  # Ranks that are in `job.unhurried()`, or whose pass has failed.
 
 
 class LoopProgress(Record, frozen=True):

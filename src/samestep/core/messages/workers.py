@@ -134,6 +134,10 @@ class Unhurried(Record, frozen=True, tag=True):
     on: bool
 
 
+class PassFailed(Record, frozen=True, tag=True):
+    """An exception has ended the loop's pass. The program's handlers run, and then it crashes."""
+
+
 class Crashing(Record, frozen=True, tag=True):
     """The worker is about to fail, and says why. With a `code`, a retry cannot help."""
 
@@ -144,5 +148,5 @@ class Crashing(Record, frozen=True, tag=True):
 
 ToWorker = Go | Slots | Result | Committed | Donate | Admit | ExitOrder | Grant | Answer | Met
 OfRun = Contribution | SlotClaim | Waiting | Done
-OfLoop = Began | Meet | Left
+OfLoop = Began | Meet | Left | PassFailed
 FromWorker = Joined | OfRun | OfLoop | Donation | Unhurried | Crashing | Wanted | Evaluated

@@ -9,6 +9,11 @@
 A step needs every rank if it ends the loop or saves a checkpoint that a pass could be lost behind.
 A follower is also awaited if it is at work, and no more results can be kept for it, or if it will
 never catch up. See `laggards.py`.
+
+A periodic checkpoint or a resize waits until no follower owes passes. After a deadline, the step
+*recalls* those that do. It still goes on without workers that have yet to call `join`, since they
+may never. A follower gets its state from a peer, so the leader can know that it has none only by
+*holding it back* from that until it has said that its workers have joined.
 """
 
 from collections.abc import Collection, Sequence
@@ -39,11 +44,14 @@ def may_cover(history: History, policy: Policy) -> bool:
 class Cover:
     def __init__(self, history: History, roster: Roster) -> None:
         self.following: tuple[int, ...] = ()  # Agents' ids.
+        self.held_back: tuple[int, ...] = ()
         self.keep_from = 0
         self.needs_parts = False  # See `Following`.
         self.lateness = Lateness(history)
         self._history, self._roster = history, roster
         self._needs_all_at: int | None = None
+        self._recalls_at: int | None = None
+        self._stateless: set[int] = set()  # Those held back that are known to have no state.
         self._laggards = Laggards()
         self._late_at: dict[int, int] = {}  # The step at which each was lately found late.
         self._check_until = -1
@@ -55,11 +63,14 @@ class Cover:
         self._unusual_until = step
         self._known_from: dict[int, tuple[int, int]] = {}  # See `proved`.
         stay = [each.id for each in view.machines if each.id in self.following]
-        self.following = ()
+        self.following, self.held_back = (), view.behind
+        self._stateless &= set(view.behind)
         self.keep_from = min(self.keep_from, step - 1) if view.behind else step - 1
         if needs_all:
             self.need_all(step)
-        if self.is_on(step):
+        if self.is_on(step) and self.recalls(step):
+            self._relieve(sorted(self._stateless))
+        elif self.is_on(step):
             self._relieve([*view.behind, *stay, *self._short_of_workers()])
             if not set(view.behind) <= set(self.following):
                 self.following = ()
@@ -70,6 +81,19 @@ class Cover:
         ):
             self._check_until = step + 1
 
+    def hear(self, heartbeat: Heartbeat) -> bool:
+        """Takes a heartbeat of this view. Returns whether its machine waits to be let go."""
+        agent = heartbeat.machine.id
+        if agent not in self.held_back:
+            return False
+        has_lost_one = heartbeat.trouble or heartbeat.loop.rewind
+        if not (any(heartbeat.trust) or heartbeat.activity.joining or has_lost_one):
+            self._stateless.add(agent)
+            return False
+        self._stateless.discard(agent)
+        self.held_back = tuple(each for each in self.held_back if each != agent)
+        return not any(heartbeat.trust)
+
     @property
     def is_allowed(self) -> bool:
         return not self.needs_parts and may_cover(self._history, self._roster.policy)
@@ -78,6 +102,9 @@ class Cover:
         """Whether this step may pass without a machine that is late or a worker that is new."""
         is_new = step == self._history.cursor != self._needs_all_at
         return is_new and self.is_allowed
+
+    def recalls(self, step: int) -> bool:
+        return step == self._recalls_at
 
     def lingers(self, step: int) -> bool:
         """Whether workers wait for slots to cover. See `protocol.member.assignments`."""
@@ -93,7 +120,9 @@ class Cover:
     def found_late(self, agents: Collection[int], step: int) -> None:
         self._late_at |= dict.fromkeys(agents, step)
 
-    def next_step(self, step: int, result_bytes: int, *, needs_all: bool) -> None:
+    def next_step(
+        self, step: int, result_bytes: int, *, needs_all: bool, recall: bool = False
+    ) -> None:
         """Chooses who follows at `step`. The step before had results of this size."""
         self._judge_guesses(step)
         before, heartbeats = self.following, self._roster.heartbeats
@@ -103,7 +132,10 @@ class Cover:
         self.keep_from = min([max(min([step - 1, *needed.values()]), step - kept), *awaited])
         if needs_all or awaited or not self._laggards.awaited.keys().isdisjoint(before):
             self.need_all(step)
-        if self.is_on(step):
+        if self.is_on(step) and recall:
+            self._recalls_at = step
+            self.following = tuple(each for each in before if each in self._stateless)
+        elif self.is_on(step):
             self.following = tuple(each for each in before if not self._caught_up(each, step))
             self._relieve(self._short_of_workers())
         else:
@@ -119,15 +151,13 @@ class Cover:
 
     @property
     def owes_passes(self) -> bool:
-        """Whether a machine may have yet to run passes that others have run.
-
-        Any follower may, since it can get a state from its peers without the leader's knowing.
-        """
-        return bool(self.following)
+        """Whether a machine may have yet to run passes that others have run."""
+        return not self._stateless.issuperset(self.following)
 
     def has_held_up(self, date: float, *, due: bool) -> bool:
         """Whether a checkpoint or a resize that is `due` has waited a deadline for owed passes."""
-        self._put_off_at = (self._put_off_at or date) if due and self.owes_passes else None
+        is_put_off = due and (self.owes_passes or self._put_off_at)
+        self._put_off_at = (self._put_off_at or date) if is_put_off else None
         return date - (self._put_off_at or date) > self._roster.policy.deadline_s
 
     def must_check(self, step: int) -> bool:

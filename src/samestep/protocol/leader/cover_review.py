@@ -38,7 +38,7 @@ class CoverReview:
         term, cover, lateness = self._term, self._cover, self._cover.lateness
         step, now = term.directive.step, term.port.now()
         agents = [machine.id for machine in cover.contributors]
-        if len(agents) < 2 or not cover.is_on(step) or self._left:
+        if len(agents) < 2 or not cover.is_on(step) or cover.recalls(step) or self._left:
             return None
         work = cover.work(step) + _CHECKPOINT_STEPS * (term.checkpoint_schedule.step is not None)
         if not (overdue_s := lateness.overdue_s(now - self._opened_at, work=work)):

@@ -3,6 +3,9 @@
 A rank that is blocked in samestep is waiting for others, so it is never blamed, and that time does
 not count against it later. Nor is an attempt given up while any machine receives bytes. Each miss
 doubles the deadline, so a rank that is merely slow always gets its time in the end.
+
+If all ranks are at work, or some evaluate, there is no rank to compare with, and a hang looks just
+like slow work. Such ranks get far longer, and the work that their replacement ends is run again.
 """
 
 from collections.abc import Sequence
@@ -12,6 +15,8 @@ from samestep.core.entries import Policy
 from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.core.reduce.spec import spell
 
+LATE_DEADLINES = 3  # A late rank gets one deadline, and then the doubled one.
+_SILENT_DEADLINES = 30  # For ranks that lag no other.
 _STARTING_GRACE_S = 10.0  # Extra time for a new worker to import its modules.
 # Before a run's first step, a rank may be downloading or converting data.
 _PREPARING_DEADLINES = 30
@@ -20,6 +25,12 @@ _PREPARING_DEADLINES = 30
 class MissedDeadline(NamedTuple):
     reason: str
     evict: tuple[int, ...] = ()
+    repeat: bool = False  # See `Evict`.
+
+
+def start_s(deadline_s: float) -> float:
+    """One deadline of a worker that has yet to call `join`."""
+    return deadline_s + _STARTING_GRACE_S
 
 
 class Deadlines:
@@ -27,22 +38,41 @@ class Deadlines:
         self.waiting_for = ""
         self._misses = self._stalls = 0
         self._blamed: set[int] = set()
+        self._missed_at = 0  # The latest step at which a deadline was missed.
+        # The longest silence of all ranks that ended by itself, and the one that is going on.
+        self._longest_silence_s = self._silence_s = 0.0
         self._excused_s = 0.0
         # By agent: how long the wait had lasted when none of its ranks was busy.
         self._blameless_s: dict[int, float] = {}
 
     def review(
-        self, heartbeats: Sequence[Heartbeat], policy: Policy, *, everyone: bool, cold: bool
+        self,
+        heartbeats: Sequence[Heartbeat],
+        policy: Policy,
+        *,
+        everyone: bool,
+        cold: bool,
+        saving: bool = False,
     ) -> MissedDeadline | None:
         """Returns why the attempt should be given up, or None while it may go on.
 
         `heartbeats` are those that were sent during this attempt, and `everyone` says that each
         member has sent one. `cold` says that no live worker had the state that this view began
-        with.
+        with. With `saving`, the step waits only for its checkpoint, so all ranks may well be idle.
         """
+        miss = self._lag(heartbeats, policy, everyone=everyone and not saving, cold=cold)
+        if everyone and not miss:
+            miss = self._silence(heartbeats, policy, cold=cold)
+        if miss:
+            self._missed_at = max([self._missed_at, *(each.step for each in heartbeats)])
+        return miss
+
+    def _lag(
+        self, heartbeats: Sequence[Heartbeat], policy: Policy, *, everyone: bool, cold: bool
+    ) -> MissedDeadline | None:
         waited_s = max((heartbeat.activity.waited_s for heartbeat in heartbeats), default=0.0)
-        # Some work has no deadline, such as an evaluation. The time spent waiting for it must not
-        # count against the step that follows.
+        # A rank may lag in some work, such as an evaluation. The time spent waiting for that must
+        # not count against the step that follows.
         unhurried = any(heartbeat.activity.unhurried for heartbeat in heartbeats)
         if waited_s < self._excused_s or unhurried or _all_in_a_pass(heartbeats):
             self._excused_s = waited_s
@@ -57,8 +87,7 @@ class Deadlines:
         )
 
         def allowed_s(heartbeat: Heartbeat) -> float:
-            deadlines = _PREPARING_DEADLINES if cold and heartbeat.activity.preparing else 1
-            return deadlines * deadline_s + heartbeat.activity.starting * _STARTING_GRACE_S
+            return _allowed_s(heartbeat, deadline_s, cold=cold)
 
         late = {
             rank
@@ -69,7 +98,7 @@ class Deadlines:
         }
         if late:
             evict, self._blamed = late & self._blamed, late - self._blamed
-            self._misses += 1
+            self._misses, self._silence_s = self._misses + 1, 0.0
             return MissedDeadline(
                 f"ranks {spell(late)} missed the deadline of {deadline_s:g} s", tuple(evict)
             )
@@ -86,21 +115,51 @@ class Deadlines:
             return MissedDeadline(f"nothing moved for {patience_s:g} s")
         return None
 
-    def passed(self, took_s: float, policy: Policy) -> None:
+    def _silence(
+        self, heartbeats: Sequence[Heartbeat], policy: Policy, *, cold: bool
+    ) -> MissedDeadline | None:
+        """Blames all ranks that are at work, once nothing has moved on any machine for long."""
+        activities = [heartbeat.activity for heartbeat in heartbeats]
+        quiet_s = min(each.quiet_s for each in activities)
+        exempt = [rank for each in activities for rank in each.exempt]
+        ranks = [rank for each in activities for rank in (*each.busy, *each.evaluating)]
+        if (exempt or ranks) and quiet_s > policy.deadline_s and not self.waiting_for:
+            self.waiting_for = f"ranks {spell(exempt + ranks)}, silent since {quiet_s:.0f} s ago"
+        if exempt or not ranks:
+            return None
+        if not any(each.starting for each in activities):
+            self._silence_s = max(self._silence_s, quiet_s)
+        usual_s = max(_SILENT_DEADLINES * policy.deadline_s, 2 * self._longest_silence_s)
+        patience_s = max(_allowed_s(x, usual_s * 2**self._misses, cold=cold) for x in heartbeats)
+        if quiet_s <= patience_s:
+            return None
+        self._misses, self._silence_s = self._misses + 1, 0.0
+        reason = f"ranks {spell(ranks)} were silent for {patience_s:.0f} s"
+        return MissedDeadline(reason, tuple(ranks), repeat=True)
+
+    def passed(self, step: int, took_s: float, policy: Policy) -> None:
         """Call when a step has ended.
 
-        The deadline halves again, as long as that step would meet it.
+        The deadline halves again, as long as that step would meet it. But not in the replay that
+        leads back to the step that missed it, or that step would miss it for ever.
         """
+        self._longest_silence_s = max(self._longest_silence_s, self._silence_s)
+        self._silence_s = 0.0
         self.waiting_for = ""
         self._blamed.clear()
         self._blameless_s.clear()
         self._excused_s = 0.0
         self._stalls = 0
-        while self._misses and took_s < self._deadline_s(policy) / 2:
+        while self._misses and step >= self._missed_at and took_s < self._deadline_s(policy) / 2:
             self._misses -= 1
 
     def _deadline_s(self, policy: Policy) -> float:
         return policy.deadline_s * 2.0**self._misses
+
+
+def _allowed_s(heartbeat: Heartbeat, deadline_s: float, *, cold: bool) -> float:
+    deadline_s *= _PREPARING_DEADLINES if cold and heartbeat.activity.preparing else 1
+    return start_s(deadline_s) if heartbeat.activity.starting else deadline_s
 
 
 def _all_in_a_pass(heartbeats: Sequence[Heartbeat]) -> bool:

@@ -8,8 +8,7 @@ from collections.abc import Sequence
 
 from samestep.core.entries import Policy
 from samestep.core.messages.agents import Heartbeat
-
-_DEADLINES = 3  # One, and then the doubled one.
+from samestep.protocol.leader.deadlines import LATE_DEADLINES
 
 
 class Leavers:
@@ -25,7 +24,7 @@ class Leavers:
         is_excused = any(each.activity.unhurried for each in (*leaving, *staying))
         if is_excused or all(each.loop.passing for each in staying):
             self._alone_since = now
-        if now - self._alone_since > _DEADLINES * policy.deadline_s:
+        if now - self._alone_since > LATE_DEADLINES * policy.deadline_s:
             return []
         return [rank for each in leaving for rank in each.loop.passing]
 

@@ -43,9 +43,7 @@ class Monitor:
         ):
             return checkpoint
         self.fault = self.fault or self._better_source()
-        if self.fault or (
-            all_voted and term.checkpoint_schedule.step is not None and directive.save
-        ):
+        if self.fault:
             return None
         heartbeats = [
             heartbeat
@@ -54,11 +52,13 @@ class Monitor:
             and heartbeat.machine.id not in directive.following
         ]
         everyone = len(heartbeats) == len(contributors(self._view, directive.following))
-        if everyone and not directive.following and (end := self._loop_end(heartbeats)):
-            return end
-        if everyone and all(heartbeat.activity.idle for heartbeat in heartbeats):
-            self._ask_why_idle(heartbeats)
-        self._enforce_deadline(heartbeats, everyone=everyone)
+        saving = all_voted and term.checkpoint_schedule.step is not None and directive.save
+        if everyone and not saving:
+            if not directive.following and (end := self._loop_end(heartbeats)):
+                return end
+            if all(heartbeat.activity.idle for heartbeat in heartbeats):
+                self._ask_why_idle(heartbeats)
+        self._enforce_deadline(heartbeats, everyone=everyone, saving=saving)
         return None
 
     def _all_exited(self) -> MustHalt:
@@ -137,12 +137,15 @@ class Monitor:
         elif len(stalls) == len(heartbeats):
             diagnose(stalls, step=directive.step)
 
-    def _enforce_deadline(self, heartbeats: list[Heartbeat], *, everyone: bool) -> None:
+    def _enforce_deadline(
+        self, heartbeats: list[Heartbeat], *, everyone: bool, saving: bool
+    ) -> None:
         term, cold = self._term, self._view.source is not StateSource.LIVE
         if miss := term.deadlines.review(
-            heartbeats, term.roster.policy, everyone=everyone, cold=cold
+            heartbeats, term.roster.policy, everyone=everyone, cold=cold, saving=saving
         ):
             self.fault = miss.reason
-            for heartbeat in heartbeats:
-                if not set(heartbeat.activity.busy).isdisjoint(miss.evict):
-                    term.port.send(heartbeat.machine.id, Evict(self._view.number, miss.evict))
+            order = Evict(self._view.number, miss.evict, miss.repeat)
+            for each in heartbeats:
+                if not {*each.activity.busy, *each.activity.evaluating}.isdisjoint(miss.evict):
+                    term.port.send(each.machine.id, order)

@@ -43,7 +43,8 @@ class Running:
         if links := term.roster.bad_links():
             return f"the link between {links}"
         if term.checkpoint_schedule.step is not None and self._all_voted:
-            return f"the checkpoint of step {term.checkpoint_schedule.step}"
+            checkpoint = f"the checkpoint of step {term.checkpoint_schedule.step}"
+            return ", and ".join(filter(None, (checkpoint, term.deadlines.waiting_for)))
         return term.deadlines.waiting_for
 
     def welcome(self, heartbeat: Heartbeat) -> None:
@@ -59,6 +60,8 @@ class Running:
         # A heartbeat of an older view may be a dead agent's, from before the program was changed.
         if isinstance(message, Heartbeat) and message.view == self._view.number:
             self._monitor.hear(message)
+            if self._cover.hear(message):
+                self._term.tell_all(replace(self._term.directive, held_back=self._cover.held_back))
             if message.start is not None:
                 self._agreement.hear(message.machine, message.start)
         if vote is not None:
@@ -131,7 +134,7 @@ class Running:
             size = sum(spec.result_bytes for spec in self._tally.outcomes if not spec.members)
             overdue = cover.has_held_up(date, due=due or self._resize_is_due)
             cover.watch_followers(step, term.port.now())
-            cover.next_step(step, size, needs_all=overdue or self._needs_all(step))
+            cover.next_step(step, size, needs_all=self._needs_all(step), recall=overdue)
         if (due or self._saves_replay(step, date)) and not cover.owes_passes:
             term.checkpoint_schedule.begin(step, date, essential=False)
         term.announce(self._open(step))
@@ -295,11 +298,12 @@ class Running:
             tidy_from=history.checks.tidy_from,
             written=history.written,
             reading=history.reading,
+            held_back=cover.held_back,
         )
 
     def _learn_from_step(self) -> None:
         term, tally, now = self._term, self._tally, self._term.port.now()
-        term.deadlines.passed(now - self._opened_at, term.roster.policy)
+        term.deadlines.passed(term.directive.step, now - self._opened_at, term.roster.policy)
         term.roster.forget_failures()
         if term.directive.action is Action.RUN:
             self._untested = False

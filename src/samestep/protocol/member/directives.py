@@ -43,7 +43,7 @@ class Directives:
                     ranks = range(first, first + context.me.workers if world_size else 0)
                     context.local_workers.prepare(ranks, world_size)
             case Evict() if context.view and message.view == context.view.number:
-                self._evict(message.ranks)
+                self._evict(message)
             case KnownWork():
                 self._steps.follower.note(message)
             case Grant() | Answer():
@@ -126,8 +126,10 @@ class Directives:
             if lost := context.local_workers.cut_short:  # Only a view can put that in the ledger.
                 self._heartbeats.abort(f"rank {spell(lost)} was replaced as the view changed")
 
-    def _evict(self, ranks: tuple[int, ...]) -> None:
+    def _evict(self, order: Evict) -> None:
         local_workers = self._context.local_workers
-        for worker in [each for each in local_workers.all if each.rank in ranks]:
+        late = [each for each in local_workers.all if each.rank in order.ranks]
+        local_workers.rewind |= any(x.in_pass and (order.repeat or x.failed) for x in late)
+        for worker in late:
             local_workers.replace(worker, show_stack=True)
             self._heartbeats.abort(f"rank {worker.rank} stayed late and was replaced")

@@ -39,6 +39,7 @@ class Heartbeats:
             False  # It stays set, or the leader could try slow disks in turn for ever.
         )
         self._number, self._sent_at = 0, self._port.now()
+        self._awake_since = self._sent_at
 
     def tick(self) -> None:
         """Sends a heartbeat if one is due, or if the machine has just become idle."""
@@ -50,7 +51,10 @@ class Heartbeats:
             self.send()
 
     def send(self) -> None:
-        self._sent_at, self._was_idle = self._port.now(), self._idle()
+        now, policy = self._port.now(), self._context.policy
+        if now - self._sent_at > policy.heartbeat_s + policy.deadline_s:
+            self._awake_since = now  # The agent was paused, and its workers may have been too.
+        self._sent_at, self._was_idle = now, self._idle()
         self._port.network.to_leader(self.build())
         self._context.evaluations.repeat()
 
@@ -138,7 +142,7 @@ class Heartbeats:
         context, local_workers = self._context, self._context.local_workers
         workers, attempt = local_workers.all, context.attempt
         present = local_workers.present
-        waited_s = self._waited_s() if any(worker.blocked for worker in present) else 0.0
+        quiet_s = self._waited_s()
         starting = [worker for worker in workers if worker.start is None]
         return Activity(
             busy=tuple(worker.rank for worker in present if worker.busy),
@@ -147,9 +151,12 @@ class Heartbeats:
             joining=local_workers.joining,
             passing=any(x.busy and (x.in_pass or x.phase is Phase.READY) for x in present),
             unhurried=self._catching_up() or any(worker.unhurried for worker in workers),
-            waited_s=waited_s,
+            waited_s=quiet_s if any(worker.blocked for worker in present) else 0.0,
             idle=idle,
             stall=attempt.stall() if attempt and idle and context.directive.inquire else None,
+            quiet_s=min(quiet_s, self._port.now() - self._awake_since),
+            evaluating=tuple(each.rank for each in workers if each.evaluating and not each.exempt),
+            exempt=tuple(worker.rank for worker in workers if worker.exempt),
         )
 
     def _loop_progress(self) -> LoopProgress:

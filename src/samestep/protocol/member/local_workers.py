@@ -151,7 +151,7 @@ class LocalWorkers:
             require_same(other.start, f"rank {other.rank}", start, f"rank {worker.rank}")
         worker.join(start)
 
-    def died(self, worker: Worker, how: str, *, killed: bool) -> str:
+    def died(self, worker: Worker, how: str, *, killed: bool, show_stack: bool = False) -> str:
         """Replaces a worker and says what happened, or raises `MustHalt` if that cannot help."""
         where = _where(worker)
         story = f"rank {worker.rank} {how} {where}"
@@ -172,8 +172,8 @@ class LocalWorkers:
             reason = f"{story}, {count} times.\n{hint}".strip()
             raise MustHalt(Exit.FAILED, with_traceback(reason, words.traceback))
         # A replacement alone would skip the pass that failed, and the job would seem to succeed.
-        self.rewind |= worker.in_pass and not killed
-        self.replace(worker)
+        self.rewind |= worker.in_pass and (worker.failed or not killed)
+        self.replace(worker, show_stack=show_stack)
         return story
 
     def keep_metrics(self, step: int, dones: list[Done]) -> None:
@@ -206,4 +206,5 @@ def _where(worker: Worker) -> str:
     if not worker.in_pass:
         return f"at step {worker.step}"
     # Without last words, it may have ended the pass and died before it could say so.
-    return f"{'in the loop at' if worker.last_words else 'after'} step {worker.step - 1}"
+    is_sure = worker.last_words or worker.failed
+    return f"{'in the loop at' if is_sure else 'after'} step {worker.step - 1}"

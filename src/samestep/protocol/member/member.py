@@ -40,6 +40,7 @@ class Member:
     def tick(self) -> None:
         """Call this at least twice in each period between heartbeats."""
         self._follower.tick()
+        self._workers.tick()
         self.heartbeats.tick()
 
     def from_leader(self, message: FromLeader) -> None:

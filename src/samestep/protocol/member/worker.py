@@ -102,6 +102,7 @@ class Worker:
         # The last step at which it evaluated outside the loop, and the view in which it began to.
         self.evaluates_since: tuple[int, int] | None = None
         self.last_words: Crashing | None = None
+        self.failed = False  # Whether an exception has ended its pass.
         self.trust = Trust.NO_STATE
         self._needs_witness = False  # It cannot finish a proof while it follows.
         self._owed_state: int | None = None  # The latest step whose state it has yet to send.
@@ -219,6 +220,9 @@ class Worker:
     def end_meeting(self, *, writing: bool) -> None:
         self.meeting, self.writing = None, writing
 
+    def fail_pass(self) -> None:
+        self.failed = True
+
     def note_crash(self, last_words: Crashing) -> None:
         self.last_words = last_words
 
@@ -276,10 +280,23 @@ class Worker:
         return self.untested and not self._needs_witness
 
     @property
+    def exempt(self) -> bool:
+        """Whether none of the leader's deadlines applies to it."""
+        return (self._unhurried > 0 or self.failed) and not self.exited
+
+    @property
+    def blocks_after_failure(self) -> bool:
+        return self.failed and not self._unhurried and not self.exited
+
+    @property
+    def evaluating(self) -> bool:
+        """Whether it computes parts of an evaluation."""
+        return self.ask is not None and not self.ask.free and not self.exited
+
+    @property
     def unhurried(self) -> bool:
-        """Whether it is at work that no deadline applies to, such as an evaluation."""
-        exempt = self._unhurried > 0 or self.ask is not None
-        return exempt and not self.exited
+        """Whether it is at work in which it may lag the others, such as an evaluation."""
+        return self.exempt or (self.ask is not None and not self.exited)
 
     @property
     def blocked(self) -> bool:

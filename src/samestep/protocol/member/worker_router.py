@@ -13,6 +13,7 @@ from samestep.core.messages.workers import (
     FromWorker,
     Joined,
     Left,
+    PassFailed,
     SlotClaim,
     Unhurried,
     Waiting,
@@ -20,6 +21,7 @@ from samestep.core.messages.workers import (
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.agreement import require_unaltered
 from samestep.protocol.halt import MustHalt
+from samestep.protocol.leader.deadlines import LATE_DEADLINES
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.steps import Steps
@@ -30,6 +32,20 @@ class WorkerRouter:
     def __init__(self, context: Context, heartbeats: Heartbeats, steps: Steps) -> None:
         self._context, self._local_workers = context, context.local_workers
         self._heartbeats, self._steps = heartbeats, steps
+        self._failed_at: dict[Worker, float] = {}
+        self._blocked_handlers = 0
+
+    def tick(self) -> None:
+        """A worker whose pass has failed counts as crashed if its handlers do not let it exit."""
+        context, workers = self._context, self._local_workers.all
+        now, before = context.port.now(), self._failed_at
+        self._failed_at = {x: before.get(x, now) for x in workers if x.blocks_after_failure}
+        allowed_s = LATE_DEADLINES * context.policy.deadline_s * 2**self._blocked_handlers
+        stuck = [x for x, at in self._failed_at.items() if now - at > allowed_s]
+        self._blocked_handlers += bool(stuck)
+        for worker in stuck:
+            how = f"did not exit within {allowed_s:g} s of an exception"
+            self._died(worker, how, killed=False, show_stack=True)
 
     def receive(self, local_rank: int, message: FromWorker, data: Bytes) -> None:
         try:
@@ -72,6 +88,8 @@ class WorkerRouter:
                     context.transfer.obtained(data)
             case Unhurried():
                 worker.set_unhurried(message.on)
+            case PassFailed():
+                worker.fail_pass()
             case Wanted():
                 context.evaluations.want(worker, message, context.directive.view)
             case Evaluated():
@@ -96,10 +114,7 @@ class WorkerRouter:
         if how is None and (worker.looping or worker.left) and not worker.finished:
             how = "exited in its loop without a word, as `os._exit(0)` does,"
         if how is not None:
-            try:
-                self._heartbeats.abort(self._local_workers.died(worker, how, killed=killed))
-            except MustHalt as halt:
-                self._heartbeats.fail(halt)
+            self._died(worker, how, killed=killed)
             return
         worker.exit()
         self._steps.advance()
@@ -107,6 +122,13 @@ class WorkerRouter:
             self._heartbeats.abort(f"rank {worker.rank} left the loop before it gave its state")
         elif all(each.exited for each in self._local_workers.all):
             self._heartbeats.send()
+
+    def _died(self, worker: Worker, how: str, *, killed: bool, show_stack: bool = False) -> None:
+        try:
+            story = self._local_workers.died(worker, how, killed=killed, show_stack=show_stack)
+            self._heartbeats.abort(story)
+        except MustHalt as halt:
+            self._heartbeats.fail(halt)
 
     def _joined(self, worker: Worker, message: Joined) -> None:
         first, start, context = self._local_workers.start is None, message.start, self._context

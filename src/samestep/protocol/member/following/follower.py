@@ -11,6 +11,7 @@ from collections.abc import Callable
 from samestep.core.messages.agents import Action, KnownWork
 from samestep.core.messages.workers import Admit, Result
 from samestep.protocol.halt import left_early
+from samestep.protocol.leader.deadlines import LATE_DEADLINES, start_s
 from samestep.protocol.leader.proofs import Evidence
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.following.fetcher import Fetcher
@@ -20,8 +21,6 @@ from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.worker import Worker
 from samestep.protocol.member.worker_run import WorkerRun
 from samestep.protocol.ports import MemberPort
-
-_DEADLINES = 3  # As long as a rank that holds the job up is given: one deadline, and then two.
 
 
 class Follower:
@@ -53,7 +52,8 @@ class Follower:
     def restore(self) -> int | None:
         """Gives the workers a state once all have called `join`. Returns its step, if it has."""
         context, workers = self._context, self._context.local_workers.all
-        if not context.directive.admit or not context.local_workers.joining:
+        may = context.directive.admit and context.me.id not in context.directive.held_back
+        if not may or not context.local_workers.joining:
             self.fetcher.expect_state()
             return None
         state = self.fetcher.state
@@ -126,12 +126,23 @@ class Follower:
             if unawaited and worker.busy:
                 step, since = before.get(worker, (worker.step, now))
                 self._at_work[worker] = worker.step, since if step == worker.step else now
-        allowed_s = _DEADLINES * context.policy.deadline_s * 2**self._evictions
-        stuck = [each for each, (_, since) in self._at_work.items() if now - since > allowed_s]
+        deadline_s = context.policy.deadline_s * 2**self._evictions
+        stuck = [
+            each
+            for each, (_, since) in self._at_work.items()
+            if now - since > _allowed_s(each, deadline_s)
+        ]
         self._evictions += bool(stuck)
         for worker in stuck:
             context.local_workers.replace(worker, show_stack=True)
             self._heartbeats.abort(f"rank {worker.rank} stayed late and was replaced")
+
+
+def _allowed_s(worker: Worker, deadline_s: float) -> float:
+    """As long as it would get if it held the job up: one deadline, and then the doubled one."""
+    if worker.start is None:
+        return start_s(deadline_s) + start_s(2 * deadline_s)
+    return LATE_DEADLINES * deadline_s
 
 
 def deliver(

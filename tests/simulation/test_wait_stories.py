@@ -1,0 +1,65 @@
+"""Work that is slow on every rank gets through, and a worker that cannot start holds up nothing."""
+
+import pytest
+
+from .test_long_pass_stories import slow_passes
+from .test_pass_stories import agent_at, job_at, leader_of
+from .worker import Worker
+
+
+def evictions_until_the_end(job):
+    assert job.world.run(5000, job.ended) and job.referee.history.finished
+    return job.world.events["eviction"]
+
+
+def test_a_hang_of_every_rank_is_named_and_then_ended():
+    job = job_at(5, deadline_s=1)
+    for agent in job.agents():
+        agent.local_workers[0].pause(10_000)
+    assert job.world.run(5, lambda: "ranks 0-1" in leader_of(job).leader.waiting_for)
+    assert evictions_until_the_end(job) == 2
+
+
+@pytest.mark.parametrize(("seconds", "evictions"), [(29, 0), (45, 2), (100, 4)])
+def test_a_pass_that_is_long_on_every_rank_gets_its_time(monkeypatch, seconds, evictions):
+    job = job_at(5, deadline_s=1)
+    slow_passes(monkeypatch, lambda worker: seconds * (worker.step % 20 == 10))
+    assert evictions_until_the_end(job) == evictions
+
+
+def test_a_pause_of_the_whole_job_is_no_hang(monkeypatch):
+    job = job_at(5, deadline_s=1)
+    slow_passes(monkeypatch, lambda worker: 103 * (worker.step == 10))
+    assert job.world.run(5, lambda: job.referee.history.cursor == 10)
+    job.world.run(1)
+    leader_of(job).leader.term.roster.expire = lambda _now: None
+    for agent in job.agents():
+        agent.pause(100)
+    assert evictions_until_the_end(job) == 0
+
+
+def start_slowly(monkeypatch, seconds):
+    work = Worker._work
+
+    def slowly(worker, duration_s, then, *arguments):
+        work(worker, duration_s + seconds * (worker.step is None), then, *arguments)
+
+    monkeypatch.setattr(Worker, "_work", slowly)
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_worker_that_cannot_start_holds_up_no_checkpoint_and_no_resize(monkeypatch, workers):
+    job = job_at(6, workers=(workers,) * 3, balance=True, deadline_s=0.4, checkpoint_every_s=0.1)
+    world, history = job.world, job.referee.history
+    start_slowly(monkeypatch, 10_000)
+    agent_at(job, 2).local_workers[0].crash()
+    assert world.run(20, lambda: max(history.checkpoints) > 15)
+    leader_of(job).leader.request_resize(2)
+    assert world.run(20, lambda: len(history.view.machines) == 2)
+
+
+def test_a_follower_has_as_long_to_start_as_a_rank_that_is_awaited(monkeypatch):
+    job = job_at(6, workers=(1, 1, 1), balance=True, deadline_s=0.4)
+    start_slowly(monkeypatch, 8)
+    agent_at(job, 2).local_workers[0].crash()
+    assert evictions_until_the_end(job) == 0
