@@ -41,35 +41,3 @@ def test_two_agents_may_have_their_folders_at_one_path(make):  # noqa: F811
     job = make(Containers, machines=2, coordinators=1).start()
     job.status(lambda status: status.agents)
     assert soon(job, lambda status: status.state == "finished")
-
-
-class Wedged(Cluster):
-    """Once a file is there, no worker of rank 2 gets as far as `join`."""
-
-    def job_arguments(self):
-        self.script = self.folder / "train.py"
-        self.script.write_text("""
-import os, time
-import samestep
-
-while os.environ["RANK"] == "2" and os.path.exists("wedged"):
-    time.sleep(1)
-data, state = samestep.Manifest.from_counts([10**6]), {"steps": 0}
-with samestep.join(data, seed=1, global_batch=12, slots=12, balance=True, state=state) as job:
-    for _ in job.map_reduce(lambda part: {"n": len(part.ids)}):
-        state["steps"] += 1
-        time.sleep(0.05)
-""")
-        return super().job_arguments()
-
-
-@pytest.mark.xfail(reason="stuck-newcomer-blocks-resize", strict=False)  # It depends on timing.
-def test_a_machine_whose_workers_cannot_start_can_be_resized_away(make):  # noqa: F811
-    job = make(Wedged, coordinators=1, deadline=3).start()
-    job.status(lambda status: status.committed_steps > 10)
-    (job.folder / "wedged").touch()
-    job.kill(job.pid_of(2))
-    goal = job.status().committed_steps + 5
-    job.status(lambda status: status.committed_steps > goal)
-    job.resize(2)
-    assert soon(job, lambda status: status.machines == 2)

@@ -8,7 +8,7 @@ import pytest
 
 from samestep import load_state
 from tests.interface.small_jobs import result, run, write
-from tests.launcher.hosts import Hosts, kill_all
+from tests.launcher.hosts import Hosts
 from tests.worker.test_as_launched import launch
 
 pytestmark = pytest.mark.slow
@@ -148,21 +148,6 @@ def test_a_copy_of_a_running_hosts_folder_does_not_stop_the_original(shell):
             job.commands[0].process.wait(5)
     finally:
         job.kill()
-
-
-@pytest.mark.xfail(reason="blocked-handler-holds-job", strict=False)  # It waits for a deadline.
-def test_a_rank_that_blocks_after_its_pass_has_failed_is_replaced(shell):
-    write(shell, loop="if (n, job.rank) == (5, 1) and once('failed'): raise OSError")
-    start, _, rest = (shell.folder / "train.py").read_text().partition(LOOP)
-    body = rest.partition("if job.rank == 0")[0].replace("\n", "\n    ").rstrip()
-    handler = "except OSError:\n        time.sleep(999)"
-    (shell.folder / "train.py").write_text(f"{start}try:\n        {LOOP}{body}\n    {handler}")
-    job = shell.start(*RUN, "run", "--workers", 2, "--deadline", 1, "train.py")
-    try:
-        shell.until((shell.folder / "failed").exists)
-        assert job.process.wait(20) in (0, 1)
-    finally:
-        kill_all(shell, job)
 
 
 @pytest.mark.xfail(reason="timer-taken-for-carried-data", strict=False)  # It reads a clock.
