@@ -45,13 +45,13 @@ class Network(Cluster):
             finally:
                 assert _libc.setns(home.fileno(), _CLONE_NEWNET) == 0
 
-    def cut(self, senders, receivers, *, one_way=False, verdict="drop"):
-        """Packets vanish on arrival, so their sender learns nothing."""
+    def cut(self, senders, receivers, *, one_way=False, verdict="drop", over=0):
+        """Packets of `over` bytes and more vanish on arrival, so their sender learns nothing."""
         for sender, receiver in product(senders, receivers):
-            rule = f"add rule ip cuts in ip saddr {self._hosts[sender]} ip protocol tcp counter"
-            self._run(receiver, "nft", f"{rule} {verdict}")
+            rule = f"add rule ip cuts in ip saddr {self._hosts[sender]} ip protocol tcp"
+            self._run(receiver, "nft", f"{rule} meta length >= {over} counter {verdict}")
         if not one_way:
-            self.cut(receivers, senders, one_way=True, verdict=verdict)
+            self.cut(receivers, senders, one_way=True, verdict=verdict, over=over)
 
     def delivered_bytes(self, sender, receiver):
         sockets = self._run(sender, "ss", "-Htni", "dst", self._hosts[receiver])

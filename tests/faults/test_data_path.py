@@ -44,8 +44,9 @@ class Agent:
     def unreachable(self, machine, reason):
         self.troubles.append(reason)
 
-    def damaged(self, view, step):
+    def damaged(self, view, step, sender):
         self.troubles.append("damaged")
+        self.blamed = sender
 
 
 class Job:
@@ -61,7 +62,7 @@ class Job:
             machines = [agent.machine for agent in self.agents[:machines]]
         number = next(self._numbers)
         self.view = View(number, tuple(machines), 0, StateSource.FRESH, None, (), (), (), "", 0)
-        self.slots, self.results, self.running = slots, {}, []
+        self.slots, self.results, self.running, self.step = slots, {}, [], 0
         self.routing = teams.Routing()
         for agent in self.agents:
             agent.troubles.clear()
@@ -83,7 +84,8 @@ class Job:
         def done(result, checksum):
             results[place] = result, checksum
 
-        self.running.append(self.agents[place].path.start((self.view.number, 0), plan, own, done))
+        attempt = self.view.number, self.step
+        self.running.append(self.agents[place].path.start(attempt, plan, own, done))
         return self.running[-1]
 
     def cancel(self):
@@ -268,7 +270,7 @@ def test_a_changed_bit_is_reported_and_gives_no_result(job, limit, compresses):
 
     relay = through_relay(job, limit, flip, compresses=compresses)
     job.until(lambda: job.agents[1].troubles)
-    assert job.agents[1].troubles == ["damaged"]
+    assert (job.agents[1].troubles, job.agents[1].blamed) == (["damaged"], 0)
     assert 1 not in job.results
     relay.end(job)
 
@@ -306,7 +308,7 @@ class RawPeer:
     def __init__(self, job, agent):
         self._job, (self.socket, theirs) = job, socket.socketpair()
         thread = agent.path.stripes._deal(0, 1, incoming=True)
-        _data_path.add_receiver(agent.path._engine, thread, theirs.detach())
+        _data_path.add_receiver(agent.path._engine, thread, theirs.detach(), 77)
         self.socket.setblocking(False)
 
     def frame(self, spec, payload, *, index=0, sender=0, is_result=False, size=None):
@@ -345,15 +347,57 @@ def test_a_chunk_that_fits_no_route_is_reported_and_harms_nobody(job, wrong, ear
             job.until(agent.path.has_moved)
             job.start(MACHINES - 1, spec, leaves)
         job.until(lambda: agent.troubles and (early or peer.is_dropped()))
-    assert agent.troubles == ["damaged"]
+    assert (agent.troubles, agent.blamed) == (["damaged"], 77)
 
 
-def test_a_header_that_asks_for_more_than_a_chunk_can_be_costs_the_connection(job):
+@pytest.mark.parametrize("size", [frames.MAX_BYTES + 1, 2**64 - 1])
+def test_a_header_that_asks_for_more_than_its_chunk_costs_the_connection(job, size):
+    """That is known only once the reduction has begun. Until then the chunk takes no memory."""
     job.enter(2, 2)
-    peer, spec = RawPeer(job, job.agents[0]), spec_of("sum", [np.ones(1, np.float32)])
+    leaves = [np.ones(1 << 16, np.float32)] * 2
+    peer, spec = RawPeer(job, job.agents[0]), spec_of("sum", leaves)
     with peer.socket:
-        peer.socket.sendall(peer.frame(spec, b"", size=frames.MAX_BYTES + 1))
+        peer.socket.sendall(peer.frame(spec, b"", size=size))
+        job.start(0, spec, leaves)
         job.until(lambda: peer.is_dropped() and job.agents[0].troubles == ["damaged"])
+
+
+def test_an_early_chunk_may_be_larger_than_any_frame(job, monkeypatch):
+    """A machine that holds many subtrees sends them all in one chunk."""
+    monkeypatch.setattr(schedule, "CHUNK_BYTES", 1 << 30)
+    leaves = [np.full((frames.MAX_BYTES + 4096) // 2, leaf + 1, np.float32) for leaf in range(2)]
+    job.enter(2, 2)
+    job.agents[0].path.stripes.compresses = False
+    job.start(0, spec_of("sum", leaves), leaves)
+    links = job.agents[0].path.stripes._stripes
+
+    def has_sent_the_header():
+        return any(x.socket and flow_of(x.socket).acknowledged_bytes > 4096 for x in links.values())
+
+    job.until(lambda: job.agents[1].troubles or has_sent_the_header())
+    job.loop.run_until_complete(asyncio.sleep(0.1))  # The thread reads it.
+    job.start(1, spec_of("sum", leaves), leaves)
+    job.until(lambda: job.agents[1].troubles or len(job.results) == 2)
+    assert not job.agents[1].troubles
+    check(job, 2, expected("sum", leaves))
+
+
+def test_a_connection_that_has_failed_is_dialled_again_in_the_same_view(job):
+    """The view goes on if the peer was following, and it may contribute again later."""
+
+    async def reset(_data):
+        raise ConnectionError
+
+    relay = through_relay(job, 100 << 10, reset)
+    job.until(lambda: job.agents[0].troubles)
+    job.cancel()
+    job.agents[0].troubles.clear()
+    job.step, leaves = 1, [np.full(128 << 10, leaf + 1, np.float32) for leaf in range(2)]
+    for place in range(2):
+        job.agents[place].path.move_to(job.view.number, job.step)
+        job.start(place, spec_of("sum", leaves), leaves)
+    check(job, 2, expected("sum", leaves))
+    relay.end(job)
 
 
 def test_early_chunks_beyond_the_room_stay_in_their_socket_until_their_attempt_ends(job):

@@ -79,7 +79,11 @@ def test_a_stuck_connection_gets_more_time_only_while_new_ones_get_through(
             if not way_is_open:
                 server.close()
             watched = Watched(stuck, print, way, awaits_answer=lambda: True)
-            looks = next(looks for looks in range(1, 1000) if watched.look())
+            looks = 1
+            while not watched.look():
+                looks += 1
+                while way_is_open and any(flow_of(each).waiting for each in watched._tests):
+                    pass
             watched.end_tests()
     assert least_looks <= looks < least_looks + 20
 

@@ -44,6 +44,8 @@ class Home:
 
 
 class Job:
+    AGENT, COORDINATOR = Agent, JobCoordinator
+
     def __init__(
         self,
         world,
@@ -71,7 +73,7 @@ class Job:
         self.halts = []  # When each came. It also ends an older agent that it does not name.
         self.habits = program.Habits()
         self.referee, self.keeper = Referee(self), Keeper(self)
-        self.ledger = Ledger(world, coordinators, partial(JobCoordinator, self))
+        self.ledger = Ledger(world, coordinators, partial(self.COORDINATOR, self))
         self.ledger.start()
         self.start_agents()
 
@@ -83,7 +85,7 @@ class Job:
         for address in addresses or self.homes:
             process = self.world.processes.get(address)
             if not (process and process.alive) and not self.ended():
-                Agent(self, self.homes[address])
+                self.AGENT(self, self.homes[address])
 
     def extend(self, steps, machines):
         """Run the finished job again, with a higher limit and on another number of machines."""

@@ -12,12 +12,14 @@ from samestep.protocol.consensus.log import Log, LogCopy
 from samestep.protocol.consensus.node import Node
 from samestep.protocol.consensus.replication import LogFollower, LogLeader
 from samestep.protocol.leader import closing
+from samestep.protocol.leader.bad_links import BadLinks
 from samestep.protocol.leader.checkpoint_schedule import CheckpointSchedule
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.cover_review import CoverReview
 from samestep.protocol.leader.pace import Pace
 from samestep.protocol.leader.roster import Roster
 from samestep.protocol.leader.running import Running
+from samestep.protocol.leader.takeover import Takeover
 from samestep.protocol.leader.term import Term
 from samestep.protocol.member.assignments import Assignments
 from samestep.protocol.member.attempt import Attempt
@@ -146,6 +148,15 @@ ALONE_BUGS = {
     "a checkpoint passes a lone follower by": (alone._stays, "directive.save or", ""),
     "a lone follower meets the others": (Meetings.arrive, "if worker.alone:", "if False:"),
     "a named checkpoint passes it by": (Attempt.try_vote, "if self._is_short and", "if False and"),
+}
+
+LINK_BUGS = {
+    "only the last bad links count": (BadLinks.note, "earlier | self._failed_in | ", ""),
+    "a spare that is cut off is a donor": (Roster.within_reach, ", files=()", ""),
+    "damage names no link": (Heartbeats.damaged, "self._link_failed(machine, ", "self.abort("),
+    "a spare's calls bring no takeover": (Takeover.hear, "lead.lacks_machines or", ""),
+    "a fixed wait for a takeover": (Takeover.hear, " - self._ring.index(lead.address) - 1", ""),
+    "only the leader's peers take over": (Node.lead, "else reachable.values()", "else ()"),
 }
 
 

@@ -14,7 +14,7 @@ from samestep.protocol.history import History
 from samestep.protocol.leader.arrivals import HaltWatch
 from samestep.protocol.leader.leader import Leader
 from samestep.protocol.member.member import Member
-from samestep.protocol.member.reduction import Reduction
+from samestep.protocol.member.reduction import Garbled, Reduction
 
 from .ledger import Coordinator
 from .worker import Worker
@@ -122,6 +122,9 @@ class Agent(Process):
         if isinstance(message, Heartbeat):
             process = agents.Process(self.world.now - self.began_at, after_halt=self._after_halt)
             message = replace(message, process=process)
+        self.call(message)
+
+    def call(self, message):
         for coordinator in self.job.ledger.running():
             coordinator.halts.heard(self.machine.id)  # A real agent greets each of them.
             if coordinator.leader:  # Deposed ones too, until they know it.
@@ -204,7 +207,11 @@ class DataPath:
     def receive(self, chunk, payload):
         self._moved = True
         if reduction := self._running.get(_key(chunk)):
-            reduction.receive(chunk, payload)
+            try:
+                reduction.receive(chunk, payload)
+            except Garbled as garbled:
+                agent = self._agent
+                agent.after(0, agent.member.damaged, chunk.view, chunk.step, garbled.sender.id)
         else:
             self._early.append((chunk, payload))
 

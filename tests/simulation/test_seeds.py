@@ -9,7 +9,7 @@ from samestep.core.reduce import teams
 
 from . import scale
 from .job import Job
-from .planted import ALONE_BUGS, FOLLOWER_BUGS, JOB_BUGS, LEDGER_BUGS, MOVE_BUGS, plant
+from .planted import ALONE_BUGS, FOLLOWER_BUGS, JOB_BUGS, LEDGER_BUGS, LINK_BUGS, MOVE_BUGS, plant
 from .runner import run_seed
 from .world import Violation, World
 
@@ -34,6 +34,10 @@ MUST_HAPPEN = {
         *("slots added by a worker that lingered", "proof by a follower"),
     },
     "alone": {"proof by a follower", "update by a worker that follows alone", "failed proof"},
+    "links": {
+        *("takeover", "damaged payload", "new world size", "View from CHECKPOINT"),
+        *("replay from the origin", "state for a follower"),
+    },
 }
 _QUICKLY_FOUND = {
     *("early rejoin", "an acknowledgement counted twice", "acknowledged before the sync"),
@@ -51,6 +55,7 @@ _QUICKLY_FOUND = {
             ("job", 1, 3000),
             ("followers", 0, 900),
             ("alone", 0, 450),
+            ("links", 0, 600),
         ]
         for first in range(0, seeds, 150)
     ],
@@ -65,9 +70,11 @@ def test_every_promise_holds(scenario, first):
         seeds += 1
 
 
-@pytest.mark.parametrize("seed", [32107625, 17571359])
-def test_a_seed_that_once_failed(seed):
-    run_seed("job", seed)
+@pytest.mark.parametrize(
+    ("scenario", "seed"), [("job", 32107625), ("job", 17571359), ("links", 2081)]
+)
+def test_a_seed_that_once_failed(scenario, seed):
+    run_seed(scenario, seed)
 
 
 @pytest.mark.parametrize("scenario", MUST_HAPPEN)
@@ -94,6 +101,7 @@ def test_a_seed_replays_exactly(scenario, capsys):
             ("job", JOB_BUGS),
             ("followers", FOLLOWER_BUGS),
             ("alone", ALONE_BUGS),
+            ("links", LINK_BUGS),
         ]
         for name, bug in bugs.items()
         if name not in ("no confirm round", "a named checkpoint passes it by")  # See the stories.

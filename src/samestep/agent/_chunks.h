@@ -109,8 +109,9 @@ static bool fits(const struct task *task, const struct header *header) {
     return false;
 }
 
-static void report_damage(struct engine *engine, const struct header *header) {
-    tell(engine, (struct news){.kind = DAMAGED, .first = header->view, .second = header->step});
+static void report_damage(struct engine *engine, const struct header *header, uint64_t peer) {
+    tell(engine, (struct news){.kind = DAMAGED, .first = header->view, .second = header->step,
+                               .peer = peer});
 }
 
 /* Takes a sound payload that fits. Returns its chunk, if `complete` should be called. */
@@ -138,7 +139,8 @@ static bool is_old(const struct engine *engine, const struct header *header) {
 
 /* The bytes that an early chunk takes. */
 static size_t room_for(const struct header *header) {
-    return sizeof(struct buffer) + header->size;
+    size_t most = SIZE_MAX - sizeof(struct buffer);
+    return sizeof(struct buffer) + (header->size < most ? header->size : most);
 }
 
 /* ---- The caller is one of the task's users, and does not hold the lock. ---- */

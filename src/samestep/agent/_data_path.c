@@ -111,11 +111,12 @@ static PyObject *py_close_sender(PyObject *module, PyObject *args) {
 static PyObject *py_add_receiver(PyObject *module, PyObject *args) {
     struct engine *engine;
     int index, socket;
-    if (!PyArg_ParseTuple(args, "O&ii", as_engine, &engine, &index, &socket)) return NULL;
+    unsigned long long peer;
+    if (!PyArg_ParseTuple(args, "O&iiK", as_engine, &engine, &index, &socket, &peer)) return NULL;
     struct receiver *receiver = must(calloc(1, sizeof *receiver));
     struct thread *thread = &engine->threads[index];
     LOCK(engine);
-    *receiver = (struct receiver){true, thread->receivers, socket, .reading = UNWATCHED};
+    *receiver = (struct receiver){true, thread->receivers, socket, peer, .reading = UNWATCHED};
     thread->receivers = receiver;
     UNLOCK(engine);
     alert(thread);
@@ -166,7 +167,7 @@ static size_t begin_task(struct engine *engine, struct task *task) {
             struct chunk *chunk = take(task, buffer);
             if (chunk) queue(engine, chunk), queued++;
         } else {
-            report_damage(engine, &buffer->header);
+            report_damage(engine, &buffer->header, buffer->peer);
             free(buffer);
         }
     }
@@ -257,8 +258,8 @@ static PyObject *py_news(PyObject *module, PyObject *args) {
     for (struct news *next; news; news = next) {
         if (news->kind == RELEASED) free_task(news->task);
         else {
-            PyObject *item = must(Py_BuildValue("iOKK", news->kind, news->task ? news->task->owner : Py_None,
-                                                news->first, news->second));
+            PyObject *item = must(Py_BuildValue("iOKKK", news->kind, news->task ? news->task->owner : Py_None,
+                                                news->first, news->second, news->peer));
             if (PyList_Append(list, item)) must(NULL);
             Py_DECREF(item);
         }

@@ -23,8 +23,8 @@ def connect_sender(sender: Sender, socket: int, /) -> None:
 def close_sender(sender: Sender, /) -> None:
     """Drops all that it has yet to send, and all that it is given later."""
 
-def add_receiver(engine: Engine, thread: int, socket: int, /) -> None:
-    """Takes over the descriptor, until the other end closes the connection."""
+def add_receiver(engine: Engine, thread: int, socket: int, peer: int, /) -> None:
+    """Takes over the descriptor, until the agent whose id is `peer` closes the connection."""
 
 def start(
     engine: Engine,
@@ -51,8 +51,8 @@ def cancel(engine: Engine, owner: object, /) -> None:
 def move_to(engine: Engine, view: int, step: int, /) -> None:
     """Drops the chunks of older attempts, now and whenever they come."""
 
-def news(engine: Engine, /) -> list[tuple[int, Any, int, int]]:
-    """What has happened: its kind, a reduction's owner or None, and two numbers."""
+def news(engine: Engine, /) -> list[tuple[int, Any, int, int, int]]:
+    """What has happened: its kind, a reduction's owner or None, two numbers, and a peer."""
 
 def moves(engine: Engine, /) -> int:
     """A count that rises whenever a chunk is computed, or some of its bytes are received."""

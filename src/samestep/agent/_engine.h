@@ -41,6 +41,7 @@ struct header {
 
 struct buffer {
     struct buffer *next;
+    uint64_t peer; /* The id of the agent that sent it. */
     struct header header;
     char data[];
 };
@@ -116,7 +117,7 @@ struct news {
     struct news *next;
     enum news_kind kind;
     struct task *task;
-    uint64_t first, second;
+    uint64_t first, second, peer;
 };
 
 struct engine {

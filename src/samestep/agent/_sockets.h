@@ -4,10 +4,6 @@
  * A socket gets one chunk's work at a turn, so that none of a thread's sockets holds up the others.
  */
 
-/* A payload's size is checked against its route. One that comes before its reduction has no route
- * yet, and may be as large as any frame. */
-enum { MAX_EARLY_PAYLOAD = 64 << 20 };
-
 /* What a receiver does with the next bytes. */
 enum reading {
     UNWATCHED, /* Its thread has yet to see it. */
@@ -21,6 +17,7 @@ struct receiver {
     bool incoming; /* True. */
     struct receiver *next;
     int socket;
+    uint64_t peer; /* The id of the agent at the other end. */
     enum reading reading;
     struct header header, next_header;
     size_t header_bytes, payload_bytes; /* How much has come of `next_header`, and of the payload. */
@@ -170,12 +167,12 @@ static bool begin_payload(struct engine *engine, struct receiver *receiver) {
     LOCK(engine);
     struct task *task = task_for(engine, header);
     bool old = !task && is_old(engine, header);
-    bool possible = task ? fits(task, header) : old || header->size <= MAX_EARLY_PAYLOAD;
+    bool possible = !task || fits(task, header); /* An early one takes only what room there is. */
     receiver->reading = PAYLOAD;
     if (old) {
         receiver->reading = SKIPPED;
     } else if (!possible) {
-        report_damage(engine, header);
+        report_damage(engine, header, receiver->peer);
     } else if (task && header->is_result) {
         receiver->chunk = &task->chunks[header->index];
         receiver->chunk->placed = true;
@@ -213,11 +210,12 @@ static bool deliver(struct engine *engine, struct receiver *receiver) {
     const struct header *header = &receiver->header;
     struct chunk *chunk = NULL;
     receiver->buffer->header = *header;
+    receiver->buffer->peer = receiver->peer;
     LOCK(engine);
     struct task *task = task_for(engine, header);
     bool misfit = task && !fits(task, header);
     if (misfit) {
-        report_damage(engine, header);
+        report_damage(engine, header, receiver->peer);
     } else if (task) {
         struct chunk *taker = &task->chunks[header->index];
         if ((chunk = take(task, receiver->buffer))) task->users++;
@@ -244,7 +242,7 @@ static bool end_payload(struct engine *engine, struct receiver *receiver) {
             level.expand(data, header->size, (uint8_t *)receiver->compressed->data, header->wire_size);
         if (level.checksum(data, header->size, header->offset) != header->checksum) {
             LOCK(engine);
-            report_damage(engine, header);
+            report_damage(engine, header, receiver->peer);
             UNLOCK(engine);
         } else if (receiver->chunk) {
             finish(engine, receiver->chunk, header->checksum);

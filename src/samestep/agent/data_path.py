@@ -45,7 +45,7 @@ class News(IntEnum):
 class DataListener(Protocol):
     def unreachable(self, machine: Machine, reason: str) -> None: ...
 
-    def damaged(self, view: int, step: int) -> None: ...
+    def damaged(self, view: int, step: int, sender: int) -> None: ...
 
 
 class _Running:
@@ -126,8 +126,9 @@ class ThreadedDataPath:
             known = self._tables[plan] = spans, make_tables(plan, spans, stripes)
         tables, inputs = known[1], [own[span] for span in spans]
         senders: list[_data_path.Sender | None] = [None] * (len(plan.machines) * stripes)
-        for place, stripe in tables.links:
-            senders[place * stripes + stripe] = self.stripes.sender(plan.machines[place], stripe)
+        me = plan.machines[plan.me].id
+        for place, at in tables.links:
+            senders[place * stripes + at] = self.stripes.sender(me, plan.machines[place], at)
         sizes = tables.sent_bytes.items()
         self.stripes.expect((plan.machines[place].id, size) for place, size in sizes)
         self._has_sent |= bool(sizes)
@@ -155,12 +156,12 @@ class ThreadedDataPath:
     def _read_news(self) -> None:
         self._tell(_data_path.news(self._engine))
 
-    def _tell(self, news: list[tuple[int, _Running, int, int]]) -> None:
-        for kind, running, first, second in news:
+    def _tell(self, news: list[tuple[int, _Running, int, int, int]]) -> None:
+        for kind, running, first, second, peer in news:
             if kind == News.LOST:
                 self.stripes.lost(first, second)
             elif kind == News.DAMAGED:
-                self._listener.damaged(first, second)
+                self._listener.damaged(first, second, peer)
             elif running.done is not None and running.result is not None:
                 running.done(running.result, first)
 

@@ -113,12 +113,11 @@ class TcpNetwork:
         link.send(message, None if payload is None else payload.data)
 
     def enter(self, view: View) -> None:
-        wanted = {machine.id for machine in view.machines + view.donors}
+        """No connection is kept, since the last view may have ended for one that moved nothing."""
         self._stripes.reset(len(view.machines))
-        for key, link in list(self._links.items()):
-            if key[0] not in wanted or link.closed or link.queued_bytes:
-                link.close()
-                del self._links[key], self._peers[link]
+        for link in self._peers:
+            link.close()
+        self._links, self._peers = {}, {}
 
     def _from_leader(self, index: int, message: FromLeader) -> None:
         directive = message.directive if isinstance(message, HeartbeatReply) else message

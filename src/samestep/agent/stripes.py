@@ -85,7 +85,7 @@ class Stripes:
         most = min(max(_MOST_LINKS // machines, 1), _MOST_STRIPES)
         self.count = 1 << most.bit_length() - 1
 
-    def sender(self, machine: Machine, index: int) -> "_data_path.Sender":
+    def sender(self, me: int, machine: Machine, index: int) -> "_data_path.Sender":
         """A sender that can be used at once. It connects and authenticates in the background."""
         index, stripes = (index, self.count) if self._fast else (0, 1)
         key = machine.id, index, stripes  # A lone stripe has another thread than the first of many.
@@ -93,7 +93,7 @@ class Stripes:
             number, thread = next(self._numbers), self._deal(index, stripes, incoming=False)
             sender = _data_path.new_sender(self._engine, thread, number)
             link = self._endpoint.dial(machine.address)
-            link.send(Greeting(machine.id, (index, stripes)))
+            link.send(Greeting(machine.id, (index, stripes), me))
             stripe = _Stripe(machine, number, sender, link)
             self._stripes[key] = self._dialling[link] = stripe
         return self._stripes[key].sender
@@ -133,12 +133,11 @@ class Stripes:
         link.flush()
         if not link.closed:
             thread = self._deal(stripe, stripes, incoming=True)
-            _data_path.add_receiver(self._engine, thread, link.detach())
+            _data_path.add_receiver(self._engine, thread, link.detach(), greeting.sender)
 
     def lost(self, number: int, error: int) -> None:
-        for stripe in self._stripes.values():
-            if stripe.number == number:
-                self._fail(stripe, os.strerror(error) if error else "the connection was closed")
+        if stripe := next((x for x in self._stripes.values() if x.number == number), None):
+            self._fail(stripe, os.strerror(error) if error else "the connection was closed")
 
     def _deal(self, stripe: int, stripes: int, *, incoming: bool) -> int:
         """Chooses the next thread in turn for a stripe, and starts that thread if it is new."""
@@ -170,7 +169,9 @@ class Stripes:
             self._fail(self._dialling.pop(link), reason)
 
     def _fail(self, stripe: _Stripe, reason: str) -> None:
+        """A follower's failure ends no view, so the next reduction with it must dial again."""
         self._close(stripe)
+        self._stripes = {key: each for key, each in self._stripes.items() if each is not stripe}
         self._unreachable(stripe.machine, reason)
 
     def _close(self, stripe: _Stripe) -> None:

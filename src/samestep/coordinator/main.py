@@ -123,7 +123,7 @@ class Coordinator:
         self._address, self._folder, self._peers = address, folder, tuple(sorted(coordinators))
         self._history = History()
         self._leader: Leader | None = None
-        self._takeover = Takeover(self._history, sorted(coordinators).index(address))
+        self._takeover = Takeover(self._history, address, coordinators)
         self._evaluations = EvaluationScheduler(self, self._history)
         self._callers: dict[Link, int | str] = {}  # An agent's id, or a coordinator's address.
         self._resizers: list[Link] = []
@@ -166,6 +166,7 @@ class Coordinator:
         self.now()
         if self._leader is not None:
             self._leader.tick()
+        self.replica.announce(lacks_machines=bool(self._leader and self._leader.lacks_machines))
 
     def close(self) -> None:
         self.follow()
@@ -332,7 +333,7 @@ class Coordinator:
                     self._hear(leader, message)
                 elif self._copy:
                     link.send(Busy())  # Otherwise the agent would have a follower take over.
-                elif self._takeover.hear(message, self.now()):
+                elif self._takeover.hear(message, self.replica.lead, self.now()):
                     self.replica.challenge()
             case Ask():
                 if leader is not None:

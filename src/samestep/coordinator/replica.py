@@ -13,7 +13,7 @@ from queue import SimpleQueue
 from random import SystemRandom
 
 from samestep.core.errors import DataError, UsageError
-from samestep.protocol.consensus import TICK_S, Listener, Message, Node, Write
+from samestep.protocol.consensus import TICK_S, Lead, Listener, Message, Node, Write
 from samestep.storage.ledger import CorruptLedger, Ledger
 from samestep.storage.rollback_guard import RollbackGuard
 from samestep.system.polling import BusyPoll
@@ -76,6 +76,13 @@ class Replica:
 
     def challenge(self) -> None:
         self._run(self._node.challenge)
+
+    def announce(self, *, lacks_machines: bool) -> None:
+        self._node.lacks_machines = lacks_machines
+
+    @property
+    def lead(self) -> Lead | None:
+        return self._node.lead
 
     def outbid(self, term: int) -> None:
         self._run(self._node.outbid, term)

@@ -32,9 +32,14 @@ def flow_of(sock: socket.socket) -> Flow:
     return Flow(bool(unacked or unsent), acked, acked + packets, sent, resent, *times_s)
 
 
-def is_connected(sock: socket.socket) -> bool:
+def carries_full_packet(sock: socket.socket) -> bool:
+    """Whether a new connection has delivered a packet of the largest size. It sends one first."""
     with suppress(OSError):
-        return bool(sock.getpeername())
+        flow = flow_of(sock)
+        if flow.acknowledged_bytes > 1:  # Its opening counts as one.
+            return True
+        if not flow.waiting:
+            sock.send(bytes(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)))
     return False
 
 

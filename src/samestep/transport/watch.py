@@ -3,7 +3,8 @@
 A connection is dead when it has had bytes to send for a whole time-out, and has delivered none.
 Linux's TCP_USER_TIMEOUT cannot say so: it counts from the start of a run of losses, and so ends
 connections that are delivering bytes. On a full link one connection may also lose every try, so
-before its peer is blamed, new connections test the way there. See journal/full-links.md.
+before its peer is blamed, new connections test the way there, each with one full packet, since a
+broken way may still pass small ones. See journal/full-links.md.
 """
 
 import socket
@@ -14,14 +15,15 @@ from dataclasses import dataclass, field
 
 from samestep.transport.flow import (
     Flow,
+    carries_full_packet,
     drop_unsent,
     flow_of,
-    is_connected,
     swap_congestion_control,
 )
 
 _LOOKS = 20  # In each time-out.
-_MOST_PARDONS = 4  # Each adds half a time-out. A way may let a handshake through, and no chunk.
+_TESTED_FROM = 4  # The way is tested when a connection has been stuck for this many looks.
+_MOST_PARDONS = 7  # Each adds about a third of a time-out.
 _SAMPLE_PACKETS = 64
 _FLOODING = 0.1  # A connection floods its link if it sends more than this part of a sample twice.
 _CALM_SAMPLES = 16  # So many in a row without a loss show that the link is no longer full.
@@ -51,10 +53,10 @@ class Watched:
             self.end_tests()
             return False
         self._stuck_looks += 1
-        if any(map(is_connected, self._tests)):
+        if any(map(carries_full_packet, self._tests)):
             self._stuck_looks, self._pardons = 0, self._pardons + 1
             self.end_tests()
-        elif self.way and self._stuck_looks >= _LOOKS // 2 and self._pardons < _MOST_PARDONS:
+        elif self.way and self._stuck_looks >= _TESTED_FROM and self._pardons < _MOST_PARDONS:
             with suppress(OSError):  # A test that cannot be made has failed.
                 self._tests.append(socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK))
                 self._tests[-1].connect(self.way)

@@ -15,6 +15,7 @@ class Greeting(Record, frozen=True, tag=True):
 
     recipient: int
     stripe: tuple[int, int] | None = None  # The stripe's index, and the number of stripes.
+    sender: int = 0  # With a stripe, the id of the agent that dials.
 
 
 class Chunk(Record, frozen=True, tag=True):

@@ -13,12 +13,13 @@
 
 from samestep.protocol.consensus.log import LogDisk, Write
 from samestep.protocol.consensus.messages import Block, Message, Outline, PeerStatus, Position
-from samestep.protocol.consensus.node import TICK_S, Host, Listener, Node
+from samestep.protocol.consensus.node import TICK_S, Host, Lead, Listener, Node
 
 __all__ = [
     "TICK_S",
     "Block",
     "Host",
+    "Lead",
     "Listener",
     "LogDisk",
     "Message",

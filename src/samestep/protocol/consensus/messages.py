@@ -112,6 +112,7 @@ class PeerStatus(_Message):
     leader: str | None  # Who leads or campaigns, as far as the sender can hear.
     hears: tuple[str, ...]
     claim: Claim
+    lacks_machines: bool = False  # What that leader says of itself. See `Lead`.
 
 
 class Prepare(_Message):

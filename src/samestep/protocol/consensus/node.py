@@ -9,7 +9,7 @@ listener is not told: appends wait for a moment and the job carries on.
 from collections import deque
 from collections.abc import Callable, Collection, Sequence
 from random import Random
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from samestep.protocol.consensus.election import Candidate, promise_of
 from samestep.protocol.consensus.lineage import Lineage
@@ -33,6 +33,14 @@ from samestep.protocol.consensus.replication import LogFollower, LogLeader
 
 TICK_S = 0.05
 _HUNG_DISK_TICKS = 200
+
+
+class Lead(NamedTuple):
+    """What a follower knows of the leader."""
+
+    address: str
+    is_heard: bool  # Otherwise a peer has told of it, and this ledger may be behind.
+    lacks_machines: bool  # The job cannot go on with the agents that the leader hears.
 
 
 class Listener(Protocol):
@@ -77,6 +85,7 @@ class Node:
         self.role: Candidate | LogLeader | LogFollower | None = None
         self.learned = learned
         self.leading = False  # As far as the listener knows.
+        self.lacks_machines = False  # The listener sets this, for the followers to know.
         self._me, self._host, self._listener, self._random = me, host, listener, random
         self._reported = 0
         self._promise: Promise | None = None
@@ -109,11 +118,7 @@ class Node:
     def challenge(self) -> None:
         """Start an election against a leader that is alive but of no use. Any election is safe."""
         votes = [self.log.voter, *(status.voter for status in self.peers.reachable.values())]
-        if (
-            isinstance(self.role, LogFollower)
-            and self.peers.leader()
-            and self.peers.can_elect(votes)
-        ):
+        if self.lead and self.peers.can_elect(votes) and not self._disk_trouble:
             self._campaign()
             self._announce()
 
@@ -137,6 +142,17 @@ class Node:
             entries += enumerate(block.payloads, start)
             start = block.stop
         return entries
+
+    @property
+    def lead(self) -> Lead | None:
+        """None if this coordinator leads or campaigns, or no peer knows of another that does."""
+        if isinstance(self.role, LogLeader | Candidate):
+            return None
+        reachable, leader = self.peers.reachable, self.peers.leader()
+        for status in [reachable[leader]] if leader else reachable.values():
+            if status.leader and status.leader != self._me:
+                return Lead(status.leader, bool(leader), status.lacks_machines)
+        return None
 
     @property
     def waiting_for(self) -> str | None:
@@ -345,7 +361,9 @@ class Node:
         if news != self._announced:
             self._announced = news
             state = (self.boot, log.promised, log.voter, log.outline.position)
-            status = PeerStatus(self._me, peers.coordinators, *state, *news)
+            its = peers.reachable.get(leader or "")
+            lacks = its.lacks_machines if its else self.leading and self.lacks_machines
+            status = PeerStatus(self._me, peers.coordinators, *state, *news, lacks)
             for address in peers.others:
                 self._host.send(address, status)
 

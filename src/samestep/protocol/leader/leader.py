@@ -60,6 +60,12 @@ class Leader:
     def waiting_for(self) -> str:
         return self._phase.waiting_for
 
+    @property
+    def lacks_machines(self) -> bool:
+        """Whether an agent that this leader does not hear might let the job go on."""
+        waits = isinstance(self._phase, RollCall) and self._phase.lacks_machines
+        return waits or self.term.roster.links.unavoidable
+
     # Events.
 
     def heartbeat(self, heartbeat: Heartbeat) -> None:

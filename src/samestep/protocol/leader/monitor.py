@@ -90,7 +90,8 @@ class Monitor:
         term, step, heartbeats = self._term, self._term.directive.step, self._term.roster.heartbeats
         if term.directive.replayed:
             latest = latest_restore(term.history, term.roster.policy, term.member_heartbeats)
-            if newest_checkpoint(term.history, heartbeats, step + 1, latest):
+            near = term.roster.within_reach(self._view.machines)
+            if newest_checkpoint(term.history, near, step + 1, latest):
                 return "a machine came with a later checkpoint"
         if step == self._view.start and (slow := slow_donor(self._view, heartbeats)):
             return f"the disk of {slow.address} is slow to read a checkpoint"

@@ -28,6 +28,9 @@ from samestep.protocol.leader.proofs import least_trust, rank_to_restart
 from samestep.protocol.leader.recovery import Recovery, plan_recovery
 from samestep.protocol.leader.term import Term
 
+# The job goes without the only checkpoints once their links have failed for this many time-outs.
+_CUT_OFF_TIMEOUTS = 10
+
 
 class EndOfView(NamedTuple):
     reason: str
@@ -42,6 +45,9 @@ class RollCall:
 
     def __init__(self, term: Term, cover: Cover, end: EndOfView) -> None:
         self.waiting_for = ""
+        self.lacks_machines = (
+            False  # Whether it waits for something that another agent might bring.
+        )
         self._term, self._end, self._cover = term, end, cover
         self._port, self._history, self._roster = term.port, term.history, term.roster
         self._members = members = term.members
@@ -115,9 +121,7 @@ class RollCall:
         if recovery is None and not self._all_answered(set(self._members)):
             self._wait_for_answers(self._unanswered)
             return None
-        recovery = recovery or plan_recovery(
-            self._history, machines, roster.heartbeats, roster.policy, patient=patient
-        )
+        recovery = recovery or self._plan(machines, patient=patient)
         if recovery is None:
             self._wait_for("a machine that holds a checkpoint")
             return None
@@ -133,6 +137,17 @@ class RollCall:
         leavers = self._dismissed(machines, recovery) if resize else []
         recovery = recovery._replace(donors=tuple(x for x in recovery.donors if x not in leavers))
         return self._view(machines, recovery, leavers, behind)
+
+    def _plan(self, machines: tuple[Machine, ...], *, patient: bool) -> Recovery | None:
+        """Spares with bad links are tried only if nothing else is left but the initial state."""
+        history, roster, policy = self._history, self._roster, self._roster.policy
+        near = roster.within_reach(machines)
+        failing_s = roster.links.failing_s(self._port.now())
+        last = (
+            near if failing_s > _CUT_OFF_TIMEOUTS * policy.machine_timeout_s else roster.heartbeats
+        )
+        plan = plan_recovery(history, machines, near, policy, patient=True)
+        return plan or plan_recovery(history, machines, last, policy, patient=patient)
 
     def _view(
         self,
@@ -199,7 +214,8 @@ class RollCall:
         self, machines: tuple[Machine, ...]
     ) -> tuple[Recovery, tuple[int, ...]] | None:
         """A plan to go on from live workers, with the machines that must catch up by following."""
-        history, heartbeats, policy = self._history, self._roster.heartbeats, self._roster.policy
+        history, policy = self._history, self._roster.policy
+        heartbeats = self._roster.within_reach(machines)
         if not self._cover.is_allowed or any(x.loop.rewind for x in self._term.member_heartbeats):
             return None
         heard = [
@@ -270,7 +286,8 @@ class RollCall:
         if not self._links_counted:
             self._links_counted = True
             roster.count_bad_links()
-        if self._port.now() - self._began_at < roster.retry_pause_s:
+        if self._port.now() - self._began_at < roster.links.retry_pause_s:
+            self.waiting_for = roster.failing_links()
             return False
         left_out = (each for each in self._job_machines if each.id not in members)
         is_known = all(each.id in roster.heartbeats or roster.lost(each) for each in left_out)
@@ -310,9 +327,10 @@ class RollCall:
     def _wait_for_answers(self, agents: set[int]) -> None:
         silent = ", ".join(self._members[agent].address for agent in list(agents)[:5])
         self.waiting_for = f"an answer from {silent}" if silent else "agents"
+        self.lacks_machines = not self._roster.heartbeats
 
     def _wait_for(self, what: str) -> None:
-        self.waiting_for = what
+        self.waiting_for, self.lacks_machines = what, True
         if self._term.stop_requested:
             raise MustHalt(Exit.STOPPED, f"stopped while waiting for {what}")
 

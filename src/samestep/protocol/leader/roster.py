@@ -14,15 +14,16 @@ from collections.abc import Callable, Iterable, Sequence
 from itertools import product
 from math import inf
 
+from msgspec.structs import replace
+
 from samestep.core.entries import Machine, Policy
 from samestep.core.messages.agents import Heartbeat
 from samestep.core.reduce.spec import spell
 from samestep.protocol.leader import seating
+from samestep.protocol.leader.bad_links import BadLinks
 
 _QUIET_S = 2.0  # If no new agent has come for this long, no more are expected.
-# An agent with bad links is left out for this many time-outs. Trying such a link again costs two
-# time-outs, so it must be rare.
-_EXCLUDED_TIMEOUTS = 30
+_NAMED_LINKS = 5
 
 
 class Roster:
@@ -32,9 +33,7 @@ class Roster:
         self._heard_at: dict[int, float] = {}
         self._agent_by_home: dict[str, int] = {}
         self._began_at = self._arrival_at = self._now = now
-        self._bad_links: Counter[frozenset[int]] = Counter()
-        self._failed_attempts = 0
-        self._failing_since = now
+        self.links = BadLinks()
         # True with `balance`, where the survivors take over a lost machine's slots.
         self.may_shrink = False
         self.fixed_slots = False  # If so, the world size cannot change a bit.
@@ -43,7 +42,6 @@ class Roster:
         self._slow_at: dict[int, float] = {}  # When each agent last gave its place to a spare.
         self._newcomers: set[int] = set()  # Agents that came after the last sign of a live worker.
         self._leaving: set[int] = set()
-        self._excluded_at: dict[int, float] = {}  # Agents that were dropped for their bad links.
 
     def hear(self, heartbeat: Heartbeat, now: float) -> bool:
         """Returns False for a heartbeat that a newer one has overtaken."""
@@ -90,8 +88,6 @@ class Roster:
         oldest = now - self.policy.machine_timeout_s
         for agent in [agent for agent, heard in self._heard_at.items() if heard < oldest]:
             self.forget(agent)
-        oldest = now - _EXCLUDED_TIMEOUTS * self.policy.machine_timeout_s
-        self._excluded_at = {agent: at for agent, at in self._excluded_at.items() if at >= oldest}
 
     @property
     def next_expiry(self) -> float:
@@ -116,20 +112,16 @@ class Roster:
     def spares(self, members: Sequence[Machine]) -> list[Machine]:
         """The live agents that are not members. Those with a bad link, or once slow, are last."""
         taken = {machine.id for machine in members}
-        blame = self._blame() + Counter(self._excluded_at.keys())
         free = (
             heartbeat.machine for agent, heartbeat in self.heartbeats.items() if agent not in taken
         )
-        slow_at = defaultdict(lambda: -inf, self._slow_at)
-        return sorted(
-            free, key=lambda each: (blame[each.id], slow_at[each.id], seating.listed_order(each))
-        )
+        slow_at, bad = defaultdict(lambda: -inf, self._slow_at), self.links.count
+        return sorted(free, key=lambda x: (bad(x.id), slow_at[x.id], seating.listed_order(x)))
 
     def should_resize(self, members: Sequence[Machine], wanted: int) -> bool:
         if wanted <= len(members):
             return wanted < len(members)
-        excluded = self._excluded_at.keys() - {machine.id for machine in members}
-        available = len(self.heartbeats.keys() - excluded)
+        available = len(self.heartbeats.keys() - self._unusable(members))
         elastic = (self.policy.min_machines is not None or self.may_shrink) and self._quiet
         return available >= wanted or (elastic and available > len(members))
 
@@ -140,21 +132,22 @@ class Roster:
 
         Survivors keep their places. The number changes only with `resize`, or for lack of spares.
         """
-        suspect = self._suspect()
-        if suspect is not None:
-            without = self._fill(members, wanted, resize, {suspect})
-            if not isinstance(without, str):
-                self._excluded_at[suspect] = self._now
-                return without
+        left_out = self._left_out(members, wanted, resize)
         if self._leaving:
-            without = self._fill(members, wanted, resize, self._leaving)
+            without = self._fill(members, wanted, resize, left_out | self._leaving)
             if not isinstance(without, str) and len(without) >= len(members):
                 return without
-        return self._fill(members, wanted, resize, set())
+        return self._fill(members, wanted, resize, left_out)
+
+    def within_reach(self, machines: Iterable[Machine]) -> dict[int, Heartbeat]:
+        """The heartbeats, less the checkpoints of spares with a bad link to these machines."""
+        cut_off = self.links.cut_off({each.id for each in machines}) & self.heartbeats.keys()
+        return self.heartbeats | {x: replace(self.heartbeats[x], files=()) for x in cut_off}
 
     def replace_slow(self, slow: Sequence[Machine], members: Sequence[Machine]) -> list[Machine]:
         """Chooses the slow members that spares of the same size will replace in the next view."""
-        free = Counter(each.workers for each in self.spares(members))
+        unusable = self._unusable(members)
+        free = Counter(each.workers for each in self.spares(members) if each.id not in unusable)
         leaving = []
         for machine in slow:
             free[machine.workers] -= 1
@@ -179,44 +172,47 @@ class Roster:
             for peer in heartbeat.unreachable
             if peer in self.heartbeats
         }
-        self._bad_links.update(links)
-        if not self._failed_attempts:
-            self._failing_since = self._now
-        self._failed_attempts += bool(links)
+        self.links.note(links, self._now)
 
-    def forget_failures(self) -> None:
-        """Call when a step has passed, which shows that the view's links work."""
-        self._bad_links.clear()
+    def step_passed(self, machines: Iterable[Machine], *, replay: bool) -> None:
+        agents = (machine.id for machine in machines)
+        self.links.passed(agents, self._now, self.policy.machine_timeout_s, replay=replay)
         self.keep_slow()
-        self._failed_attempts = 0
 
-    @property
-    def retry_pause_s(self) -> float:
-        """The pause before the next view. A refused link fails at once, so retries would spin."""
-        return min(0.1 * max(self._failed_attempts - 1, 0), 2.0)
-
-    def bad_links(self) -> str:
-        live = (link for link in self._bad_links if link <= self.heartbeats.keys())
-        ends = (sorted(self.heartbeats[agent].machine.address for agent in link) for link in live)
-        return ", ".join(" and ".join(pair) for pair in ends)
+    def failing_links(self) -> str:
+        """Names the links that have failed since a step last passed, if any have."""
+        live = (link for link in self.links.failing if link <= self.heartbeats.keys())
+        ends = sorted(sorted(self.heartbeats[x].machine.address for x in link) for link in live)
+        names = ", ".join(" and ".join(pair) for pair in ends[:_NAMED_LINKS])
+        more = len(ends) - _NAMED_LINKS
+        return names and f"the link between {names}" + f", and {more} more" * (more > 0)
 
     @property
     def _quiet(self) -> bool:
         return self._now - self._arrival_at >= _QUIET_S
 
-    def _blame(self) -> Counter[int]:
-        return Counter(agent for link in self._bad_links for agent in link)
+    def _unusable(self, members: Sequence[Machine]) -> set[int]:
+        return self.links.unusable({each.id for each in members}, self.heartbeats.keys())
 
-    def _suspect(self) -> int | None:
-        """After repeated failures, the agent on most bad links.
+    def _left_out(self, members: Sequence[Machine], wanted: int, resize: bool) -> set[int]:
+        """The agents that their bad links keep out of the next view.
 
-        The last one that holds the state gets as long to mend its links as a silent machine would.
+        The last that hold the state get as long to mend their links as a silent machine would.
         """
-        holders = [agent for agent, each in self.heartbeats.items() if each.holds is not None]
-        is_brief = self._now - self._failing_since <= self.policy.machine_timeout_s
-        candidates = self.heartbeats.keys() - (holders if len(holders) == 1 and is_brief else ())
-        ranked = [agent for agent, _ in self._blame().most_common() if agent in candidates]
-        return ranked[0] if ranked and self._failed_attempts >= 2 else None
+
+        def size(left_out: set[int]) -> int:
+            machines = self._fill(members, wanted, resize, left_out)
+            return 0 if isinstance(machines, str) else len(machines)
+
+        heard = [self.heartbeats[each.id] for each in members if each.id in self.heartbeats]
+        latest = max((each.holds for each in heard if each.holds is not None), default=-1)
+        return self.links.to_leave_out(
+            [each.id for each in members],
+            self.heartbeats.keys(),
+            size,
+            holders={each.machine.id for each in heard if each.holds == latest},
+            may_lose_holders=self.links.failing_s(self._now) > self.policy.machine_timeout_s,
+        )
 
     def _fill(
         self, members: Sequence[Machine], wanted: int, resize: bool, left_out: set[int]
@@ -322,9 +318,7 @@ class Roster:
 
     def _is_sound(self, machine: Machine) -> bool:
         """Whether it has been neither slow nor on a bad link."""
-        return not any(
-            machine.id in each for each in (self._slow_at, self._excluded_at, self._blame())
-        )
+        return machine.id not in self._slow_at and not self.links.count(machine.id)
 
     def _lives(self, machine: Machine) -> bool:
         return not self.lost(machine)

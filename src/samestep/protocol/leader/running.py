@@ -40,8 +40,8 @@ class Running:
     @property
     def waiting_for(self) -> str:
         term = self._term
-        if links := term.roster.bad_links():
-            return f"the link between {links}"
+        if links := term.roster.failing_links():
+            return links
         if term.checkpoint_schedule.step is not None and self._all_voted:
             checkpoint = f"the checkpoint of step {term.checkpoint_schedule.step}"
             return ", and ".join(filter(None, (checkpoint, term.deadlines.waiting_for)))
@@ -304,7 +304,7 @@ class Running:
     def _learn_from_step(self) -> None:
         term, tally, now = self._term, self._tally, self._term.port.now()
         term.deadlines.passed(term.directive.step, now - self._opened_at, term.roster.policy)
-        term.roster.forget_failures()
+        term.roster.step_passed(self._cover.contributors, replay=term.directive.replayed)
         if term.directive.action is Action.RUN:
             self._untested = False
             if term.directive.witness is not None or term.directive.check:

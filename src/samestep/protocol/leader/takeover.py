@@ -3,9 +3,15 @@
 An agent sends heartbeats to the followers only while the leader does not answer it. The leader
 would see a silent machine and wait for ever, and no election would come, since the leader still has
 its majority.
+
+Of the followers that hear such an agent, the next after the leader in the ring of addresses goes
+first. So the lead moves round that ring, and cannot pass a coordinator that hears every agent.
 """
 
+from collections.abc import Iterable
+
 from samestep.core.messages.agents import Heartbeat
+from samestep.protocol.consensus import Lead
 from samestep.protocol.history import History
 
 # A gap of more heartbeats than this means that the leader has answered the agent in between.
@@ -13,29 +19,27 @@ _GAP_HEARTBEATS = 3
 
 
 class Takeover:
-    def __init__(self, history: History, place: int) -> None:
-        """`place` is this coordinator's index among all of them.
+    def __init__(self, history: History, me: str, coordinators: Iterable[str]) -> None:
+        self._history, self._me, self._ring = history, me, sorted(coordinators)
+        # For each agent, who led when its latest heartbeat came, and when its first and latest did.
+        self._calls: dict[int, tuple[str, float, float]] = {}
 
-        Each waits for a different time, so that two do not start an election at once.
-        """
-        self._history, self._timeouts = history, 2 + place / 2
-        # When each agent's first and latest heartbeats came.
-        self._calls: dict[int, tuple[float, float]] = {}
-
-    def hear(self, heartbeat: Heartbeat, now: float) -> bool:
+    def hear(self, heartbeat: Heartbeat, lead: Lead | None, now: float) -> bool:
         """Returns True once a needed machine has been sending its heartbeats here for too long.
 
         That is two time-outs or more. By then a spare would have replaced it if there were one, so
         a new leader interrupts no step.
         """
-        view, policy = self._history.view, heartbeat.policy
-        if view and not self._history.halt and heartbeat.machine not in view.machines:
+        view, policy, agent = self._history.view, heartbeat.policy, heartbeat.machine.id
+        is_member = not view or bool(self._history.halt) or heartbeat.machine in view.machines
+        if lead is None or not (lead.lacks_machines or (is_member and lead.is_heard)):
             return False
-        oldest = now - _GAP_HEARTBEATS * policy.heartbeat_s
-        first, latest = self._calls.get(heartbeat.machine.id, (now, now))
-        first = first if latest >= oldest else now
-        due = now - first > self._timeouts * policy.machine_timeout_s
-        self._calls[heartbeat.machine.id] = now if due else first, now
+        leader, first, latest = self._calls.get(agent, (lead.address, now, now))
+        if leader != lead.address or latest < now - _GAP_HEARTBEATS * policy.heartbeat_s:
+            first = now
+        turn = (self._ring.index(self._me) - self._ring.index(lead.address) - 1) % len(self._ring)
+        due = now - first > (2 + turn / 2) * policy.machine_timeout_s
+        self._calls[agent] = lead.address, now if due else first, now
         return due
 
     def forget(self, agent: int) -> None:

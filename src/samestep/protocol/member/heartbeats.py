@@ -74,19 +74,26 @@ class Heartbeats:
             self.send()
 
     def unreachable(self, machine: Machine, reason: str) -> None:
+        me = self._context.me
+        self._link_failed(machine, f"{me.address} cannot reach {machine.address}: {reason}")
+
+    def damaged(self, sender: int) -> None:
+        view, me = self._context.view, self._context.me
+        for machine in view.machines + view.donors if view else ():
+            if machine.id == sender:
+                way = f"from {machine.address} to {me.address}"
+                self._link_failed(machine, f"data was damaged on its way {way}")
+
+    def _link_failed(self, machine: Machine, trouble: str) -> None:
         view, me, workers = self._context.view, self._context.me, self._context.local_workers.all
-        if workers and all(worker.finished for worker in workers):
-            return  # These workers need no peer any more, and their peers may well have exited.
         following = self._context.directive.following
         needed = view.machines + view.donors if view else ()
         needed = tuple(each for each in needed if each.id not in following)
         if machine in needed and me in needed:  # A link that is left from an old view may fail.
             self._unreachable.add(machine.id)
-            self.abort(f"{me.address} cannot reach {machine.address}: {reason}")
-
-    def damaged(self, view: int, step: int) -> None:
-        if view >= self._context.directive.view:
-            self.abort(f"a chunk of a reduction of step {step} was damaged on its way")
+            # Finished workers need no peer any more, and their peers may well have exited.
+            if not (workers and all(worker.finished for worker in workers)):
+                self.abort(trouble)
 
     def report_saved(self, saved: Saved) -> None:
         self._saved = saved

@@ -5,6 +5,9 @@ never enter a later result. One from a newer attempt waits until this member get
 """
 
 from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
 
 from samestep.core.messages.agents import Packed, StateRequest, Vote
 from samestep.core.messages.following import Fetch, FetchSoon, Gone, Piece
@@ -16,6 +19,14 @@ from samestep.protocol.member.following.fetcher import Fetcher
 from samestep.protocol.member.following.supplier import Supplier
 from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.reduction import Garbled
+
+
+class _Damage(NamedTuple):
+    """Stands in for a message of that attempt, which did not match its checksum."""
+
+    view: int
+    step: int
+    sender: int
 
 
 class PeerRouter:
@@ -31,7 +42,7 @@ class PeerRouter:
     ) -> None:
         self._supplier, self._fetcher = supplier, fetcher
         self._context, self._heartbeats, self._advance = context, heartbeats, advance
-        self._early: list[tuple[OfAttempt, Bytes]] = []
+        self._early: list[tuple[OfAttempt | _Damage, Bytes]] = []
 
     def receive(self, message: FromPeer, payload: Bytes) -> None:
         if isinstance(message, Fetch):
@@ -43,7 +54,10 @@ class PeerRouter:
         else:
             self._to_attempt(message, payload)
 
-    def _to_attempt(self, message: OfAttempt, payload: Bytes) -> None:
+    def damaged(self, view: int, step: int, sender: int) -> None:
+        self._to_attempt(_Damage(view, step, sender), np.empty(0, np.uint8))
+
+    def _to_attempt(self, message: OfAttempt | _Damage, payload: Bytes) -> None:
         context = self._context
         theirs, ours = (message.view, message.step), (context.directive.view, context.step)
         if theirs < ours:
@@ -63,11 +77,13 @@ class PeerRouter:
                 case StateRequest() if current and transfer:
                     transfer.serve(message)
                     self._advance()
+                case _Damage() if current:
+                    self._heartbeats.damaged(message.sender)
                 case _:
                     self._early.append((message, payload))
                     return
-        except Garbled:
-            self._heartbeats.damaged(*theirs)
+        except Garbled as garbled:
+            self._heartbeats.damaged(garbled.sender.id)
         except MustHalt as halt:
             self._heartbeats.fail(halt)
         context.note_progress()

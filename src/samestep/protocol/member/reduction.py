@@ -11,6 +11,7 @@ from functools import cached_property
 
 import numpy as np
 
+from samestep.core.entries import Machine
 from samestep.core.messages.peers import Chunk
 from samestep.core.reduce.arithmetic import checksum
 from samestep.core.reduce.combine import Bytes, Recipe
@@ -21,6 +22,9 @@ from samestep.protocol.ports import MemberPort
 
 class Garbled(Exception):
     """A payload does not match its checksum."""
+
+    def __init__(self, sender: Machine) -> None:
+        self.sender = sender
 
 
 class Reduction:
@@ -60,7 +64,7 @@ class Reduction:
         route = self._plan.routes[chunk.index]
         offset = route.start * self._plan.combiner.itemsize if chunk.is_result else 0
         if checksum(payload, offset) != chunk.checksum:
-            raise Garbled
+            raise Garbled(self._plan.machines[chunk.sender])
         if chunk.is_result and chunk.index not in self._finished:
             self._result_of(route)[:] = payload
             self.heard_at[chunk.sender] = self._port.data.now()

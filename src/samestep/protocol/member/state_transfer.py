@@ -38,7 +38,10 @@ def supplier(view: View, machine: int) -> Machine:
 
 
 class StateTransfer:
-    """`changed(trouble)` is called when the state arrives, or with the reason why it cannot."""
+    """`changed(trouble)` is called when the state arrives, or with the reason why it cannot.
+
+    If it arrives damaged, `damaged(sender)` is called instead.
+    """
 
     def __init__(
         self,
@@ -48,6 +51,7 @@ class StateTransfer:
         view: View,
         step: int,
         changed: Callable[[str], None],
+        damaged: Callable[[int], None],
         *,
         directive: Directive,
     ) -> None:
@@ -55,7 +59,7 @@ class StateTransfer:
         self._reading_since: float | None = None
         self._port, self._local_workers = port, local_workers
         self._me, self._view, self._step = me, view, step
-        self._changed, self._directive = changed, directive
+        self._changed, self._damaged, self._directive = changed, damaged, directive
         self._state: Bytes | None = None
         self._digest = 0
         self._asked = False
@@ -107,7 +111,7 @@ class StateTransfer:
         def hashed(digest: int) -> None:
             self.loading = False
             if expected not in (None, digest):
-                self._changed("the state was damaged on its way")
+                self._damaged(supplier(view, self._me.id).id)
                 return
             self._state, self._digest = state, digest
             while self._takers:

@@ -5,6 +5,8 @@ attempt. When the step is committed it lets the workers go on to their update. W
 follows, a `Follower` takes the attempt's place.
 """
 
+from functools import partial
+
 from samestep.core.entries import Recover, StateSource, View
 from samestep.core.messages.agents import Action, Findings, ResultDigest
 from samestep.core.messages.workers import Committed
@@ -167,8 +169,9 @@ class Steps:
             else:
                 self.advance()
 
+        damaged = partial(self.peers.damaged, view.number, step)
         context.transfer = StateTransfer(
-            self._port, workers, context.me, view, step, changed, directive=directive
+            self._port, workers, context.me, view, step, changed, damaged, directive=directive
         )
         return context.transfer
 

@@ -21,14 +21,16 @@ _AHEAD_BYTES, _LEAST_AHEAD, _MOST_AHEAD = 64 << 20, 2, 32
 
 
 class Fetcher:
-    """`changed` is called when something has come."""
+    """`changed` is called when something has come, and `damaged(sender)` if it was unsound."""
 
-    def __init__(self, context: Context, changed: Callable[[], None]) -> None:
+    def __init__(
+        self, context: Context, changed: Callable[[], None], damaged: Callable[[int], None]
+    ) -> None:
         self.results: dict[int, Parcel] = {}  # By step.
         self.state: Parcel | None = None
         self.heard_at = -float("inf")  # When a piece last came.
         self._context, self._port, self._changed = context, context.port, changed
-        self._inbox = Inbox(context.port, self._arrived)
+        self._inbox = Inbox(context.port, self._arrived, damaged)
         self._asked: set[int | None] = set()  # The steps that are asked for. None is the state.
         self._lacking: defaultdict[int | None, set[int]] = defaultdict(set)  # Agents, by step.
         self._ahead, self._misses, self._turn, self._quiet_since = _LEAST_AHEAD, 0, 0, 0.0

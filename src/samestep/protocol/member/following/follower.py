@@ -29,7 +29,7 @@ class Follower:
     def __init__(
         self, context: Context, heartbeats: Heartbeats, advance: Callable[[], None]
     ) -> None:
-        self.fetcher = Fetcher(context, advance)
+        self.fetcher = Fetcher(context, advance, heartbeats.damaged)
         self._context, self._port, self._heartbeats = context, context.port, heartbeats
         self._reported: tuple[int, int] | None = None  # Where it last said that it had caught up.
         self._at_work: dict[Worker, tuple[int | None, float]] = {}  # At which step, and since when.

@@ -48,11 +48,13 @@ def send(port: MemberPort, parcel: Parcel, machine: Machine) -> None:
 
 
 class Inbox:
-    """Calls `arrived` with each parcel that has come whole. A damaged one is dropped."""
+    """Calls `arrived` with each parcel that has come whole, or else `damaged` with its sender."""
 
-    def __init__(self, port: MemberPort, arrived: Callable[[Parcel], None]) -> None:
+    def __init__(
+        self, port: MemberPort, arrived: Callable[[Parcel], None], damaged: Callable[[int], None]
+    ) -> None:
         self.unpacking = 0  # How many parcels have come, and are being put together.
-        self._port, self._arrived = port, arrived
+        self._port, self._arrived, self._damaged = port, arrived, damaged
         self._open: dict[tuple[int, int, bool], _Unfinished] = {}
 
     def receive(self, piece: Piece, payload: Bytes) -> None:
@@ -65,7 +67,9 @@ class Inbox:
 
         def unpacked(items: list[Item] | None) -> None:
             self.unpacking -= 1
-            if items is not None:
+            if items is None:
+                self._damaged(piece.sender)
+            else:
                 self._arrived(Parcel(piece.sender, piece.step, items, parcel.voted))
 
         self.unpacking += 1
