@@ -103,6 +103,18 @@ def test_a_gradient_that_the_ranks_did_not_add_up_is_named(shell, before, update
     assert "uses the gradient of 'critic.weight'" in message
 
 
+@pytest.mark.parametrize("write", ["p.data -= rate * p.grad", "p.data.add_(p.grad, alpha=-rate)"])
+def test_a_warm_up_through_data_may_begin_at_a_rate_of_zero(shell, write):
+    update = f"rate = step.number / 1e4\n        for p in model.parameters(): {write}"
+    (shell.folder / "train.py").write_text(PROGRAM.format(**SOUND | {"update": update}))
+    assert "exported" in shell.run("run", "--dir", "run", "train.py").out
+
+
+def test_reading_data_is_no_update(shell):
+    update = "first.weight.data.norm()\n        if step.number % 4 == 3: optimizer.step()"
+    assert "do not add up across steps" in stop_message(shell, {"update": update})
+
+
 def test_accumulation_is_refused_after_steps_that_overflowed(shell):
     changes = {
         "before": "state['next'] = 0",

@@ -75,6 +75,32 @@ class TrainIsCalledBeforeTheLoop(EvalMode):
         self.model.train()
 
 
+class OrthogonalIsAdded(Program):
+    def change(self, step):
+        if step == 2:
+            parametrizations.orthogonal(self.model[1])
+
+
+class WeightsMoveIntoOneVector(Program):
+    def change(self, step):
+        if step == 2:
+            parameters = list(self.model.parameters())
+            nn.utils.vector_to_parameters(nn.utils.parameters_to_vector(parameters), parameters)
+
+    def loss(self):
+        """As with a BLAS whose kernel depends on the alignment."""
+        return super().loss() + sum(each.data_ptr() % 64 for each in self.model.parameters())
+
+
+class WeightsLeaveOneVector(WeightsMoveIntoOneVector):
+    def prepare(self):
+        super().change(2)
+
+    def change(self, step):
+        for each in self.model.parameters() if step == 2 else ():
+            each.data = each.data.clone()
+
+
 class DropoutSchedule(Program):
     def change(self, step):
         self.model[2].p *= 0.5
@@ -465,6 +491,16 @@ def test_a_worker_restored_at_any_step_trains_on_like_the_donor(name):
         assert [ours == theirs for ours, theirs in zip(joiner, donor[start:], strict=True)] == [
             True
         ] * len(joiner)
+
+
+def test_a_model_is_restored_when_torch_swaps_parameters_on_loading():
+    torch.__future__.set_swap_module_params_on_conversion(True)
+    try:
+        donor = run(Program)
+        assert run(Program, donor[2][0], 2) == donor[2:]
+        assert torch.__future__.get_swap_module_params_on_conversion()
+    finally:
+        torch.__future__.set_swap_module_params_on_conversion(False)
 
 
 def test_a_loaded_scheduler_keeps_its_own_function():

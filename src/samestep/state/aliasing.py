@@ -5,7 +5,7 @@ the snapshot's record says otherwise. The record is empty for most states, and h
 
     same    name -> an earlier name with the same elements. Only that one is stored.
     views   name -> [kind, base, offset, strides]. It lies in the array `base`, in the home of
-            `base`, or in a new block named after `base`.
+            `base`, or in a new block named after `base`. A block also keeps a tensor's alignment.
     left    name -> whether anything still refers to the home that it has left.
     orders  name -> its axes from the slowest to the fastest, where that has changed.
     resized name -> True, if `ndarray.resize` has changed its size, and taken its home along.
@@ -37,7 +37,7 @@ from samestep.state.addresses import (
 )
 from samestep.state.bulk import copy_changed
 from samestep.state.digest import array_digest
-from samestep.state.tensors import imported_torch, is_tensor, new_tensor, view_of
+from samestep.state.tensors import imported_torch, is_tensor, new_tensor, skew_of, view_of
 from samestep.state.tree import array_of
 
 Arrays = dict[str, NDArray[Any]]
@@ -109,6 +109,7 @@ class Aliasing:
         arrays = views_of(sources)
         shared = {name for group in overlapping(arrays) if len(group) > 1 for name in group}
         self._orders = {name: order_of(array) for name, array in arrays.items()}
+        self._skews = {name: skew_of(array) for name, array in arrays.items()}
         self._gapped = {
             name: place_of(array)._replace(address=0)
             for name, array in arrays.items()
@@ -157,7 +158,7 @@ class Aliasing:
         everything |= {(False, name): x for name, x in arrays.items() if name not in at_home}
         for group in overlapping(everything):
             names = [name for is_home, name in group if not is_home]
-            if names and (len(group) > 1 or self._has_new_gaps(names[0], arrays[names[0]])):
+            if names and (len(group) > 1 or self._lies_oddly(names[0], arrays[names[0]])):
                 kind, base, start = self._base([everything[key] for key in group], group)
                 for name in names:
                     if (kind, base) != ("array", name):
@@ -180,11 +181,16 @@ class Aliasing:
         }
         return {key: value for key, value in record.items() if value}
 
-    def _has_new_gaps(self, name: str, array: NDArray[Any]) -> bool:
-        """Whether the array has gaps or repeats that a restore must recreate.
+    def _has_new_skew(self, name: str, array: NDArray[Any]) -> bool:
+        return skew_of(array) != self._skews.get(name, 0)
 
-        A dense copy of it would not do, since strides can change the order of a sum.
+    def _lies_oddly(self, name: str, array: NDArray[Any]) -> bool:
+        """Whether the array has gaps, repeats or an alignment that a restore must recreate.
+
+        A plain copy of it would not do, since those can change the order of a sum.
         """
+        if self._has_new_skew(name, array):
+            return True
         as_it_began = place_of(array)._replace(address=0) == self._gapped.get(name)
         return not is_dense(array) and (name in self._homes or not as_it_began)
 
@@ -200,10 +206,13 @@ class Aliasing:
             name
             for array, (_, name) in zip(arrays, keys, strict=True)
             if is_dense(array) and array.nbytes == max(highs) - min(lows)
+            if not self._has_new_skew(name, array)
         ]
         # Prefer an array that was there at `join`, since a restore can fill that in place.
         whole.sort(key=lambda name: name not in self._orders)
-        return ("array", whole[0], min(lows)) if whole else ("block", keys[0][1], min(lows))
+        if whole:
+            return "array", whole[0], min(lows)
+        return "block", keys[0][1], min(lows) - skew_of(arrays[lows.index(min(lows))])
 
     def fill(
         self, record: Record, saved: Arrays, current: Arrays, kinds: Kinds, spared: set[str]

@@ -16,7 +16,8 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest as _digest
 
 from samestep.state.bulk import scan_all
-from samestep.state.tree import Flattener, child_name, is_stateful
+from samestep.state.tensors import is_module
+from samestep.state.tree import Flattener, child_name, is_array, is_stateful
 
 LONGEST_PERIOD = 64
 """The most steps from one check of the state to the next."""
@@ -27,8 +28,9 @@ _BYTES_A_CHARACTER = 256  # What a character of the state's outline costs, in by
 _HEADER_BYTES_A_CHARACTER = 8  # A generous bound for a snapshot's header, by the same measure.
 _MAX_NAMES_PER_KEY = 2048  # Further arrays share their key's digest, so that votes stay small.
 _MAX_NANS_PER_KEY = 8
-_MAX_PLAIN_VALUES = 100
-_LONGEST_PLAIN = 80  # In characters, or items of a list.
+_MAX_PLAIN_VALUES = 2000
+_MOST_SETTINGS = 8  # A longer list of numbers is data.
+_LONGEST_PLAIN = 80  # In characters.
 
 
 class StateDigests(NamedTuple):
@@ -46,7 +48,7 @@ def survey(values: dict[Any, Any]) -> StateDigests:
     nans: list[str] = []
     characters = nbytes = 0
     for key, value in values.items():
-        name, flattener = str(key), Flattener()
+        name, flattener = child_name("", key), Flattener()
         outline = json.dumps(flattener.flatten(value, name))
         scans = dict(zip(flattener.arrays, scan_all(list(flattener.arrays.values())), strict=True))
         own = [(label, digest) for label, (digest, _) in scans.items()]
@@ -56,6 +58,7 @@ def survey(values: dict[Any, Any]) -> StateDigests:
         large = {label for label, array in flattener.arrays.items() if array.size > 1}
         arrays |= large - flattener.opaque
         with_nans = [label for label, (_, has_nan) in scans.items() if has_nan]
+        with_nans += [label for label, x in flattener.odd_floats.items() if np.isnan(x).any()]
         nans += ([name] * flattener.has_plain_nan + with_nans)[:_MAX_NANS_PER_KEY]
         characters += len(outline)
         nbytes += sum(array.nbytes for array in flattener.arrays.values())
@@ -79,17 +82,27 @@ def array_digest(array: NDArray[Any]) -> int:
 
 
 def plain_values(values: dict[Any, Any]) -> dict[str, str]:
-    """The first few numbers and words in the state, such as learning rates, by name."""
+    """The numbers and words in the state, such as learning rates, by name."""
     return dict(islice(_plain(values, ""), _MAX_PLAIN_VALUES))
 
 
 def _plain(value: Any, name: str) -> Iterator[tuple[str, str]]:
+    if is_module(value):
+        return
     value = value.state_dict() if is_stateful(value) else value
     if isinstance(value, dict):
         for key, item in value.items():
-            yield from _plain(item, child_name(name, key))
+            if not (type(key) is str and key == "params"):  # An optimizer numbers its parameters.
+                yield from _plain(item, child_name(name, key))
     elif isinstance(value, list | tuple) and any(isinstance(item, dict) for item in value[:1]):
-        for index, item in enumerate(value[:_LONGEST_PLAIN]):
+        for index, item in enumerate(value):
             yield from _plain(item, child_name(name, index))
-    elif isinstance(value, float | str | np.number) or (type(value) is int and abs(value) < 2**64):
-        yield name.encode(errors="replace").decode(), ascii(str(value))[1:-1][:_LONGEST_PLAIN]
+    elif _is_setting(value := value.item() if is_array(value) and not value.ndim else value):
+        yield name, ascii(str(value))[1:-1][:_LONGEST_PLAIN]
+
+
+def _is_setting(value: Any) -> bool:
+    if isinstance(value, list | tuple):
+        return 0 < len(value) <= _MOST_SETTINGS and all(map(_is_setting, value))
+    is_small = isinstance(value, int) and abs(value) < 2**64
+    return is_small or isinstance(value, float | str | np.number)

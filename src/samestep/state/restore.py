@@ -10,12 +10,13 @@ from samestep.core.errors import UsageError
 from samestep.device.arrays import on_device
 from samestep.state.addresses import MemoryPlace, place_of
 from samestep.state.aliasing import Arrays
-from samestep.state.bulk import copy_changed
+from samestep.state.bulk import copy_changed, scan_all
 from samestep.state.contents import array_holders
 from samestep.state.identities import fits, refill
 from samestep.state.tensors import (
     imported_torch,
     is_module,
+    is_optimizer,
     is_tensor,
     is_trainable,
     tensor_on_storage,
@@ -63,6 +64,7 @@ class Restorer(Builder):
         # How many objects enclose the node. Inside one, containers come from `state_dict` and are
         # not reused.
         self._depth = 0
+        self._lends_copies = False
 
     def build(self, node: Node, current: Any = None, name: str = "") -> Any:
         if not _is_mutable(node):
@@ -83,6 +85,8 @@ class Restorer(Builder):
         return self.made[first]
 
     def build_array(self, stored: str, source: NDArray[Any], tensor: bool) -> Any:
+        if self._lends_copies:
+            return super().build_array(stored, source, tensor)
         target, old = self._targets[stored], self._sources.get(stored)
         place = place_of(target)
         if old is not None and is_tensor(old) == tensor:
@@ -104,6 +108,20 @@ class Restorer(Builder):
         for label, parameter in current.named_parameters() if is_module(current) else ():
             if parameter.requires_grad == (label in frozen):
                 parameter.requires_grad = label not in frozen
+        places = set(self._places)
+        self._load(current, node, name)
+        if not (is_module(current) or is_optimizer(current)):
+            saved = self.arrays_in(node)[0]
+            given = scan_all([self._targets[each] for each in saved])
+            if given != scan_all(list(saved.values())):
+                # It was given its own arrays, and has cleared them before it read them.
+                copy_changed([(self._targets[each], array) for each, array in saved.items()])
+                self._places, self._lends_copies = places, True
+                self._load(current, node, name)
+                self._lends_copies = False
+        return current
+
+    def _load(self, current: Any, node: Node, name: str) -> None:
         self._depth += 1
         saved = self.build(node, current.state_dict(), name)
         self._depth -= 1
@@ -112,7 +130,6 @@ class Restorer(Builder):
                 current.load_state_dict(saved)
         except (RuntimeError, ValueError, KeyError) as error:
             raise UsageError(f"state {name!r} does not fit the saved one: {error}") from error
-        return current
 
     def rebind(self, loaded: Flattener, wanted: Container[str], saved: Arrays) -> None:
         """Puts the intended arrays where a `load_state_dict` has put copies or kept its own.

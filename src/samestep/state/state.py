@@ -68,6 +68,7 @@ class State:
         # Training may add keys and grow arrays, so a snapshot's contents cannot show whether it
         # came from another program. How the state began can, so every snapshot carries that.
         self._declared = _outline(self.values, "")
+        flat.odd_floats.clear()
         flat.arrays.clear()  # `Aliasing` counts the references to each array.
         flat.mutable.clear()
         self.memory, self._flags = Aliasing(flat.sources, flat.owners), _gradient_flags(flat)

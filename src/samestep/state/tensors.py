@@ -64,6 +64,11 @@ def is_sparse(value: Any) -> bool:
     return is_tensor(value) and value.layout is imported_torch().sparse_coo
 
 
+def is_size(value: object) -> bool:
+    torch = imported_torch()
+    return torch is not None and type(value) is torch.Size
+
+
 def is_torch_dtype(dtype: object) -> bool:
     torch = imported_torch()
     return torch is not None and isinstance(dtype, torch.dtype)
@@ -126,15 +131,28 @@ def tensor_view(array: NDArray[Any]) -> Any:
 
 def tensor_on_storage(array: NDArray[Any]) -> Any:
     """Like `tensor_view`. But if the array views a tensor, the result has that tensor's storage."""
-    owner: Any = array
-    while isinstance(owner, np.ndarray):
-        owner = getattr(owner.base, "owner", owner.base)
-    if isinstance(owner, imported_torch().UntypedStorage) and not arrays.on_device(array):
+    if (owner := _storage_of(array)) is not None:
         places = [array.ctypes.data - owner.data_ptr(), *array.strides]
         if not any(each % array.itemsize or each < 0 for each in places):
             offset, *strides = (each // array.itemsize for each in places)
             return new_tensor((0,), array.dtype).set_(owner, offset, array.shape, strides)
     return tensor_view(array)
+
+
+def skew_of(array: NDArray[Any]) -> int:
+    """How many bytes a tensor on the CPU lies past an aligned place in its storage."""
+    storage = _storage_of(array) if array.size else None
+    return 0 if storage is None else int(array.ctypes.data - storage.data_ptr()) % ALIGNMENT
+
+
+def _storage_of(array: NDArray[Any]) -> Any:
+    """That of the tensor on the CPU which the array views, or None."""
+    if (torch := imported_torch()) is None or arrays.on_device(array):
+        return None
+    owner: Any = array
+    while isinstance(owner, np.ndarray):
+        owner = getattr(owner.base, "owner", owner.base)
+    return owner if isinstance(owner, torch.UntypedStorage) else None
 
 
 def empty_like(array: NDArray[Any]) -> Any:

@@ -5,6 +5,7 @@ is kept, because a loop over it can decide the order of a sum. Nothing here runs
 function in an object's `state_dict` is only marked, and a restore keeps the program's own.
 """
 
+import cmath
 import math
 import struct
 from collections import Counter, OrderedDict, defaultdict, deque
@@ -18,11 +19,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.errors import UsageError
+from samestep.core.reduce.arithmetic import NANS_SCANNED
 from samestep.device.arrays import copy_of, on_device
 from samestep.state import generators, safetensors_file
 from samestep.state.tensors import (
     imported_torch,
     is_module,
+    is_size,
     is_sparse,
     is_tensor,
     tensor_copy,
@@ -38,6 +41,9 @@ _FACTORIES = {kind.__name__: kind for kind in (int, float, list, dict, set)}
 CONTAINERS = frozenset([*MAPPINGS.values(), *SEQUENCES.values()])
 FUNCTIONS = (FunctionType, BuiltinFunctionType, MethodType, partial)
 _NO_FUNCTION = object()
+DEEPEST = 220
+"""How far containers may be nested. A level costs a walk up to four of Python's 1,000 frames."""
+_HAS_PADDING = np.finfo(np.longdouble).nmant == 63  # x87's numbers fill 10 bytes.
 
 
 def is_array(value: object) -> bool:
@@ -54,7 +60,10 @@ def class_name(kind: type) -> str:
 
 def child_name(name: str, key: object) -> str:
     key = key if type(key) in (str, int) else _rebuilt(key)
-    return f"{name}.{key}" if name else str(key)
+    own = str(key)
+    if not own.isascii():  # A lone surrogate would fit no message and no file.
+        own = own.encode(errors="backslashreplace").decode()
+    return f"{name}.{own}" if name else own
 
 
 def unique_name(name: str, taken: Container[str]) -> str:
@@ -97,7 +106,11 @@ def array_of(value: Any, name: str) -> NDArray[Any]:
 def raw_bytes(array: NDArray[Any]) -> NDArray[np.uint8]:
     if not array.flags.c_contiguous:
         array = copy_of(array, device=on_device(array))
-    return array.reshape(-1).view(np.uint8)
+    raw = array.reshape(-1).view(np.uint8)
+    if _HAS_PADDING and array.dtype in (np.longdouble, np.clongdouble):
+        raw = raw.copy()  # NumPy leaves the padding as it found it.
+        raw.reshape(-1, np.dtype(np.longdouble).itemsize)[:, 10:] = 0
+    return raw
 
 
 class Flattener:
@@ -115,6 +128,9 @@ class Flattener:
         self.owners: dict[str, str] = {}
         self.opaque: set[str] = set()  # Those of `arrays` that are no arrays to the program.
         self.has_plain_nan = False  # Whether a number outside the arrays is NaN.
+        # The arrays of floats that `scan` cannot search for a NaN, in their own dtypes.
+        self.odd_floats: dict[str, NDArray[Any]] = {}
+        self._depth = 0
         self._objects: list[str] = []
         self._in_generator = False
 
@@ -136,9 +152,10 @@ class Flattener:
             return node
         if isinstance(value, np.generic):
             array = array_of(np.asarray(value), name)
-            self.has_plain_nan |= "float" in array.dtype.name and bool(np.isnan(value))
-            return ["scalar", _dtype_name(array.dtype), array.tobytes().hex()]
+            self.has_plain_nan |= _is_float(array.dtype) and bool(np.isnan(value))
+            return ["scalar", _dtype_name(array.dtype), raw_bytes(array).tobytes().hex()]
         if kind is complex:
+            self.has_plain_nan |= cmath.isnan(value)
             return ["complex", struct.pack("<dd", value.real, value.imag).hex()]
         if kind in (bytes, bytearray):
             self._note_mutable(value, name, kind is bytearray)
@@ -160,7 +177,17 @@ class Flattener:
             return ["sparse", stored, list(value.shape), value.is_coalesced()]
         if (generator := generators.kind_of(value)) is not None:
             return ["generator", generator, self._flatten_generator(value, name)]
-        return self._flatten_container(value, name)
+        if is_size(value):
+            return ["size", list(value)]
+        if self._depth > DEEPEST:
+            raise UsageError(
+                f"state {name[:60]!r} is nested more than {DEEPEST} deep, or contains itself, so "
+                "it cannot be saved"
+            )
+        self._depth += 1
+        node = self._flatten_container(value, name)
+        self._depth -= 1
+        return node
 
     def _flatten_generator(self, value: Any, name: str) -> Node:
         self._note_mutable(value, name, True)
@@ -205,6 +232,8 @@ class Flattener:
             unique, count = f"{name}#{count}", count + 1
         native = array.dtype in safetensors_file.DTYPE_NAMES
         self.arrays[unique] = array if native else raw_bytes(array)
+        if array.dtype not in NANS_SCANNED and _is_float(array.dtype) and not on_device(array):
+            self.odd_floats[unique] = array
         return [unique, _dtype_name(array.dtype), list(array.shape)]
 
 
@@ -227,6 +256,8 @@ class Builder:
                 return current if callable(current) else _NO_FUNCTION
             case ["object", inner, frozen]:
                 return self.build_object(inner, frozen, current, name)
+            case ["size", lengths]:
+                return (torch.Size if (torch := imported_torch()) else tuple)(lengths)
             case ["int", digits]:
                 return int(digits, 16)
             case ["float", bits]:
@@ -307,3 +338,8 @@ def _frozen_parameters(value: Any) -> list[str]:
 @cache
 def _dtype_name(dtype: np.dtype[Any]) -> str:
     return dtype.name if dtype in safetensors_file.DTYPE_NAMES else dtype.str
+
+
+@cache
+def _is_float(dtype: np.dtype[Any]) -> bool:
+    return dtype.kind == "c" or "float" in dtype.name

@@ -83,7 +83,7 @@ class RunFiles:
         if former is None or (shared := self.shared()) is None:
             return None
         with suppress(OSError, DataError):
-            if not former.samefile(self.path) and RunFiles(former).shared() == shared:
+            if not former.samefile(self.path) and _is_same(RunFiles(former).shared(), shared):
                 return former
         return None
 
@@ -145,6 +145,12 @@ class RunFiles:
         for index, payload in enumerate(self.payloads()):
             history.apply(index, entries.decode(payload))
         return history
+
+
+def _is_same(one: Location | None, other: Location) -> bool:
+    if one == other or not (isinstance(one, Path) and isinstance(other, Path)):
+        return one == other
+    return one.samefile(other)
 
 
 def first_difference(shorter: list[bytes], longer: list[bytes]) -> int | None:

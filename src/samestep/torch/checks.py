@@ -52,9 +52,13 @@ class LostGradientCheck:
                     "backward"
                 )
 
-        with register_optimizer_step_pre_hook(before_update):
+        with register_optimizer_step_pre_hook(before_update), _writes_through_data() as written:
             yield
-        if stepped or stamps != list(map(_stamp, trained)):
+        if (
+            stepped
+            or any(each in trained for each in written)
+            or stamps != list(map(_stamp, trained))
+        ):
             return
         if any(_gradient(each).any() for each in trained):
             raise UsageError(
@@ -66,8 +70,32 @@ class LostGradientCheck:
 
 
 def _stamp(parameter: Tensor) -> tuple[int, int]:
-    """A value that any update changes, even one through `.data` or with a learning rate of 0."""
+    """An update changes it, unless that both bypasses torch's count and leaves every bit."""
     return parameter._version, array_digest(view_of(parameter))
+
+
+@contextmanager
+def _writes_through_data() -> Iterator[list[Tensor]]:
+    """After the block, the list has each parameter whose `.data` was set or written to."""
+    written: list[Tensor] = []
+    handed_out: list[tuple[Tensor, Tensor]] = []
+    plain: Any = Tensor.data
+
+    def read(parameter: Tensor) -> Tensor:
+        handed_out.append((parameter, plain.__get__(parameter)))
+        return handed_out[-1][1]
+
+    def write(parameter: Tensor, value: Tensor) -> None:
+        written.append(parameter)
+        plain.__set__(parameter, value)
+
+    torch.nn.Parameter.data = property(read, write)  # type: ignore[assignment]
+    try:
+        yield written
+    finally:
+        del torch.nn.Parameter.data
+    # Each result of `.data` counts its own writes.
+    written += (each for each, data in handed_out if not data.is_inference() and data._version)
 
 
 def _gradient(parameter: Tensor) -> Tensor:

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 
 from samestep.core.errors import UsageError
 from samestep.core.reduce.spec import runs
+from samestep.worker.metrics import as_text
 
 
 class Group:
@@ -26,7 +27,7 @@ class Group:
             ) from None
         if not self.slots or self.slots[0] < 0:
             raise UsageError(f"group {name!r} needs at least one slot, and none below 0")
-        self.name = name
+        self.name = as_text(name, "a group's name")
         self.runs = runs(self.slots)
 
     def __contains__(self, slot: int) -> bool:

@@ -1,4 +1,4 @@
-"""Checks the numbers that a program names: those in `step.metrics`, and a loss function's sums."""
+"""Checks the names that a program gives, and its numbers in `step.metrics` and a loss's sums."""
 
 from contextlib import suppress
 from typing import Any
@@ -21,6 +21,14 @@ def as_metrics(values: Any, what: str) -> dict[str, float]:
 def check_name(name: object, what: str, longest: int) -> None:
     if not (isinstance(name, str) and name.isprintable() and 0 < len(name) <= longest):
         raise UsageError(f"{what} is 1 to {longest} printable characters, not {name!r:.120}")
+
+
+def as_text(name: str, what: str) -> str:
+    """A plain `str`, since no message holds a subclass, such as NumPy's."""
+    try:
+        return name.encode().decode()
+    except UnicodeEncodeError:
+        raise UsageError(f"{what} must be text, and {name!r:.80} has a lone surrogate") from None
 
 
 def _number(value: Any, what: str) -> float:

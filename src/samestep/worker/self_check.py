@@ -7,7 +7,7 @@ from samestep.core.messages.agents import Findings
 from samestep.state.digest import StateDigests, changed_names, survey
 from samestep.state.outside.carried import Carried
 from samestep.state.state import State
-from samestep.worker.metrics import as_metrics, check_name
+from samestep.worker.metrics import as_metrics, as_text, check_name
 from samestep.worker.step import Step
 
 _MAX_NAME_LENGTH = 200
@@ -85,7 +85,7 @@ class SelfCheck:
     def name_checkpoint(self, name: str) -> None:
         check_name(name, "a checkpoint's name", _MAX_NAME_LENGTH)
         assert self._names is not None
-        self._names[name] = self.look()
+        self._names[as_text(name, "a checkpoint's name")] = self.look()
         if len(self._names) > _MAX_NAMES:
             raise UsageError(f"one checkpoint may have at most {_MAX_NAMES} names")
 

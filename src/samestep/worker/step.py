@@ -20,6 +20,7 @@ from samestep.worker.body.run import MAX_KEY_LENGTH, BodyRun
 from samestep.worker.body.subtrees import PartialSum
 from samestep.worker.compilers import forget_history
 from samestep.worker.group import Group
+from samestep.worker.metrics import as_text
 from samestep.worker.prepare.preparers import Place, Preparers
 from samestep.worker.seeding import part_seed
 from samestep.worker.streams import AFTER_PARTS, Streams
@@ -202,7 +203,7 @@ class Part:
             raise UsageError(f"key {key!r}: the root, slot {root}, is not in the group")
         name = name_of(key, group)
         # Only the root sends the array, so without this a disagreement could pass unseen.
-        self._give((name[0], f"{key} (broadcast from slot {root})"), _NO_VALUES, "agree", group)
+        self._give((name[0], f"{name[1]} (broadcast from slot {root})"), _NO_VALUES, "agree", group)
         if self.slot == root:
             leaf = slots.index(root)
             self._give(name, array, "broadcast", group, range(leaf, leaf + 1))
@@ -225,4 +226,4 @@ def name_of(key: str, group: Group | None) -> Name:
         raise UsageError(f"a key is a string of 1 to {MAX_KEY_LENGTH} characters, not {key!r:.80}")
     if group is not None and not isinstance(group, Group):
         raise UsageError(f"group must be a samestep.Group, not {group!r:.80}")
-    return ("" if group is None else group.name), key
+    return ("" if group is None else group.name), as_text(key, "a key")

@@ -41,6 +41,7 @@ _SIGNS_AND_FRACTIONS: dict[np.dtype[Any], tuple[int, int]] = {  # Those bits, of
     DTYPES["float16"]: (0x8000_8000_8000_8000, 0x03FF_03FF_03FF_03FF),
     DTYPES["bfloat16"]: (0x8000_8000_8000_8000, 0x007F_007F_007F_007F),
 }
+NANS_SCANNED = frozenset(_SIGNS_AND_FRACTIONS)
 
 
 def partial_dtype(dtype: np.dtype[Any]) -> np.dtype[Any]:

@@ -4,7 +4,9 @@ A new module is made without its constructor, from a class that the program has 
 """
 
 import importlib
-from contextlib import AbstractContextManager, nullcontext, suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext, suppress
+from enum import Enum
 from functools import cache
 from typing import Any
 
@@ -105,9 +107,10 @@ def describe_new(label: str, module: Any, models: dict[str, Model]) -> Descripti
     An attribute that is not a plain value is "borrowed": a module that was there at `join` must
     have an equal one, which a restore then uses.
     """
-    kind, plain, borrowed = class_of(module), [], []
-    is_local = "<locals>" in kind.__qualname__ or len(_classes_named(class_name(kind))) > 1
-    if is_local and not any(model.kind is kind for model in models.values()):
+    kind, plain, borrowed, members = class_of(module), [], [], []
+    if _is_local(kind, imported_torch().nn.Module) and not any(
+        model.kind is kind for model in models.values()
+    ):
         raise unrestorable(label, f"became a {kind.__name__}, a class that was defined")
     if hooks := _hooks(module):
         raise unrestorable(label, f"was added with the hook {hooks[0]}")
@@ -116,11 +119,15 @@ def describe_new(label: str, module: Any, models: dict[str, Model]) -> Descripti
             plain.append([key, node])
             continue
         lenders = (name for name, x in models.items() if _equal(x.attributes.get(key), value))
-        if (lender := next(lenders, None)) is None:
+        if (lender := next(lenders, None)) is not None:
+            borrowed.append([key, lender])
+        elif _is_member(value):
+            members.append([key, class_name(type(value)), value.name])
+        else:
             raise unrestorable(label, f"was added with an attribute {key!r} that cannot be saved")
-        borrowed.append([key, lender])
     caches = sorted(module._non_persistent_buffers_set)
-    return {"class": class_name(kind), "plain": plain, "borrowed": borrowed, "caches": caches}
+    found = {"class": class_name(kind), "plain": plain, "borrowed": borrowed, "caches": caches}
+    return found | ({"members": members} if members else {})
 
 
 def check_hooks(label: str, module: Any, model: Model, old: Description, new: Description) -> None:
@@ -147,16 +154,13 @@ def resized(old: Description, new: Description) -> set[tuple[int, int]]:
 
 def make(layout: Description, models: dict[str, Model], label: str) -> Any:
     known = [model.kind for model in models.values() if class_name(model.kind) == layout["class"]]
-    if not (kinds := known or _classes_named(layout["class"])):
-        raise UsageError(
-            f"state {label.lstrip('+')!r} was saved as a {layout['class']}, which this worker has "
-            "not imported; import it before join"
-        )
-    module: Any = object.__new__(kinds[0])
+    kind = known[0] if known else _imported(layout["class"], imported_torch().nn.Module, label)
+    module: Any = object.__new__(kind)
     imported_torch().nn.Module.__init__(module)
     module._non_persistent_buffers_set.update(layout["caches"])
     values = {key: Builder({}).build(node) for key, node in layout["plain"]}
     values |= {key: models[lender].attributes[key] for key, lender in layout["borrowed"]}
+    values |= {k: _imported(x, Enum, label)[name] for k, x, name in layout.get("members", ())}
     for key, value in values.items():
         (module._buffers if key in layout["caches"] else vars(module))[key] = value
     return module
@@ -205,10 +209,18 @@ def finish(module: Any, layout: Description) -> None:
         module.register_forward_pre_hook(hook)
 
 
-def writable(root: Any) -> AbstractContextManager[object]:
-    """Inside this block, `load_state_dict` can copy into each of the module's tensors."""
+@contextmanager
+def writable(root: Any) -> Iterator[None]:
+    """Inside this block, `load_state_dict` copies into each of the module's tensors."""
+    torch = imported_torch()
     is_inference = any(each.is_inference() for each in (*root.parameters(), *root.buffers()))
-    return imported_torch().inference_mode() if is_inference else nullcontext()
+    swaps = torch.__future__.get_swap_module_params_on_conversion()
+    torch.__future__.set_swap_module_params_on_conversion(False)
+    try:
+        with torch.inference_mode() if is_inference else nullcontext():
+            yield
+    finally:
+        torch.__future__.set_swap_module_params_on_conversion(swaps)
 
 
 def apply_masks(module: Any) -> None:
@@ -275,8 +287,27 @@ def _equal(old: Any, new: Any) -> bool:
     return old is new
 
 
-def _classes_named(name: str) -> list[type]:
-    classes = [imported_torch().nn.Module]
+def _is_member(value: Any) -> bool:
+    """Whether it belongs to an enum that a new worker can find by its name."""
+    is_named = isinstance(value, Enum) and value.name in type(value).__members__
+    return is_named and not _is_local(type(value), Enum)
+
+
+def _is_local(kind: type, base: type) -> bool:
+    return "<locals>" in kind.__qualname__ or len(_classes_named(class_name(kind), base)) > 1
+
+
+def _imported(name: str, base: type, label: str) -> Any:
+    if not (kinds := _classes_named(name, base)):
+        raise UsageError(
+            f"state {label.lstrip('+')!r} was saved with a {name}, which this worker has not "
+            "imported; import it before join"
+        )
+    return kinds[0]
+
+
+def _classes_named(name: str, base: type) -> list[type]:
+    classes = [base]
     for kind in classes:
         classes += kind.__subclasses__()
     return [kind for kind in dict.fromkeys(classes) if class_name(kind) == name]

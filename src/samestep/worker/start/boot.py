@@ -6,6 +6,7 @@ if an import has left the template with a thread or an open file, each fork star
 interpreter.
 """
 
+import atexit
 import faulthandler
 import gc
 import json
@@ -62,6 +63,7 @@ def _run_template(program: Program, agent: int, log: int) -> None:
     # Otherwise each fork's first garbage collection would write to every object, and so copy its
     # page.
     gc.freeze()
+    atexit.register(gc.unfreeze)  # Or what a frozen object holds, such as a file, is never closed.
     own_variables = {"SAMESTEP_AGENT_FD": str(_fork_on_request(agent))}
     own_variables |= json.loads(sys.stdin.read() or "{}")  # Empty if the agent has gone.
     os.environ.update(own_variables)
