@@ -1,24 +1,19 @@
-# `load_state_dict` is given the object's own arrays as the saved ones
+# `load_state_dict` was given the object's own arrays as the saved ones
 
-This bug is open. It was found by an independent test of the state.
+**Found by** an independent test of the state.
 
-## How it showed
+**How it showed.** An object cleared its array and then copied the saved values in. The resume exited 2, and blamed
+`load_state_dict`.
 
-An object's `state_dict` returns its own array, as torch's do. Its `load_state_dict` clears that
-array, and then copies the saved values in.
+**Cause.** A restore fills the object's arrays in place, and passes those very arrays to `load_state_dict`.
 
-Expected: The resume gives the bits of the unbroken run, as it does if `state_dict` returns a copy.
+**Fix.** If the call has changed the arrays that it was given, they are filled again and it is called once more,
+with copies.
 
-Got: The resume exits 2: "differs from the saved one after a restore". The message blames
-`load_state_dict`, which is right for any saved copy.
+**Test.** `test_an_object_may_clear_its_array_before_it_loads_the_saved_one`, in `tests/state/test_odd_values.py`.
 
-## The cause
+**Cost.** A restore digests the arrays of each such object twice more.
 
-`State._load` (`state/state.py`) first fills the object's arrays in place. `Restorer.build_array`
-(`state/restore.py`) then passes those very arrays to `load_state_dict`, so clearing the object
-clears what it is about to load.
-
-## The test
-
-`test_an_object_may_clear_its_array_before_it_loads_the_saved_one`
-in `tests/open/test_clients.py` is an expected failure.
+**What failed.** Two ways were rejected without a trial. Always passing copies would part an object that keeps what
+it is given from the program's other names for that array. Only filling the arrays again would leave whatever the
+object had worked out from the cleared ones.

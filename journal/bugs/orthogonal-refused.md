@@ -1,24 +1,17 @@
-# Adding torch's `orthogonal` parametrization stops the job
+# Adding torch's `orthogonal` parametrization stopped the job
 
-This bug is open. It was found by an independent test of the PyTorch connector.
+**Found by** an independent test of the PyTorch connector.
 
-## How it showed
+**How it showed.** The loop added it to a layer, and the job exited 2: "was added with an attribute 'shape' that
+cannot be saved".
 
-The loop's body calls `torch.nn.utils.parametrizations.orthogonal` on a layer. docs/pytorch.md says
-that training may add a parametrization.
+**Cause.** The new module keeps a `torch.Size` and a member of an enum, and a snapshot could hold neither.
 
-Expected: The job ends and resumes, as it does with `spectral_norm` and `weight_norm`.
+**Fix.** A `torch.Size` is a plain value. A new layer's member of an enum is recorded by its class and name, and
+found among the classes that the worker has imported, as the layer's own class is.
 
-Got: Exit 2, "was added with an attribute 'shape' that cannot be saved", at the next check of the
-state. That was 15 steps later.
+**Test.** `OrthogonalIsAdded`, in `tests/state/test_layouts.py`.
 
-## The cause
+**Cost.** None.
 
-torch's `_Orthogonal` keeps a `torch.Size`. `Flattener` (`state/tree.py`) takes only an exact
-`tuple`, so `describe_new` (`state/torch/modules.py`) refuses the layer. By reading, any new layer
-that keeps a tensor's `shape` is refused too.
-
-## The test
-
-`test_an_orthogonal_parametrization_may_be_added_during_training`
-in `tests/open/test_clients.py` is an expected failure.
+**What failed.** The first fix had only the `torch.Size`, and the test then named the enum.

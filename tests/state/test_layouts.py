@@ -82,18 +82,23 @@ class OrthogonalIsAdded(Program):
 
 
 class WeightsMoveIntoOneVector(Program):
+    def prepare(self):
+        self.train(self.model.append(nn.Linear(5, 1))[-1])
+
     def change(self, step):
         if step == 2:
             parameters = list(self.model.parameters())
             nn.utils.vector_to_parameters(nn.utils.parameters_to_vector(parameters), parameters)
 
     def loss(self):
-        """As with a BLAS whose kernel depends on the alignment."""
-        return super().loss() + sum(each.data_ptr() % 64 for each in self.model.parameters())
+        """As with a BLAS whose kernel depends on the alignment, and on an unused stride."""
+        places = [x.data_ptr() % 64 + sum(x.stride()) for x in self.model.parameters()]
+        return super().loss() + sum(places)
 
 
 class WeightsLeaveOneVector(WeightsMoveIntoOneVector):
     def prepare(self):
+        super().prepare()
         super().change(2)
 
     def change(self, step):

@@ -163,7 +163,7 @@ class Aliasing:
                 for name in names:
                     if (kind, base) != ("array", name):
                         offset = places[name].address - start
-                        views[name] = [kind, base, offset, places[name].strides]
+                        views[name] = [kind, base, offset, arrays[name].strides]
         first: dict[MemoryPlace, str] = {}
         same = {name: first.setdefault(places[name], name) for name, x in arrays.items() if x.size}
         orders = {name: order_of(x) for name, x in arrays.items() if name not in views}
