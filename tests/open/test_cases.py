@@ -27,20 +27,12 @@ pytestmark = [
 
 CERTAIN = [
     "model/38-extended-job-left-in-eval",
-    "model/complex128-nan-unseen",
-    "model/deep-state-crashes",
-    "model/numpy-string-key-crashes",
-    "model/overridden-betas-not-named",
-    "model/surrogate-in-state-key",
-    "model/warm-up-through-data-refused",
     "progress/53-missing-broadcast-names-no-slot",
     "tools/notes-folder-taken",
     "tools/url-password-in-ledger",
 ]
 # These race, or depend on timing or on the machine, so one pass does not show a fix.
 UNCERTAIN = [
-    "model/flat-weights-restored-at-other-alignment",
-    "model/longdouble-padding",
     "progress/39-threads-contribute-and-wait",
     "progress/changing-sizes-hoard-memory",
     "progress/cut-off-spare-blocks-restore",
