@@ -37,7 +37,14 @@ from samestep.state.addresses import (
 )
 from samestep.state.bulk import copy_changed
 from samestep.state.digest import array_digest
-from samestep.state.tensors import imported_torch, is_tensor, new_tensor, skew_of, view_of
+from samestep.state.tensors import (
+    imported_torch,
+    is_tensor,
+    new_tensor,
+    skew_of,
+    storage_of,
+    view_of,
+)
 from samestep.state.tree import array_of
 
 Arrays = dict[str, NDArray[Any]]
@@ -163,7 +170,9 @@ class Aliasing:
                 for name in names:
                     if (kind, base) != ("array", name):
                         offset = places[name].address - start
-                        views[name] = [kind, base, offset, arrays[name].strides]
+                        # torch chooses a kernel even by the stride of an axis of length 1.
+                        laid = places[name] if storage_of(arrays[name]) is None else arrays[name]
+                        views[name] = [kind, base, offset, laid.strides]
         first: dict[MemoryPlace, str] = {}
         same = {name: first.setdefault(places[name], name) for name, x in arrays.items() if x.size}
         orders = {name: order_of(x) for name, x in arrays.items() if name not in views}

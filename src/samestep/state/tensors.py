@@ -131,7 +131,7 @@ def tensor_view(array: NDArray[Any]) -> Any:
 
 def tensor_on_storage(array: NDArray[Any]) -> Any:
     """Like `tensor_view`. But if the array views a tensor, the result has that tensor's storage."""
-    if (owner := _storage_of(array)) is not None:
+    if (owner := storage_of(array)) is not None:
         places = [array.ctypes.data - owner.data_ptr(), *array.strides]
         if not any(each % array.itemsize or each < 0 for each in places):
             offset, *strides = (each // array.itemsize for each in places)
@@ -141,11 +141,11 @@ def tensor_on_storage(array: NDArray[Any]) -> Any:
 
 def skew_of(array: NDArray[Any]) -> int:
     """How many bytes a tensor on the CPU lies past an aligned place in its storage."""
-    storage = _storage_of(array) if array.size else None
+    storage = storage_of(array) if array.size else None
     return 0 if storage is None else int(array.ctypes.data - storage.data_ptr()) % ALIGNMENT
 
 
-def _storage_of(array: NDArray[Any]) -> Any:
+def storage_of(array: NDArray[Any]) -> Any:
     """That of the tensor on the CPU which the array views, or None."""
     if (torch := imported_torch()) is None or arrays.on_device(array):
         return None
