@@ -65,6 +65,34 @@ def test_a_fork_begins_without_its_parents_data_only_if_allowed(shell):
     assert result(run(shell, "--recover", "lossy", folder="at-6")) == 12
 
 
+LATE = "if n == 69: drops += 1\nstate['w'] += drops\n"  # Searches come at about steps 64 and 80.
+
+
+def is_refused(shell, parent, step, folder):
+    shell.run("fork", parent, "--at", step, "--dir", folder)
+    error = run(shell, workers=1, folder=folder, code=2).err
+    return "this fork begins without `drops`" in error
+
+
+def test_a_fork_is_refused_from_the_first_change_on_and_so_is_its_own_fork(shell):
+    write(shell, before="drops = 0", loop=LATE, steps=100)
+    expected = result(run(shell, workers=1))
+    assert is_refused(shell, "run", 70, "first")
+    assert is_refused(shell, "first", 70, "second")
+    shell.run("fork", "run", "--at", 69, "--dir", "before")
+    assert result(run(shell, workers=1, folder="before")) == expected
+
+
+@pytest.mark.parametrize("kind", ["kept", "named"])
+def test_a_checkpoint_knows_of_data_that_the_pass_before_it_first_changed(shell, kind):
+    loop = LATE + "if n == 69: job.checkpoint('best')\n" * (kind == "named")
+    write(shell, before="drops = 0", loop=loop + "if n == 71: die_once()", steps=100)
+    options = ("--keep-every", 70) * (kind == "kept")
+    assert result(run(shell, *options, workers=1)) == 131
+    assert is_refused(shell, "run", 70, "copied")
+    assert is_refused(shell, "run", 71, "rebuilt")
+
+
 def test_a_fork_of_a_job_without_state_is_held_to_the_same(shell):
     write(shell)
     script = shell.folder / "train.py"

@@ -107,3 +107,23 @@ def test_until_keeps_its_checkpoint_when_it_checks_it_at_a_step_that_is_to_be_ke
     run(shell, "--until", 10, "--keep-every", 32, code=75)
     assert 10 in RunFiles(shell.folder / "run").history().retention.kept
     assert average(shell, "run", 10) == true_average(10)
+
+
+def test_an_edited_settings_file_is_no_more_trusted_than_an_edited_script(shell):
+    settings, script = shell.folder / "decay.txt", shell.folder / "train.py"
+    settings.write_text("0.9")
+    program(shell, decay="decay", more="while n == 20 and not os.path.exists('go'): time.sleep(1)")
+    script.write_text(f"decay = float(open('decay.txt').read())\n{script.read_text()}")
+    job = shell.start("run", "--dir", "run", "train.py")
+    shell.status_when(lambda now: now.committed_steps == 21)
+    job.signal(signal.SIGINT)
+    job.ends_with(130)
+    (shell.folder / "go").touch()
+    settings.write_text("0.5")
+    fork = "fork", "run", "--at", 10, "--dir", "fork"
+    assert "nothing can show" in shell.run(*fork, code=2).err
+    until = "run", "--dir", "run", "--until", 10, "train.py"
+    assert "nothing can show" in shell.run(*until, code=2).err
+    settings.write_text("0.9")
+    shell.run(*fork)
+    assert average(shell, "fork", 10) == true_average(10)

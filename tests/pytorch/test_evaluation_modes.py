@@ -29,3 +29,23 @@ with samestep.join(data, seed=1, global_batch=4, state={"model": model}) as job:
 def test_each_part_and_the_loop_find_the_settings_that_the_call_found(shell):
     (shell.folder / "job.py").write_text(JOB)
     assert shell.run("run", "--dir", "run", "job.py").out.count("pass 4 True") == 2
+
+
+ENDS_IN_EVAL = """
+import sys, torch, samestep
+
+model, steps = torch.nn.Dropout(0.5), int(sys.argv[1])
+data = samestep.Manifest.from_counts([8])
+with samestep.join(data, seed=1, global_batch=4, steps=steps, state={"model": model}) as job:
+    for step, _ in job.map_reduce(lambda part: {"kept": model(torch.ones(64))}):
+        if step.number == steps - 1:
+            model.eval()
+"""
+
+
+@pytest.mark.slow
+def test_an_extended_job_saves_its_old_end_again_without_the_last_passs_modes(shell):
+    (shell.folder / "job.py").write_text(ENDS_IN_EVAL)
+    for steps in 4, 8:
+        shell.run("run", "--dir", "run", "--coordinators", 1, "job.py", steps)
+    assert "steps, 4 to 5" in shell.run("replay", "--dir", "run", "--step", 5).err

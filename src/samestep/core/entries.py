@@ -180,6 +180,7 @@ class StateCheck(Record, frozen=True):
     unsaved: tuple[str, ...] = ()  # What the program carries outside it. See `core.carried`.
     tidy: bool = False  # Whether look-ups in an optimizer's state are left out. 1f57569 kept them.
     mixed_modes: bool = False  # The ranks' train or eval modes differed, and no body followed.
+    searched: bool = True  # Whether `unsaved` is from a search at this step, and not an earlier.
 
 
 class Pacing(Record, frozen=True):
@@ -270,6 +271,7 @@ class Fork(Record, frozen=True, tag=8):
     skips: tuple[tuple[int, int], ...]  # Half-open runs of steps.
     time: float
     metrics: LateMetrics = {}  # Those of the parent's steps that no entry of the copy holds.
+    carried: tuple[str, ...] = ()  # What the parent had outside `state` at this step, and needed.
 
 
 class Evaluation(Record, frozen=True, tag=9):

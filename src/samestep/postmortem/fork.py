@@ -11,7 +11,8 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from samestep.core.entries import Checkpoint, Entry, Evaluation, Fork, LateMetrics
+from samestep.core.carried import is_needed
+from samestep.core.entries import Checkpoint, Entry, Evaluation, Fork, LateMetrics, StateCheck
 from samestep.core.errors import UsageError
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.rerun import (
@@ -55,7 +56,7 @@ def create_fork(
         return (each for each in steps if not (isinstance(each, Evaluation) and each.step >= at))
 
     entry = Fork(str(files.location), at, skips, time.time(), _metrics_left_out(ledger, kept()))
-    added: list[Entry] = [entry]
+    added: list[Checkpoint] = []
     job = forked_job_id(ledger.history.job, entry)
     if not ledger.start.settings.stateless:
         checkpoint = _copy_checkpoint(files, ledger.history, at, folder, job)
@@ -76,8 +77,25 @@ def create_fork(
         assert checkpoint is not None
         names, metrics = ledger.history.names_of(at), entry.metrics.get(at - 1, {})
         added.append(replace(checkpoint, names=names, metrics=metrics, late_metrics={}))
-    write_history(folder, kept(), added, f"forked from {files.location} at step {at}")
+    entry = replace(entry, carried=_carried(ledger, at, added[0].state if added else None))
+    write_history(folder, kept(), [entry, *added], f"forked from {files.location} at step {at}")
     FolderClaim(folder).make(job)
+
+
+def _carried(ledger: LedgerReader, at: int, state: StateCheck | None) -> tuple[str, ...]:
+    """What the parent needed outside its state on entering step `at`, which is `state`.
+
+    If no search ran at that step, what the next one found may have been there already.
+    """
+    if not at:
+        return ()
+    then, now = LedgerReader(ledger.before(at)).history, ledger.history
+    names = [*then.checks.needed, *then.checks.left_behind * (at == then.origin)]
+    if state and state.searched:
+        names += filter(is_needed, state.unsaved)
+    elif at > now.checks.bare:
+        names += now.checks.needed
+    return tuple(sorted(set(names)))
 
 
 def _metrics_left_out(ledger: LedgerReader, kept: Iterable[Entry]) -> LateMetrics:

@@ -10,7 +10,7 @@ import os
 import re
 import sys
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import chdir, contextmanager
 from datetime import timedelta
 from itertools import chain
@@ -36,6 +36,7 @@ from samestep.launcher.options import AgentOptions
 from samestep.launcher.supervisor import RunResult
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.protocol.data_plan import plan_of
+from samestep.protocol.history import edited_inputs
 from samestep.protocol.leader.recovery import latest_restore
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import Checkpoints
@@ -101,7 +102,7 @@ def rerun_to(
             result = _run(Path(name), files, ledger, script, workers, stop=stop, end=end)
             done = RunFiles(Path(name))
             was, now = ledger.in_force(Start, max(stop - 1, 0)), done.history().last_recorded
-            same = now is not None and _is_same_program(was, now)
+            same = now is not None and _is_same_program(was, now, ledger.history.written)
             saved = any(at == stop for at, _ in done.checkpoints().paths())
             if result.code is Exit.STOPPED and saved:
                 yield Rerun(done, not stop or ledger.state(end) is not None, same)
@@ -121,9 +122,10 @@ def rerun_to(
     RunResult(result.code, result.reason).exit()
 
 
-def _is_same_program(was: Start, now: Start) -> bool:
+def _is_same_program(was: Start, now: Start, written: Collection[str]) -> bool:
     """The files may have other names by now. Version 0.2 did not record them."""
-    return set(was.code.values()) <= set(now.code.values()) and was.command[1:] == now.command[1:]
+    has_code = set(was.code.values()) <= set(now.code.values())
+    return has_code and was.command[1:] == now.command[1:] and not edited_inputs(was, now, written)
 
 
 def _run(

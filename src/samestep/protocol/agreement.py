@@ -14,7 +14,7 @@ from samestep.core.entries import Machine, Start, StateSource
 from samestep.core.errors import Exit
 from samestep.protocol.data_plan import plan_of
 from samestep.protocol.halt import MustHalt
-from samestep.protocol.history import History, edited_files, unlike_settings
+from samestep.protocol.history import History, edited_files, edited_inputs, unlike_settings
 
 _MAX_NAMED = 5
 
@@ -105,7 +105,7 @@ def changes(history: History) -> list[str]:
     was, now, first = history.previous_start, history.start, history.first_start
     if was is None or now is None or first is None:
         return []
-    inputs = [name for name, digest in was.inputs.items() if now.inputs.get(name, digest) != digest]
+    inputs = edited_inputs(was, now)
     found = [f"{name} has been edited" for name in (edited_files(was, now) + inputs)[:_MAX_NAMED]]
     if was.command != now.command:
         found.append(

@@ -5,6 +5,7 @@ runs committed steps again, and compares them with the ledger.
 """
 
 from collections import deque
+from collections.abc import Collection
 
 from msgspec.structs import astuple
 
@@ -54,6 +55,12 @@ def edited_files(first: Start, second: Start) -> list[str]:
     Ranks may import different modules, so only the files that both programs have count.
     """
     return [name for name, digest in first.code.items() if second.code.get(name, digest) != digest]
+
+
+def edited_inputs(first: Start, second: Start, written: Collection[str] = ()) -> list[str]:
+    """The same for the files that they read before `join`, but for those that they write."""
+    both = ((name, digest) for name, digest in first.inputs.items() if name not in written)
+    return [name for name, digest in both if second.inputs.get(name, digest) != digest]
 
 
 def is_edit(first: Start, second: Start) -> bool:
@@ -112,6 +119,7 @@ class History:
         self._proven: Start | None = None
         self._clean_halt: Halt | None = None
         self._finished_at: int | None = None
+        self._saved_at_end = False  # Whether that step's checkpoint is still the final one.
         # Whether the state at the `break` has been compared, and whether the program then ended.
         self._break_compared = self._break_final = False
         self._change_refuted = False  # Like `refuted`, but of any program other than `_proven`.
@@ -133,6 +141,21 @@ class History:
         if self.broke_at is not None:
             return self.broke_at
         return self.start.limit if self.start else None
+
+    @property
+    def old_end(self) -> int | None:
+        """The step of a final checkpoint that the job is about to go past.
+
+        The last pass may have set the layers' modes because it was the last, and now it is not.
+        """
+        goes_past = self._saved_at_end and self._finished_at == self.cursor != self.limit
+        return self.cursor if goes_past else None
+
+    @property
+    def is_unproven(self) -> bool:
+        """Whether the program, or a file that it reads, is not what last took the job further."""
+        was, now = self._proven, self.start
+        return self.edited or bool(was and now and edited_inputs(was, now, self.written))
 
     @property
     def order_version(self) -> int:
@@ -243,6 +266,7 @@ class History:
                 # Earlier releases repeated a step's old names when they saved it again.
                 self.named |= {x: max(self.named.get(x, 0), entry.step) for x in entry.names}
                 if entry.step == self.cursor:
+                    self._saved_at_end &= self.old_end is None
                     self._note_metrics(entry)
                 self._note_state(entry.step, entry.state)
                 self._release_checkpoints(index)
@@ -257,7 +281,7 @@ class History:
             case Finish():
                 if entry.step == self.left_at:
                     self.broke_at, self._break_compared = entry.step, True
-                self.finished, self._finished_at = True, entry.step
+                self.finished, self._finished_at, self._saved_at_end = True, entry.step, True
                 self._note_progress()
                 self._release_checkpoints(index)
             case Halt():
@@ -286,7 +310,7 @@ class History:
                 self.job = forked_job_id(self.job, entry)
                 self.finished, self.broke_at, self.trial = False, None, None
                 self.left_at, self._break_compared, self._break_final = None, False, False
-                self.checks.note_fork()
+                self.checks.note_fork(entry.carried)
                 self.run_s = 0.0
 
     def names_of(self, step: int) -> tuple[str, ...]:

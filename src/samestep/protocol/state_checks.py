@@ -23,7 +23,7 @@ class StateChecks:
         self.provable = 0
         self.tidy_from = 0  # The step after the last one whose recorded state is not `tidy`.
         self.unsaved: list[str] = []  # The data that the program carries outside `state`, by name.
-        self.bare = 0  # The last step on entering which it carried nothing that is `needed`.
+        self.bare = 0  # The last step at which a search found nothing that is `needed`.
         self.left_behind: list[str] = []  # What was `needed` by the job of which this is a fork.
         self._outdated = False  # Whether `unsaved` is that of a program that has been edited since.
         self.nans: list[TurnedNan] = []
@@ -38,15 +38,15 @@ class StateChecks:
         """An edited program has proved itself. Its workers' next report replaces `unsaved`."""
         self._outdated = True
 
-    def note_fork(self) -> None:
-        self.left_behind, self.unsaved, self.nans = self.needed, [], []
+    def note_fork(self, carried: tuple[str, ...]) -> None:
+        self.left_behind, self.unsaved, self.nans = sorted({*self.needed, *carried}), [], []
 
     def note(self, step: int, state: StateCheck, last_run: int) -> None:
         """`last_run` is the last step that was committed and not skipped."""
         if self._outdated:
             self.unsaved, self._outdated = [], False
         self.unsaved += (name for name in state.unsaved if name not in self.unsaved)
-        if not self.needed:
+        if state.searched and not self.needed:
             self.bare = max(self.bare, step)
         if self._nan_names is None:
             # NaNs that the first state has are taken to be on purpose.

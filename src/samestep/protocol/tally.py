@@ -129,6 +129,7 @@ class Tally:
             written=tuple(sorted({*ours.written, *theirs.written})),
             saved_modes=tuple(sorted({*ours.saved_modes, *theirs.saved_modes})[:2]),
             broke=ours.broke or theirs.broke,
+            searched=ours.searched and theirs.searched,
         )
 
 

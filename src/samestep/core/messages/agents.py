@@ -157,6 +157,7 @@ class Findings(Record, frozen=True):
     code: dict[str, int] = field(default_factory=dict)  # Own modules imported since `join`.
     written: tuple[str, ...] = ()  # See `Commit`.
     broke: bool = False  # Whether it ran the last pass, and then left a loop that had more steps.
+    searched: bool = True  # See `StateCheck`.
 
 
 class Vote(Record, frozen=True, tag=True):

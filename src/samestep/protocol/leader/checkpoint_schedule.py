@@ -65,6 +65,7 @@ class CheckpointSchedule:
             self.essential = True
         elif (
             known is None
+            or step == self._history.old_end
             or not set(names) <= set(known.names)
             or (lasting and not known.lasting)
             or not any(file in each.files for file in known.files for each in heartbeats.values())

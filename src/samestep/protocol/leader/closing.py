@@ -89,7 +89,7 @@ def _must_save_first(term: Term, view: View, tally: Tally, stopping: Stopping) -
         only_checks = stopping.saved is not None or term.roster.policy.replay_from is not None
         if only_checks or term.recorded_state(step) is None:
             names, lasting = (), False
-    if names or lasting or stops_next:
+    if names or lasting or stops_next or step == term.history.old_end:
         schedule.insist(step, term.roster.heartbeats, term.port.date(), names, lasting=lasting)
     if schedule.step != step:
         return False

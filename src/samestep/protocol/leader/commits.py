@@ -68,7 +68,9 @@ def _found_state(tally: Tally, history: History) -> StateCheck:
     parts = _short_digests([digest for _, digest in digests])
     found, tidy = tally.findings, tally.step >= history.checks.tidy_from
     mixed = len(found.saved_modes) > 1 and not found.modes
-    return StateCheck(digest_of(digests), parts, found.nans, found.unsaved, tidy, mixed)
+    return StateCheck(
+        digest_of(digests), parts, found.nans, found.unsaved, tidy, mixed, found.searched
+    )
 
 
 def differing_keys(

@@ -54,7 +54,7 @@ class Stopping:
         term, history = self._term, self._term.history
         unchecked = self.closes and self.saved is not None and term.recorded_state(step) is None
         # `replay` keeps no checkpoint, and `fork` judges its own.
-        if unchecked and history.edited and term.roster.policy.replay_from is None:
+        if unchecked and history.is_unproven and term.roster.policy.replay_from is None:
             raise MustHalt(
                 Exit.USAGE,
                 f"the ledger has no state after that of step {history.checks.step}, so nothing "

@@ -120,7 +120,9 @@ class Assignments:
             slots = () if claims else layout.slots_by_local_rank[worker.local_rank]
             worker.set_run(WorkerRun(self._runs, assignment, slots, checks=check))
             is_new = thorough or not worker.trusted
-            go = Go(self._runs, assignment, check, is_new, save=directive.save)
+            # At a new step, the leader asks for a check if it may ask for a checkpoint next.
+            may_save = directive.save or (directive.check and not directive.replayed)
+            go = Go(self._runs, assignment, check, is_new, save=may_save)
             if donors and worker is donors[0]:
                 go = replace(go, saves_soon=True)
             if claims:

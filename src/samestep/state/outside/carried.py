@@ -44,16 +44,18 @@ class Carried:
         harmless = [name for name in self._names if not is_needed(name)][:_MOST_HARMLESS]
         return tuple(sorted([*filter(is_needed, self._names), *harmless][:_MOST_NAMED]))
 
-    def look(self, *, surely: bool) -> None:
+    def look(self, *, surely: bool) -> bool:
         """Call while the loop waits for a step. It looks at once, or ever more seldom.
 
         That is four times while the number of calls doubles, so ranks look in the same steps.
+        Returns whether it has looked.
         """
         self._chances += 1
         gap = 1 << (self._chances // 8).bit_length()
         is_full = sum(map(is_needed, self._names)) >= _MOST_NAMED
-        if not is_full and (surely or self._chances % gap == 0):
+        if looks := not is_full and (surely or self._chances % gap == 0):
             self._look()
+        return looks
 
     def _look(self) -> None:
         saved, scopes, seen = Saved(self._values), deque(_running_scopes()), set()
