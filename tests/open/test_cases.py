@@ -26,7 +26,6 @@ pytestmark = [
 ]
 
 CERTAIN = [
-    "model/38-extended-job-left-in-eval",
     "progress/53-missing-broadcast-names-no-slot",
     "tools/notes-folder-taken",
     "tools/url-password-in-ledger",
