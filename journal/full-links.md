@@ -41,8 +41,8 @@ From the third step on the chunks are compressed.
 
 - `transport/watch.py` reads `TCP_INFO` twenty times in each time-out. A connection is dead when it
   has had bytes to send and has delivered none for all that time, so a cut is found as soon as before.
-- From half of that time on, new connections are tried to the same address. One that gets through
-  gives the stuck one more time, four times at most, since a way may pass small packets alone.
+- From a fifth of that time on, new connections are tried to the same address. One that delivers
+  [a full packet](bugs/large-packets-named-late.md) gives the stuck one more time, up to about three time-outs in all.
 - A connection that sends a tenth of its packets twice changes to Reno, until it has long lost none.
   BBR stays elsewhere, because it was faster on a clean network ([pacing](pacing.md)) and bears
   random loss. Reno is the one algorithm that every program may choose. At first the sample was 64 KiB

@@ -82,8 +82,7 @@ The tests' own seeds all passed, and these needed thousands of new ones.
 
 The worker library, sockets, SQLite and the mark's file are models here, and have tests on real
 processes. The model program uses sums only, with one group and at most one pack of keys. Forks,
-`until`, evaluation and agents' petitions to followers are not driven, though the challenge that a
-petition ends in is.
+`until` and evaluation are not driven. Only the scenario `links` has agents' petitions to followers.
 
 ## Still open
 
