@@ -29,6 +29,7 @@ class SelfCheck:
         # that call. It is None if this worker did not run the pass.
         self._names: dict[str, StateDigests] | None = None
         self._carried: Carried | None = None
+        self._searched = True  # Whether that has looked since the loop's last pass.
         self._step: Step | None = None  # The one whose pass is running.
         self._metrics: dict[str, float] = {}  # What the last pass left in `step.metrics`.
 
@@ -38,7 +39,7 @@ class SelfCheck:
     def look_outside(self, *, surely: bool) -> None:
         """Looks for data that the program carries outside the state."""
         assert self._carried is not None
-        self._carried.look(surely=surely)
+        self._searched |= self._carried.look(surely=surely or bool(self._names))
 
     def look(self) -> StateDigests:
         """Digests the state as it is now."""
@@ -71,7 +72,7 @@ class SelfCheck:
         return bool(self._names) or step % self._latest.period == 0
 
     def begin_pass(self, step: Step) -> None:
-        self._names, self._step = {}, step
+        self._names, self._step, self._searched = {}, step, False
         self._state.modes.begin_pass()
 
     def end_pass(self) -> None:
@@ -118,6 +119,5 @@ class SelfCheck:
                 )
         unsaved = self._carried.names if self._carried else ()
         saved = self._state.modes.after_pass if layers else ()
-        return Findings(
-            now.digests, now.nans, names, work or {}, modes, unsaved, self._metrics, layers, saved
-        )
+        found = now.digests, now.nans, names, work or {}, modes, unsaved, self._metrics, layers
+        return Findings(*found, saved, searched=self._searched)
