@@ -1,16 +1,13 @@
-# Another user's `--checkpoint-dir` is accepted
+# Another user's `--checkpoint-dir` was accepted
 
-This bug is open. It was noted as a limit of a fix, and then reproduced on real processes.
+**Found by** a review of an earlier fix, and then reproduced on real processes.
 
-## How it showed
+**How it showed.** A job whose `--checkpoint-dir` belonged to another user ran and exited 0. That user could replace the history and the checkpoints from which a later run goes on.
 
-A job whose `--checkpoint-dir` belonged to another user ran and exited 0. That user can replace the
-history and the checkpoints from which a later run goes on.
+**Cause.** `require_own` was applied to `--dir` alone.
 
-## The cause
+**Fix.** A launcher checks the shared folder before it reads it, and a coordinator before it takes it. They also check `history`, `checkpoints` and samestep's own files there, which others could have planted in a folder that is open to all.
 
-`require_own` is applied to `--dir`, and not to the shared folder.
+**Test.** `test_another_users_checkpoint_dir_is_refused`.
 
-## The test
-
-`test_another_users_checkpoint_dir_is_refused` in `tests/open/test_gaps.py`.
+**Cost.** Two users cannot take turns on one shared folder. The second copies it, or forks the job.

@@ -1,25 +1,15 @@
-# Two agents with one address and one path count as one
+# Two agents with one address and one path counted as one
 
-This bug is open. It was found by an independent test of the ledger, recovery and resizes.
+**Found by** an independent test of the ledger, recovery and resizes.
 
-You can hit it if you run several agents on one host in containers that share its network and use
-the same `--dir`.
+**How it showed.** Two agents ran in containers on one host's network. Each had a volume of its own, mounted at the same `--dir`. The job waited for ever for `1 more of 2 machines`.
 
-## How it showed
+**Cause.** An agent's home was its host's address and its folder's path. The leader takes a second agent with that home for the first one's successor, so each heartbeat made it forget the other.
 
-No fault. Two agents run in containers on one host's network. Each has a volume of its own, mounted
-at the same path, as `--dir`.
+**Fix.** An agent holds its home's name as an abstract Unix socket, which has the same reach as the address. If the name is held, it takes `HOST#2:FOLDER`, and so on.
 
-Expected: the job runs, or an agent is refused with the reason.
+The folder's inode would also have told them apart. But an agent whose folder was wiped would then no longer count as a successor, and its replacement would wait for a time-out.
 
-Seen: the job waits for ever for `1 more of 2 machines`, while both agents send heartbeats. Nothing
-is logged.
+**Test.** `test_two_agents_may_have_their_folders_at_one_path`.
 
-## The cause
-
-`Machine.home` is the host's address and the folder's path. `Roster.hear` takes a second agent with
-that home for the first one's successor, so each heartbeat makes the leader forget the other agent.
-
-## The test
-
-`test_two_agents_may_have_their_folders_at_one_path` in `tests/open/test_core.py`.
+**Cost.** One descriptor. Such agents may swap homes if they restart together, which changes only their ranks.

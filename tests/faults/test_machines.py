@@ -1,10 +1,13 @@
 """Machines that die, fall silent and come back."""
 
 import shutil
+import subprocess
 
 import pytest
 
 from samestep.core.entries import Commit
+
+from .cluster import Cluster
 
 slow = pytest.mark.slow
 
@@ -156,3 +159,24 @@ def test_an_agent_of_another_job_on_a_dead_agents_port_is_not_mistaken_for_it(ma
     assert job.result() == fault_free(job)
     others_trap.release()
     assert other.result() == fault_free(other)
+
+
+class Containers(Cluster):
+    """Each agent has a folder of its own, and sees it at the same path as the others do."""
+
+    def spawn(self, name, command):
+        if name not in self.coordinators:
+            own, path = self.folder / name, self.folder / "volume"
+            own.mkdir()
+            path.mkdir(exist_ok=True)
+            mount = "unshare", "--mount", "sh", "-c", 'mount --bind "$0" volume && exec "$@"', own
+            command = [*mount, *(path if each == str(own) else each for each in command)]
+        super().spawn(name, command)
+
+
+@slow
+def test_two_agents_may_have_their_folders_at_one_path(make, fault_free):
+    if not shutil.which("unshare") or subprocess.call(["unshare", "--mount", "true"]):
+        pytest.skip("mount namespaces need root")
+    job = make(Containers, machines=2, coordinators=1).start()
+    assert job.result() == fault_free(job)

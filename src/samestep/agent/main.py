@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from samestep.agent.caller import Caller
 from samestep.agent.data_path import ThreadedDataPath
 from samestep.agent.disk import BackgroundDisk
+from samestep.agent.home import take_home
 from samestep.agent.network import TcpNetwork
 from samestep.agent.workers import WorkerProcesses
 from samestep.core.entries import Machine, Policy
@@ -91,7 +92,7 @@ def serve(
         )
         await agent.disk.open()
         address = agent.network.address
-        home = f"{address.rpartition(':')[0]}:{folder}"
+        home = take_home(address.rpartition(":")[0], folder)
         cores = max(len(CORES) // threads, 1) if len(CORES) < workers * threads else 0
         me = Machine(secrets.randbits(63), address, workers, home, zone, host_number, cores)
         return await agent.serve(me, policy, began_at, origin, quiet_end=quiet_end)

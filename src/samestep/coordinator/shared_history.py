@@ -22,7 +22,7 @@ from samestep.protocol.history import History
 from samestep.storage.claims import FolderClaim
 from samestep.storage.tenancy import RENEW_S, Tenancy
 from samestep.system.event_loop import on_a_thread
-from samestep.system.paths import Location, is_url, locate, recordable
+from samestep.system.paths import Location, is_url, locate
 from samestep.system.patience import PATIENCE_S
 
 log = logging.getLogger(__name__)
@@ -70,7 +70,7 @@ class SharedFolder:
     def find(self, recorded: list[str], job: int) -> Location:
         """Chooses between this coordinator's folder and the ledger's. It may block."""
         given = self._given
-        if given is not None and not (self._remembered and recordable(given) in recorded[:-1]):
+        if given is not None and not (self._remembered and str(given) in recorded[:-1]):
             return given
         named = locate(recorded[-1])
         with trying_to(f"read {named}"):
@@ -107,7 +107,7 @@ class SharedHistory:
     @property
     def name(self) -> str:
         """The folder as the ledger is to name it. Empty until it has been found."""
-        return recordable(self._archivist.checkpoint_dir) if self._archivist else ""
+        return str(self._archivist.checkpoint_dir) if self._archivist else ""
 
     def save_soon(self) -> None:
         self._due.set()

@@ -4,7 +4,9 @@ A page may lie in any of the `WAYS` places of one set, and displaces the oldest 
 locked or synced. Each page has a checksum, so a race, a crash or a full disk only costs a request.
 """
 
+import glob
 import os
+import secrets
 import stat
 import tempfile
 import time
@@ -63,9 +65,21 @@ class PageCache:
         return np.frombuffer(os.pread(self._descriptor, size, start).ljust(size, b"\0"), _LABEL)
 
 
+def _own_name(usual: str) -> str:
+    """Another user may have taken the usual name first."""
+    if not os.path.lexists(usual):
+        return usual
+    for path in sorted(glob.glob(f"{glob.escape(usual)}*")):
+        with suppress(FileNotFoundError):
+            if os.lstat(path).st_uid == os.getuid():
+                return path
+    return f"{usual}.{secrets.token_hex(8)}"
+
+
 def _open_private(path: str) -> int:
     remedy = f"Set {FOLDER_VARIABLE} to a folder on a local disk"
     try:
+        path = _own_name(path)
         descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
     except OSError as error:
         raise UsageError(f"cannot use the cache {path}: {error.strerror}. {remedy}") from None

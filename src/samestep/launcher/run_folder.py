@@ -1,6 +1,6 @@
 """The --dir of `samestep run` or `samestep launch`, as the launcher writes to it.
 
-`storage.run_files` lists what the folder holds. Only its owner can read `secret` and `run.json`.
+`storage.run_files` lists what the folder holds. Only its owner can read `secret`.
 Under `run`, the folder is locked for as long as any process of the job lives.
 """
 
@@ -14,8 +14,9 @@ import msgspec
 from samestep.core.errors import DataError, UsageError
 from samestep.storage.ledger import read_log
 from samestep.storage.run_files import Note, RunFiles
+from samestep.storage.tenancy import require_own_shared
 from samestep.system.atomic import replacing
-from samestep.system.lock import is_locked, lock_folder
+from samestep.system.lock import is_locked, lock_folder, show_lock
 from samestep.system.paths import Location, locate
 from samestep.system.trusted_files import refuse_links, require_own
 
@@ -33,6 +34,7 @@ class RunFolder(RunFiles):
         """Returns a descriptor that holds the lock. The run's processes inherit it."""
         lock = lock_folder(self.path, self._refusal, patience_s=_LOCK_PATIENCE_S)
         self.refuse_if_used(*self.ledgers(), *self.path.glob("agent-*"))  # As by `launch`.
+        show_lock(self.path)
         return lock
 
     def attend(self) -> None:
@@ -53,11 +55,12 @@ class RunFolder(RunFiles):
 
     def make_secret(self) -> None:
         if not self.secret_file.exists():
-            _write_private(self.secret_file, f"{secrets.token_hex(32)}\n".encode())
+            _write_file(self.secret_file, f"{secrets.token_hex(32)}\n".encode(), 0o600)
 
     def choose_shared(self, given: Location | None) -> tuple[Location | None, bool]:
         """The --checkpoint-dir in force, and whether it is only remembered from an earlier run."""
         before, given = self.shared(), given and locate(given)
+        require_own_shared(given or before)
         if given is None:
             if original := self.original():
                 raise UsageError(
@@ -100,11 +103,11 @@ class RunFolder(RunFiles):
 
     def _write(self, note: Note) -> None:
         if note != self.note():
-            _write_private(self._note, msgspec.json.encode(note))
+            _write_file(self._note, msgspec.json.encode(note), 0o644)
 
 
-def _write_private(path: Path, content: bytes) -> None:
+def _write_file(path: Path, content: bytes, mode: int) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
     with replacing(path) as draft:
-        draft.touch(0o600)
+        draft.touch(mode)
         draft.write_bytes(content)

@@ -29,7 +29,7 @@ from samestep.launcher.progress import Progress
 from samestep.launcher.run_folder import RunFolder
 from samestep.storage.claims import FolderClaim
 from samestep.system.linux import too_many_files
-from samestep.system.paths import Location, locate, recordable
+from samestep.system.paths import Location, locate
 from samestep.transport.access import read_secret
 
 log = logging.getLogger(__name__)
@@ -206,7 +206,7 @@ class Supervisor(ABC):
         shared: Location | None = commands.options.checkpoint_dir
         if leaders and shared is None:
             shared = locate(leaders)
-        elif leaders and shared and commands.remembered and recordable(shared) != leaders:
+        elif leaders and shared and commands.remembered and str(shared) != leaders:
             with suppress(OSError):  # Machines may mount one folder at different paths.
                 shared = locate(leaders) if FolderClaim(locate(leaders)).owner() else shared
         self.commands = replace(commands, options=replace(commands.options, checkpoint_dir=shared))

@@ -13,6 +13,7 @@ import tempfile
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 from typing import cast
@@ -24,8 +25,9 @@ from samestep.core.errors import DataError, UsageError, trying_to
 from samestep.protocol.consensus import Block, Outline, Position, Write
 from samestep.protocol.consensus.lineage import digests_of, diverged, most_advanced, settled_digests
 from samestep.protocol.consensus.messages import Ending
+from samestep.system.atomic import sync_name
 from samestep.system.lock import lock_folder
-from samestep.system.trusted_files import refuse_links
+from samestep.system.trusted_files import open_no_link, refuse_links
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +35,7 @@ logger = logging.getLogger(__name__)
 # never turns one into another.
 FORMAT_VERSION = 1
 DATABASE = "ledger.sqlite"
+_COPY_TRIES = 20
 _VALUES_PER_INSERT = 4 * 128  # SQLite before 3.32 allows 999.
 
 # `openings` is apart from `head` because it grows with every election and seldom changes.
@@ -136,8 +139,7 @@ class Ledger:
         os.close(self._lock)
 
     def _open(self, coordinators: int) -> None:
-        refuse_links(self._path, Path(f"{self._path}-wal"))
-        with _explained(self._path):
+        with _unlockable_by_readers(self._path), _explained(self._path):
             database = sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
             try:
                 self._head, self.outline = self._check(database, coordinators)
@@ -169,7 +171,7 @@ class Ledger:
         self.settled = _examine(database, self._path, outline)
         # What a killed process wrote may be readable and yet not synced.
         database.execute("PRAGMA wal_checkpoint(PASSIVE)")
-        os.fsync(self._lock)
+        sync_name(self._path)
         return found
 
     def _insert(self, block: Block) -> None:
@@ -192,6 +194,33 @@ class Ledger:
         value = msgspec.msgpack.encode(new.openings)
         self._writer.execute("UPDATE openings SET value = ?", (value,))
         return _checksum(value)
+
+
+@contextmanager
+def _unlockable_by_readers(path: Path) -> Iterator[None]:
+    """Open the database within this, so that no user who may only read it can hold up a write.
+
+    SQLite needs the database to itself only to make it. After that it locks the `-shm` file.
+    """
+    log, index = Path(f"{path}-wal"), Path(f"{path}-shm")
+    refuse_links(path, log, index)
+    with trying_to(f"write to {path.parent}"):
+        usual_mode = None
+        if not path.exists():
+            log.touch(0o644)
+            usual_mode = log.stat().st_mode
+            path.touch(0o600)
+        with suppress(FileNotFoundError):
+            if index.stat().st_mode & 0o077:
+                index.unlink()
+        if not index.exists():
+            with open(index, "ab", opener=partial(open_no_link, mode=0o600)) as file:
+                file.write(b"\0")  # SQLite would give an empty file the database's mode.
+    yield
+    if usual_mode is not None:
+        with suppress(OSError):  # Some file systems have no modes.
+            path.chmod(usual_mode)
+            log.chmod(usual_mode)
 
 
 def retire(folder: Path) -> Path:
@@ -279,8 +308,8 @@ def most_advanced_log(folders: Iterable[Path], *, spare: int = 0) -> StoredLog:
 def _for_reading(path: Path) -> Iterator[sqlite3.Connection]:
     """Opens the database to read, and makes no file beside it.
 
-    One whose write-ahead log is empty needs none. Where SQLite cannot use the log, no coordinator
-    is running, so a copy is as good.
+    One whose write-ahead log is empty needs none. Where SQLite cannot use the log, as in another
+    user's folder or on a read-only disk, it reads a copy.
     """
     with ExitStack() as stack:
         logged = 0
@@ -301,15 +330,30 @@ def _copy_of(path: Path) -> Iterator[sqlite3.Connection]:
     with ExitStack() as stack:
         try:
             scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="samestep-")))
-            shutil.copyfile(path, scratch / "copy")
-            with suppress(FileNotFoundError):
-                shutil.copyfile(f"{path}-wal", scratch / "copy-wal")
+            if not any(_copy_whole(path, scratch / "copy") for _ in range(_COPY_TRIES)):
+                raise DataError(f"{path} changes too fast to be copied. Read it as its owner")
         except OSError as error:
             raise DataError(
                 f"cannot copy {path} to check it: {error.strerror}. It is left as it is. If this "
                 f"lasts and the other coordinators' ledgers are sound, move {path.parent} away"
             ) from error
         yield stack.enter_context(closing(sqlite3.connect(scratch / "copy", isolation_level=None)))
+
+
+def _copy_whole(path: Path, copy: Path) -> bool:
+    """False if the write-ahead log began anew meanwhile, so that the two copies may not fit."""
+
+    def log_header() -> bytes:
+        with suppress(FileNotFoundError), open(f"{path}-wal", "rb") as log:
+            return log.read(32)
+        return b""
+
+    before = log_header()
+    shutil.copyfile(path, copy)
+    Path(f"{copy}-wal").unlink(missing_ok=True)
+    with suppress(FileNotFoundError):
+        shutil.copyfile(f"{path}-wal", f"{copy}-wal")
+    return log_header() == before
 
 
 def _verdict(path: Path, error: DataError) -> DataError:

@@ -7,6 +7,7 @@ commit. So when in doubt, a note is deleted.
 """
 
 import fcntl
+import logging
 import os
 import struct
 from collections.abc import Iterable
@@ -16,9 +17,10 @@ from urllib.parse import quote
 
 from xxhash import xxh3_64_intdigest
 
-from samestep.core.errors import DataError
 from samestep.protocol.consensus import Position
 from samestep.system.trusted_files import open_no_link
+
+log = logging.getLogger(__name__)
 
 # A digest of the coordinators' addresses, the database's id, the promise and the position: one
 # small write, which no kill can tear. The path of the ledger's folder follows it.
@@ -26,11 +28,16 @@ _NOTE = struct.Struct("<Q16sQQQ")
 
 
 def _folder() -> Path:
-    folder = Path(f"/dev/shm/samestep-marks-{os.getuid()}")
-    folder.mkdir(mode=0o700, exist_ok=True)
-    if folder.lstat().st_uid != os.getuid():
-        raise DataError(f"{folder} belongs to another user; remove it and start again")
-    return folder
+    return Path(f"/dev/shm/samestep-marks-{os.getuid()}")
+
+
+def _make_folder() -> bool:
+    """False if another user has taken the name first."""
+    with suppress(FileExistsError):
+        _folder().mkdir(mode=0o700)
+    with suppress(FileNotFoundError):
+        return _folder().lstat().st_uid == os.getuid()
+    return False
 
 
 def note_path(address: str) -> Path:
@@ -41,7 +48,8 @@ def note_path(address: str) -> Path:
 
 def remove_note(address: str) -> None:
     """Forget an address, as a reboot would. Its next start is as a non-voter."""
-    note_path(address).unlink(missing_ok=True)
+    if _make_folder():
+        note_path(address).unlink(missing_ok=True)
 
 
 class RollbackGuard:
@@ -64,6 +72,10 @@ class RollbackGuard:
         self._ledger_folder = os.fsencode(folder.resolve())
         path = note_path(address)
         self.vouches = False
+        self._file: int | None = None
+        if not _make_folder():
+            log.warning("%s is another user's, so each restart counts as a reboot", path.parent)
+            return
         with suppress(FileNotFoundError, struct.error):
             company, noted_id, noted_promise, *noted = _NOTE.unpack_from(path.read_bytes())
             self.vouches = (
@@ -80,10 +92,13 @@ class RollbackGuard:
         self._sweep(path)
 
     def write(self, promised: int, position: Position) -> None:
-        os.pwrite(self._file, _NOTE.pack(self._company, self._database_id, promised, *position), 0)
+        if self._file is not None:
+            note = _NOTE.pack(self._company, self._database_id, promised, *position)
+            os.pwrite(self._file, note, 0)
 
     def close(self) -> None:
-        os.close(self._file)
+        if self._file is not None:
+            os.close(self._file)
 
     def _sweep(self, own: Path) -> None:
         """Delete this ledger's notes under other addresses, and those of deleted folders.

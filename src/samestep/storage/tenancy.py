@@ -18,18 +18,26 @@ from pathlib import Path
 
 from samestep.core.errors import DataError, UsageError, trying_to
 from samestep.storage.archive import Archive
-from samestep.storage.checkpoints import Checkpoints
+from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.claims import FolderClaim, create_new
 from samestep.storage.run_files import RunFiles
 from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
-from samestep.system.trusted_files import open_no_link
+from samestep.system.trusted_files import keep_readers_out, open_no_link, require_own
 
 RENEW_S = 2.0
 _LEASE_S = 5 * RENEW_S  # A lease that stays unchanged for so long is a dead job's.
 _PATIENCE_S = 3.0  # A killed job takes a moment to release its lock.
 _LOCK, _LEASE = "samestep.lock", "samestep.lease"
 _NO_LOCKS = errno.ENOSYS, errno.ENOLCK, errno.ENOTSUP, errno.EINVAL
+
+
+def require_own_shared(folder: Location | None) -> None:
+    """Whoever owns a part of it can replace the history and the checkpoints."""
+    if isinstance(folder, Path):
+        parts = Archive(folder).path, folder / FOLDER, FolderClaim(folder).path
+        own = (folder, folder / _LOCK, folder / _LEASE, *(Path(str(part)) for part in parts))
+        require_own(*own, option="--checkpoint-dir")
 
 
 class Tenancy:
@@ -81,9 +89,12 @@ class Tenancy:
         """Returns False if there are no locks."""
         if self._is_locked or not isinstance(self._folder, Path):
             return self._is_locked
+        if self._renewed_at is None:
+            require_own_shared(self._folder)
         self._refuse_other_run(self._folder)
         self._folder.mkdir(parents=True, exist_ok=True)
-        lock = open_no_link(self._folder / _LOCK, os.O_RDWR | os.O_CREAT, 0o666)
+        lock = open_no_link(self._folder / _LOCK, os.O_RDWR | os.O_CREAT, 0o622)
+        keep_readers_out(lock)
         give_up = time.monotonic() + patience_s
         try:
             while (theirs := self._enter(lock)) != self._ours:

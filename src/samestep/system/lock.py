@@ -1,12 +1,19 @@
-"""One process at a time may use a folder. The kernel lets go of the lock when it dies."""
+"""One process at a time may use a folder. The kernel lets go of the lock when it dies.
+
+Whoever can open something can lock it, so the lock is on a private folder inside. A file would not
+do: on NFS its lock outlives a machine that has died.
+"""
 
 import fcntl
 import os
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from samestep.core.errors import UsageError, trying_to
-from samestep.system.trusted_files import require_own
+from samestep.system.trusted_files import refuse_links, require_own
+
+_PRIVATE = ".lock"
 
 
 def lock_folder(
@@ -16,18 +23,29 @@ def lock_folder(
 
     If another process holds it for longer than `patience_s`, this raises `UsageError(refusal)`.
     """
+    give_up, private = time.monotonic() + patience_s, folder / _PRIVATE
+
+    def wait() -> None:
+        if time.monotonic() >= give_up:
+            raise UsageError(refusal)
+        time.sleep(0.01)
+
     with trying_to(f"use {folder}"):
         folder.mkdir(parents=True, exist_ok=True)
-        require_own(folder)
-        descriptor = os.open(folder, os.O_RDONLY)
-    give_up = time.monotonic() + patience_s
+        require_own(folder, private)
+        refuse_links(private)
+        # Releases up to 0.3.0 lock the folder itself, and one of their jobs may still be running.
+        while not private.exists() and any(folder.iterdir()) and is_locked(folder):
+            wait()
+        private.mkdir(0o700, exist_ok=True)
+        descriptor = os.open(private, os.O_RDONLY)
     try:
         fcntl.lockf(descriptor, fcntl.LOCK_UN)  # Tries out the kind of lock that SQLite needs.
         while not _try_lock(descriptor, fcntl.LOCK_SH if shared else fcntl.LOCK_EX):
-            if time.monotonic() >= give_up:
-                os.close(descriptor)
-                raise UsageError(refusal)
-            time.sleep(0.01)
+            wait()
+    except UsageError:
+        os.close(descriptor)
+        raise
     except OSError as error:
         os.close(descriptor)
         raise UsageError(
@@ -37,10 +55,19 @@ def lock_folder(
     return descriptor
 
 
+def show_lock(folder: Path) -> None:
+    """Tells other users' `is_locked`, until this process ends, that the folder is in use."""
+    with suppress(OSError):
+        _try_lock(os.open(folder, os.O_RDONLY), fcntl.LOCK_EX)
+
+
 def is_locked(path: Path, *, shared: bool = False) -> bool:
     """Whether a live process has locked this for itself alone, or with `shared`, in any way."""
     try:
-        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            descriptor = os.open(path / _PRIVATE, os.O_RDONLY)
+        except (FileNotFoundError, PermissionError):
+            descriptor = os.open(path, os.O_RDONLY)
         try:
             return not _try_lock(descriptor, fcntl.LOCK_EX if shared else fcntl.LOCK_SH)
         finally:

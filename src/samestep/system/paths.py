@@ -5,6 +5,7 @@ import re
 from pathlib import Path
 
 from samestep.core.errors import UsageError
+from samestep.system.credentials import split_off
 from samestep.system.stores import Url, file_system
 
 _SCHEME = re.compile(r"([A-Za-z][\w+.:-]*)://?")  # `Path` makes one slash of a URL's two.
@@ -16,25 +17,20 @@ def is_url(path: str | os.PathLike[str]) -> bool:
 
 
 def locate(given: str | os.PathLike[str] | Url) -> Location:
-    """An absolute path, or a URL of a kind that can be reached."""
+    """An absolute path, or a URL of a kind that can be reached, without its credentials."""
     text = str(given) if isinstance(given, Url) else os.fspath(given)
     if not (scheme := _SCHEME.match(text)):
         return Path(text).absolute()
     file_system(scheme[1])
-    return Url(f"{scheme[1]}://{text[scheme.end() :].rstrip('/')}")
-
-
-def recordable(location: Location) -> str:
-    """The text to store of a location, which is without a URL's password."""
-    text = str(location)
-    return re.sub(r"(//[^/:]*):[^/]*@", r"\1@", text) if isinstance(location, Url) else text
+    return Url(split_off(f"{scheme[1]}://{text[scheme.end() :].rstrip('/')}"))
 
 
 def refuse_url(path: Path) -> None:
     """Otherwise `s3://bucket` would be taken for a local folder that is named `s3:`."""
     if scheme := _SCHEME.match(str(path)):
+        url = split_off(f"{scheme[1]}://{str(path)[scheme.end() :]}")
         raise UsageError(
-            f"{scheme[1]}://{str(path)[scheme.end() :]} is a URL, and this must be a path on a "
+            f"{url} is a URL, and this must be a path on a "
             f"mounted file system. If you do mean a local folder named '{scheme[1]}:', give its "
             "absolute path"
         )

@@ -14,6 +14,7 @@ from functools import cache
 from typing import Any, NamedTuple
 
 from samestep.core.errors import UsageError
+from samestep.system.credentials import put_back, scrubbed
 from samestep.system.patience import tries
 
 _LASTING = {
@@ -74,10 +75,10 @@ class Url:
         call = getattr(file_system(self.text.partition("://")[0]), method)
         for _ in tries():
             try:
-                return call(self.text, *arguments, **options)
+                return call(put_back(self.text), *arguments, **options)
             except Exception as error:  # Each store's library has errors of its own.
                 code = next((c for kind, c in _LASTING.items() if isinstance(error, kind)), None)
-                reason = f"{type(error).__name__}: {error}"
+                reason = scrubbed(f"{type(error).__name__}: {error}")
                 failure = OSError(code or errno.EIO, reason, self.text)
                 if code:
                     break
