@@ -1,17 +1,15 @@
-# A copy of a running host's folder stops the original job
+# A copy of a running host's folder stopped the original job
 
-This bug is open. It was noted as a limit of a fix, and then reproduced on real processes.
+**Found by** a review of the fix of `old-folder-steers-another-job`, and then reproduced on real processes.
 
-## How it showed
+**How it showed.** The `--dir` of a running `launch` was copied. `samestep stop --dir copy` then stopped the original job.
 
-The `--dir` of a running `launch` was copied. `samestep stop --dir copy` then stopped the original
-job.
+**Cause.** The copy said that it was launched, and had the original's addresses and job id. That was all that the client checked. While a run was starting in a copy, its old addresses were trusted too.
 
-## The cause
+**Fix.** `run.json` records its folder's inode. A folder with another inode is not live unless it is locked, and its addresses are not dialled. `status` reads such a copy's ledgers, and `stop` and `resize` refuse it by name.
 
-The copy says that it is launched, and has the original's addresses and job id. That is all that the
-client checks. See `old-folder-steers-another-job`.
+The folder's path would not do. One folder has several paths, through mounts and containers, and a copy on another host often has the same one. Nor would its lock: a job goes on when one host's launcher has died, and a login node sees no other host's locks.
 
-## The test
+**Test.** `test_a_copy_of_a_running_hosts_folder_does_not_steer_the_original`.
 
-`test_a_copy_of_a_running_hosts_folder_does_not_stop_the_original` in `tests/open/test_gaps.py`.
+**Cost.** On a mount that invents inode numbers, another host must name the job with `--coordinators`. A snapshot of the whole file system keeps the inode, and so still reaches the job.

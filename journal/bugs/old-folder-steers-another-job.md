@@ -9,7 +9,7 @@
 **Fix.** An answer counts for such a folder only if it has the job id that the folder's agents have claimed, or comes with a coordinator that runs in that folder. Otherwise the folder is read as a run that is
 over. `stop` and `resize` first ask for the status, and name its job in the request, which any other job's leader ignores.
 
-A copy of a running host's folder names the same job, and so still steers it.
+A copy of a running host's folder names the same job: see `copied-folder-steers-original`.
 
 **Test.** `test_an_interrupted_jobs_folder_neither_shows_nor_steers_the_next_job`.
 

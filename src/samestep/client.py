@@ -191,6 +191,7 @@ class Target:
 
     def request(self, request: StopRequest | ResizeRequest, timeout_s: float = TIMEOUT_S) -> bool:
         """Returns once the leader has accepted it, or False if the run is over."""
+        self._refuse_copy()
 
         async def ask(client: Client, left_s: float) -> bool:
             if (status := await self._own_status(client, left_s)) is None:
@@ -202,6 +203,7 @@ class Target:
 
     def stop(self, timeout_s: float = TIMEOUT_S) -> Status:
         """Asks the job to save a checkpoint and stop, and returns its status once it has."""
+        self._refuse_copy()
         agents_seen_at = time.monotonic()
         while not self.ended(status := self.status(timeout_s)):
             if status.agents or status.over:
@@ -219,6 +221,14 @@ class Target:
                 "If it is running, give its --dir or its --coordinators"
             )
         return status
+
+    def _refuse_copy(self) -> None:
+        """Otherwise the copy would say that the job is over, while it may be running."""
+        if self.folder and not self.folder.live and self.folder.note().launched:
+            raise UsageError(
+                f"{self.folder.given} is a copy of a launched job's folder, and is not in use. "
+                "To reach the original's job, give its --dir or its --coordinators"
+            )
 
     async def _own_status(self, client: Client, timeout_s: float) -> Status | None:
         """None if another job now has the addresses that an interrupted `launch` has noted."""
@@ -250,8 +260,9 @@ class Target:
             require_own(self.folder.path, self.folder.path / "run.json")
             note = self.folder.note()
             file = Path(note.secret_file) if note.secret_file else None
-            secret = read_secret(file) if note.coordinators else b""
-            with closing(Client(note.coordinators, secret)) as client:
+            # A run that is starting in a copy has yet to replace the original's addresses.
+            addresses = [] if self.folder.is_copied(note) else note.coordinators
+            with closing(Client(addresses, read_secret(file) if addresses else b"")) as client:
                 asking = asyncio.ensure_future(ask(client, give_up - time.monotonic()))
                 # During the wait the run may end, or a new run may begin on other ports.
                 while self.folder.live and self.folder.note() == note:

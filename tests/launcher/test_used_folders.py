@@ -1,10 +1,15 @@
 """A folder that a job is using, or has used, is not spoiled by a second command."""
 
+import os
 import shutil
+import subprocess
 
 import pytest
 
 from samestep import load_state
+from samestep.client import NoLeader, Target
+from samestep.core.messages.agents import StopRequest
+from samestep.system.lock import lock_folder
 from tests.launcher.hosts import Hosts, entries_in, kill_all, steps_in
 
 pytestmark = pytest.mark.slow
@@ -26,6 +31,22 @@ def test_a_second_start_leaves_a_running_job_within_reach(shell, first):
         assert "already run" in start().ends_with(2).err
     shell.run("stop", "--dir", "A")
     job.ends_with(75)
+
+
+def test_a_copy_of_a_running_hosts_folder_does_not_steer_the_original(shell):
+    job = Hosts(shell, "A", shell.script, "--gate", "open")
+    job.reach(10)
+    subprocess.call(["cp", "-a", "A", "copy"], cwd=shell.folder)  # Drafts may vanish meanwhile.
+    for request in ["stop"], ["resize", "--machines", 2]:
+        assert "is a copy" in shell.run(*request, "--dir", "copy", code=2).err
+    lock = lock_folder(shell.folder / "copy", "")  # As when a run is starting there.
+    with pytest.raises(NoLeader):
+        Target.of_run(shell.folder / "copy").request(StopRequest(), 1)
+    os.close(lock)
+    (shell.folder / "link").symlink_to("A")
+    assert shell.status_when(lambda _: True, "link").wanted_machines == 1
+    (shell.folder / "open").touch()
+    job.ends_with(0)
 
 
 def test_stop_refuses_the_shared_folder_of_a_running_job(shell):

@@ -96,6 +96,7 @@ class RunFolder(RunFiles):
         old, former = self.note(), self.former_path()
         note.checkpoint_dir, note.elected = old.checkpoint_dir, old.elected or old.coordinators
         note.home = str(former) if former and old.checkpoint_dir else None
+        note.inode = self.path.stat().st_ino
         self._write(note)
 
     def _is_at(self, path: Path) -> bool:

@@ -4,6 +4,7 @@ run.json         how to reach the coordinators, and where the shared checkpoint 
 secret           the job's secret, if `samestep run` made the folder
 coordinator-N/   a ledger
 agent-N/         checkpoints
+.lock/           what the run's processes hold locked
 logs/            what each rank and each agent has printed
 
 The folder may instead be a single coordinator's, or a shared checkpoint folder. A fork's folder is
@@ -39,6 +40,7 @@ class Note(msgspec.Struct):
     version: int = 1
     home: str | None = None  # Where this folder was when `checkpoint_dir` was noted.
     elected: list[str] = []  # The coordinators of the last run that had a leader.
+    inode: int | None = None  # Of the folder in which `coordinators` were noted.
 
 
 class RunFiles:
@@ -52,7 +54,11 @@ class RunFiles:
     @property
     def live(self) -> bool:
         """Whether the job is running, as far as this folder shows."""
-        return is_locked(self.path) or self.note().launched
+        return is_locked(self.path) or ((note := self.note()).launched and not self.is_copied(note))
+
+    def is_copied(self, note: Note) -> bool:
+        """Whether the note's coordinators are another folder's. A path differs between mounts."""
+        return note.inode is not None and note.inode != self.path.stat().st_ino
 
     def note(self) -> Note:
         try:
