@@ -224,7 +224,9 @@ class Target:
 
     def _refuse_copy(self) -> None:
         """Otherwise the copy would say that the job is over, while it may be running."""
-        if self.folder and not self.folder.live and self.folder.note().launched:
+        if self.folder is None or self.folder.live:
+            return
+        if (note := self.folder.note()).launched and self.folder.is_copied(note):
             raise UsageError(
                 f"{self.folder.given} is a copy of a launched job's folder, and is not in use. "
                 "To reach the original's job, give its --dir or its --coordinators"

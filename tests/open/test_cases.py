@@ -27,8 +27,6 @@ pytestmark = [
 
 CERTAIN = [
     "progress/53-missing-broadcast-names-no-slot",
-    "tools/notes-folder-taken",
-    "tools/url-password-in-ledger",
 ]
 # These race, or depend on timing or on the machine, so one pass does not show a fix.
 UNCERTAIN = [
@@ -47,7 +45,6 @@ UNCERTAIN = [
     "tools/accelerate-on-cpu-exits-1",
     "tools/lightning-ddp-hangs",
     "tools/lightning-spawn-trains",
-    "tools/reader-blocks-ledger",
     "tools/slurm-dead-node-outlasts-the-limit",
     "tools/slurm-killed-task-prevents-requeue",
     "tools/spare-misses-slurms-stop",
