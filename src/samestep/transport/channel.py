@@ -58,6 +58,12 @@ class Channel:
         """Whether a message has begun to arrive."""
         return bool(self._inbox or self._poll.poll(0))
 
+    def await_message(self, timeout_s: float) -> None:
+        """Reads nothing, so another thread may use the channel meanwhile."""
+        poll = select.poll()
+        poll.register(self._socket, select.POLLIN)
+        poll.poll(1000 * timeout_s)
+
     def _read(self) -> bytes:
         give_up = time.monotonic() + self.spin_s
         while self.spin_s and not self._poll.poll(0) and self._courtesy.may_poll(give_up):

@@ -106,6 +106,21 @@ class Session:
             self._deferred.append(self._read())
         return bool(self._deferred) and isinstance(self._deferred[0][0], Result)
 
+    def has_message(self) -> bool:
+        """Whether `receive` would return at once. Serves requests for the state."""
+        while self._deferred or self._channel.has_message:
+            message, data = self._deferred.popleft() if self._deferred else self._read()
+            if not isinstance(message, Donate):
+                self._deferred.appendleft((message, data))
+                return True
+            self._donate(message.step)
+        return False
+
+    def await_message(self, timeout_s: float) -> None:
+        began = time.perf_counter()
+        self._channel.await_message(timeout_s)
+        self.waited_s += time.perf_counter() - began
+
     def receive_reply(self, key: int) -> Grant | Answer:
         """The next task or the answer of an evaluation."""
         while (reply := self._read_only(Grant | Answer)[0]).key != key:

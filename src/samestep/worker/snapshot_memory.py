@@ -29,7 +29,7 @@ class SnapshotMemory:
             self._discard(self._idle.popleft())
         if wanted and not self._regions:
             self._regions += 1
-            self._mapping = Thread(target=self._map, args=[size], daemon=True)
+            self._mapping = Thread(target=self._map, name="samestep-map", args=[size], daemon=True)
             self._mapping.start()
 
     def allocate(self, size: int) -> Bytes:
@@ -52,4 +52,6 @@ class SnapshotMemory:
     def _discard(self, region: Region) -> None:
         """Frees the region's pages on a thread, or the last process to close it would have to."""
         self._regions -= 1
-        Thread(target=lambda: os.ftruncate(region.fileno(), 0), daemon=True).start()
+        Thread(
+            target=lambda: os.ftruncate(region.fileno(), 0), name="samestep-free", daemon=True
+        ).start()

@@ -182,12 +182,13 @@ class Vote(Record, frozen=True, tag=True):
 class Stall(Record, frozen=True):
     """All that an idle machine's ranks have contributed in this step, and all they wait for."""
 
-    contributed: tuple[tuple[Spec, dict[int, bool]], ...]  # By rank: whether all its slots did.
+    contributed: tuple[tuple[Spec, dict[int, Spans]], ...]  # By rank, the leaves that it lacks.
     awaited: tuple[tuple[Name, tuple[int, ...]], ...]  # Each key, with the ranks that wait for it.
     returned: tuple[int, ...]  # Ranks whose body has returned.
     exited: tuple[int, ...]  # Ranks that have left the loop.
     awaiting_state: bool  # Or more slots. Either way, a rank may yet contribute more.
     held: dict[int, Spans]  # Each rank's slots.
+    threads_at_work: bool = False  # A rank that waits has other threads, which may yet contribute.
 
 
 class Saved(Record, frozen=True):

@@ -115,6 +115,8 @@ class SlotClaim(Record, frozen=True, tag=True):
 class Waiting(Record, frozen=True, tag=True):
     run: int
     name: Name
+    threaded: bool = False  # Other threads may wait too, so every result is to be sent at once.
+    may_contribute: bool = False  # Another thread may yet do so.
 
 
 class Done(Record, frozen=True, tag=True):

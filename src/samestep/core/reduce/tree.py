@@ -54,6 +54,18 @@ def joined(spans: Iterable[Span]) -> Spans:
     return tuple(runs)
 
 
+def without(spans: Spans, taken: Iterable[Span]) -> Spans:
+    """What is left of `spans`, which are in order."""
+    left, holes = [], joined(taken)
+    for start, stop in spans:
+        for first, end in holes:
+            if first < stop and start < end:
+                left.append((start, first))
+                start = end
+        left.append((start, stop))
+    return tuple((start, stop) for start, stop in left if start < stop)
+
+
 def size(spans: Iterable[Span]) -> int:
     return sum(stop - start for start, stop in spans)
 

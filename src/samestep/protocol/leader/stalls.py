@@ -3,7 +3,8 @@
 Each machine reports what its ranks have contributed, and what they wait for. The reports were made
 at different times, but a contribution is never taken back. So if none of the awaited reductions has
 all its contributions, no rank can ever wake, and stopping is safe. The same goes for a reduction
-that lacks a rank whose body has returned.
+that lacks a rank whose body has returned. A rank whose other threads may yet contribute can wake
+by itself, so it gets as long as a late rank.
 """
 
 from collections import defaultdict
@@ -12,6 +13,7 @@ from collections.abc import Collection, Sequence
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Stall
 from samestep.core.reduce.spec import KEY_LIST, Name, Spec, describe_kind, label, spell
+from samestep.core.reduce.tree import Spans, joined
 from samestep.protocol.halt import MustHalt, left_early
 
 _MAX_NAMED = 5
@@ -23,7 +25,7 @@ def diagnose(stalls: Sequence[Stall], *, step: int) -> None:
         return
     if exited := [rank for stall in stalls for rank in stall.exited]:
         raise left_early(step, exited)
-    specs: defaultdict[Name, dict[Spec, dict[int, bool]]] = defaultdict(dict)
+    specs: defaultdict[Name, dict[Spec, dict[int, Spans]]] = defaultdict(dict)
     awaited: defaultdict[Name, set[int]] = defaultdict(set)
     for stall in stalls:
         for spec, ranks in stall.contributed:
@@ -35,18 +37,19 @@ def diagnose(stalls: Sequence[Stall], *, step: int) -> None:
             raise MustHalt(Exit.MISMATCH, f"step {step}: {_disagreement(name, variants)}")
     held = {rank: slots for stall in stalls for rank, slots in stall.held.items()}
     returned = {rank for stall in stalls for rank in stall.returned}
-    complaints, never_completes, coming = [], False, False
+    complaints, never_completes, coming = [], False, any(x.threads_at_work for x in stalls)
     for name, waiting in sorted(awaited.items()):
         key = repr(label(name)) if name != KEY_LIST else "the keys of `map_reduce`"
         if name not in specs:
             complaints.append(f"key {key}, which no rank contributed, holds up {_ranks(waiting)}")
             continue
         ((spec, ranks),) = specs[name].items()
-        owing = [r for r in held if not ranks.get(r) and spec.leaves_of(held[r])]
-        if owing:
+        lacking = {r: ranks[r] if r in ranks else spec.leaves_of(held[r]) for r in held}
+        if owing := [rank for rank, leaves in lacking.items() if leaves]:
             never_completes |= not returned.isdisjoint(owing)
             complaints.append(
                 f"key {key} came from {_ranks(ranks)}, but not from every slot of {_ranks(owing)}"
+                f" (it lacks {_slots(spec, joined(x for r in owing for x in lacking[r]))})"
             )
         elif outside := [rank for rank in waiting if not spec.reaches(held[rank])]:
             complaints.append(f"key {key} holds up {_ranks(outside)}, outside its group")
@@ -60,7 +63,7 @@ def diagnose(stalls: Sequence[Stall], *, step: int) -> None:
         )
 
 
-def _disagreement(name: Name, variants: dict[Spec, dict[int, bool]]) -> str:
+def _disagreement(name: Name, variants: dict[Spec, dict[int, Spans]]) -> str:
     (first, first_ranks), (second, second_ranks), *_ = sorted(
         variants.items(), key=lambda variant: min(variant[1])
     )
@@ -83,6 +86,13 @@ def _aspects(spec: Spec) -> dict[str, str]:
         "membership": f"slots [{members}]",
         "contributors": f"the group's slots [{spell(range(spec.first, spec.first + spec.leaves))}]",
     }
+
+
+def _slots(spec: Spec, leaves: Spans) -> str:
+    members = [slot for run in spec.members for slot in range(*run)]
+    places = [spec.first + leaf for run in leaves[:_MAX_NAMED] for leaf in range(*run)]
+    listed = spell(members[each] if members else each for each in places)
+    return f"slot{'s' * (len(places) > 1)} {listed}{' and more' * (len(leaves) > _MAX_NAMED)}"
 
 
 def _ranks(ranks: Collection[int]) -> str:

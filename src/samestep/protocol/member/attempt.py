@@ -5,7 +5,7 @@ needs the results that it contributed to, and those that an earlier attempt at t
 The earlier ones must come out the same again, because a worker may already have used them.
 """
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -113,7 +113,7 @@ class Attempt:
     def deliver_if_awaited(self, worker: Worker) -> None:
         run = worker.run
         if run is not None and run.waiting is not None:
-            if run.waiting in self._complete:
+            if run.waiting in self._complete or run.threaded:
                 self.deliver(worker)
             run.end_wait_if_delivered()
         if run is not None and run.lingering and run.waiting is None:
@@ -180,7 +180,7 @@ class Attempt:
 
     def stall(self) -> Stall:
         """What each rank has contributed and awaits, so that the leader can explain a stall."""
-        contributed: dict[Spec, dict[int, bool]] = {}
+        contributed: dict[Spec, dict[int, tree.Spans]] = {}
         awaited: dict[Name, set[int]] = {spec.name: set() for spec in self._pending}
         workers = self._local_workers.present
         held = {worker.rank: self._local_workers.slots_of(worker) for worker in workers}
@@ -188,11 +188,12 @@ class Attempt:
             (worker.rank, worker.run) for worker in workers if worker.run is not None
         ):
             slots = held[rank]
-            sent: Counter[Spec] = Counter()
+            sent: defaultdict[Spec, list[tree.Span]] = defaultdict(list)
             for contribution, _ in run.contributions:
-                sent.update(dict.fromkeys(specs_of(contribution), len(range(*contribution.span))))
+                for spec in specs_of(contribution):
+                    sent[spec].append(contribution.span)
             for spec, leaves in sent.items():
-                contributed.setdefault(spec, {})[rank] = leaves == tree.size(spec.leaves_of(slots))
+                contributed.setdefault(spec, {})[rank] = tree.without(spec.leaves_of(slots), leaves)
             if run.waiting is not None:
                 awaited.setdefault(run.waiting, set()).add(rank)
         return Stall(
@@ -203,6 +204,9 @@ class Attempt:
             awaiting_state=self._is_short
             or any(x.run.lingering if x.run else not x.exited for x in workers),
             held=held,
+            threads_at_work=any(
+                x.run and x.run.contributes_until > self._port.now() for x in workers
+            ),
         )
 
     @property

@@ -103,6 +103,9 @@ class WorkerRouter:
         run = worker.run or worker.late_run
         if run is None or not run.note(message, data):
             return
+        now, patience_s = self._context.port.now(), LATE_DEADLINES * self._context.policy.deadline_s
+        if message.may_contribute if isinstance(message, Waiting) else run.contributes_until > now:
+            run.contributes_until = now + patience_s
         if worker.run and (attempt := self._context.attempt):
             attempt.from_body(worker, message, data)
         elif worker.late_run or self._context.follows:

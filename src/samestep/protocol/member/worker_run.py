@@ -6,6 +6,7 @@ another attempt at the same step can use it without running the body again.
 
 from collections.abc import Collection
 from dataclasses import dataclass, field
+from math import inf
 
 from msgspec.structs import replace
 
@@ -29,6 +30,8 @@ class WorkerRun:
     contributions: list[tuple[Contribution, Bytes]] = field(default_factory=list)
     delivered: set[Name] = field(default_factory=set)  # The results that it has been sent.
     waiting: Name | None = None  # The result that it is waiting for.
+    threaded: bool = False  # See `Waiting`.
+    contributes_until: float = -inf  # Until when its other threads may yet contribute.
     done: Done | None = None
     witnesses: bool = False
     parcel_from: int | None = None  # For a follower, the agent whose results it has been sent.
@@ -52,7 +55,7 @@ class WorkerRun:
             case Waiting() if message.name in self.delivered:
                 return False
             case Waiting():
-                self.waiting = message.name
+                self.waiting, self.threaded = message.name, message.threaded
         return True
 
     def be_witness(self) -> None:

@@ -1,6 +1,7 @@
 """One run of the body on one rank: what it sends, and the results that it has been given.
 
-The body may call from several threads, and they take turns: copies and sums release the GIL.
+The body may call from several threads, and they take turns: copies and sums release the GIL. One
+that waits for a result gives its turn up, since other ranks may need what the rest contribute.
 """
 
 import math
@@ -35,6 +36,7 @@ from samestep.core.reduce.work import Work
 from samestep.state.tensors import as_array, read_only_copy, tensor_copy, tensor_kind, view_of
 from samestep.transport import memory
 from samestep.transport.memory import Bytes
+from samestep.worker.body import threads
 from samestep.worker.body.crossing import Crossing, DeviceSubtrees, crosses
 from samestep.worker.body.holding import Holding
 from samestep.worker.body.packer import unpack
@@ -48,6 +50,7 @@ MAX_KEY_LENGTH = 1000
 # The limit for one step. The leader must merge all the keys between two heartbeats.
 MAX_KEYS = 100_000
 _POOLED_BYTES = 64 << 10  # A smaller buffer is a plain array.
+_LOOK_S = 0.01  # How often a thread that waits sends what other threads have contributed.
 _DTYPE_NAMES = {dtype: name for name, dtype in DTYPES.items()}
 
 
@@ -74,6 +77,10 @@ class BodyRun:
         self.work = Work() if go.assignment.hashes else None  # What slot 0 contributes.
         self._session, self._number = session, go.run
         self._lock = threading.RLock()
+        self._threads, self._news = threads.Threads(), threading.Condition(self._lock)
+        self._awaited: list[Name] = []  # By the threads that have given up their turn.
+        self._announced: Waiting | None = None  # The agent knows of one wait at a time.
+        self._listening = False  # Whether one of those threads watches the link.
         self._abandoned = self._more_results = False
         self._sorter = Sorter(go.assignment.step, session.pool)
         self._crossing = Crossing(session.pool)
@@ -136,6 +143,7 @@ class BodyRun:
         """
         with self._lock:
             self._check_open()
+            self._threads.note_call()
             given = self._given[name]
             if len(self._given) > MAX_KEYS:
                 raise UsageError(
@@ -198,11 +206,10 @@ class BodyRun:
             self._check_open()
             while self._more_results and name not in self._results:
                 self._receive()
+            if name not in self._results and threads.others():
+                self._wait_among_threads(name)
             if name not in self._results:
-                self.end_packs()
-                self._give_up([name, *self._unmatched])
-                while self._crossing.leaving and name not in self._results:
-                    self._cross()
+                self._send_all(name)
             if name not in self._results:
                 self._session.queue(Waiting(self._number, name))
             while name not in self._results:
@@ -254,6 +261,48 @@ class BodyRun:
         self._sorter = Sorter(self.assignment.step, self._session.pool)
         self._crossing.close()
 
+    def _send_all(self, *awaited: Name) -> None:
+        """Sends all that is held back, for the sake of a thread that waits."""
+        self.end_packs()
+        self._give_up([*awaited, *self._unmatched])
+        while self._crossing.leaving and awaited[0] not in self._results:
+            self._cross()
+
+    def _wait_among_threads(self, name: Name) -> None:
+        self._awaited.append(name)
+        try:
+            while name not in self._results:
+                self._check_open()
+                if self._listening:
+                    self._news.wait()
+                else:
+                    self._listen(name)
+        finally:
+            self._awaited.remove(name)
+
+    def _listen(self, name: Name) -> None:
+        """Takes the results that come within a moment, for all the threads that wait."""
+        session, self._listening = self._session, True
+        try:
+            self._send_all(name, *self._awaited)
+            told = self._announced
+            named = name if told is None or told.name in self._results else told.name
+            self._announced = Waiting(self._number, named, True, self._threads.may_contribute())
+            if self._announced != told:
+                session.queue(self._announced)
+            session.flush()
+            if name not in self._results and not session.has_message():
+                self._lock.release()
+                try:
+                    session.await_message(_LOOK_S)
+                finally:
+                    self._lock.acquire()
+            while name not in self._results and self.open and session.has_message():
+                self._receive()
+        finally:
+            self._listening = False
+            self._news.notify_all()
+
     def _cross(self) -> None:
         """Waits for one vector to come from the device, and takes the results that have arrived."""
         self._session.flush()
@@ -275,6 +324,7 @@ class BodyRun:
             while not (isinstance(more := self._receive(), Slots) and more.run == self._number):
                 pass
             self.held.add(more)
+            self._announced = None  # Lingering has taken its place.
             for variants in self._sums.values():
                 for spec, parts in variants:
                     parts.expect(spec.leaves_of(more.spans))

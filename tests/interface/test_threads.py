@@ -1,0 +1,71 @@
+"""Any thread may contribute and wait, in any order. What no thread contributes is named."""
+
+import pytest
+
+from .small_jobs import run
+
+pytestmark = pytest.mark.slow
+
+PROGRAM = """
+import sys, threading, time
+from concurrent.futures import ThreadPoolExecutor
+import numpy as np
+import samestep
+
+how, length, balance = sys.argv[1], int(sys.argv[2]), len(sys.argv) > 3
+state = {"total": 0.0}
+
+def give(parts, key):
+    for part in parts:
+        part.contribute(f"key {key}", np.full(length, part.slot + key + 1.0))
+
+def opposite(step, parts):
+    '''Each rank's second key comes only after its first thread has begun to wait.'''
+    def reduce(key):
+        time.sleep(0 if key == step.rank % 2 else 1.5 if step.number == 1 else 0.05)
+        give(parts, key)
+        return step.result(f"key {key}")[-1]
+    with ThreadPoolExecutor(2) as pool:
+        return sum(pool.map(reduce, range(2)))
+
+def helper(step, parts):
+    '''The thread that contributes the rest never waits.'''
+    give(parts[:1], 0)
+    threading.Timer(0.05, lambda: (give(parts[1:], 0), give(parts, 1))).start()
+    return step.result("key 0")[-1] + step.result("key 1")[-1]
+
+def forgetful(step, parts):
+    def reduce(key):
+        give([part for part in parts if part.slot != 5], key)
+        return step.result(f"key {key}")[-1]
+    return reduce(0) if length == 1 else ThreadPoolExecutor(1).submit(reduce, 0).result()
+
+data = samestep.Manifest.from_counts([32])
+with samestep.join(data, seed=1, global_batch=8, slots=8, state=state, balance=balance) as job:
+    for _, total in job.steps(lambda step: globals()[how](step, list(step.parts))):
+        state["total"] += float(total)
+print("TOTAL", state["total"])
+"""
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ("opposite", 4),
+        ("opposite", 300_000),
+        ("opposite", 4, "balance"),
+        ("helper", 4),
+        ("helper", 300_000),
+    ],
+    ids=str,
+)
+def test_threads_contribute_while_another_waits(shell, arguments):
+    (shell.folder / "train.py").write_text(PROGRAM)
+    assert run(shell, arguments=arguments).out.count(f"TOTAL {4.0 * (36 + 44)}") == 2
+
+
+@pytest.mark.parametrize("length", [1, 2], ids=["one thread", "two threads"])
+def test_the_slot_that_left_a_key_out_is_named(shell, length):
+    (shell.folder / "train.py").write_text(PROGRAM)
+    job = run(shell, "--deadline", 1, workers=1, arguments=("forgetful", length), code=3)
+    assert "not from every slot of rank 0 (it lacks slot 5)" in job.err
