@@ -25,12 +25,9 @@ pytestmark = [
     pytest.mark.skipif(not CASES.is_dir(), reason="it needs ../shared/cases/open"),
 ]
 
-CERTAIN = [
-    "progress/53-missing-broadcast-names-no-slot",
-]
+CERTAIN = []
 # These race, or depend on timing or on the machine, so one pass does not show a fix.
 UNCERTAIN = [
-    "progress/39-threads-contribute-and-wait",
     "progress/changing-sizes-hoard-memory",
     "progress/cut-off-spare-blocks-restore",
     "progress/damaging-link-never-blamed",
