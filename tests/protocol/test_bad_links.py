@@ -18,6 +18,7 @@ class Story:
     def __init__(self, members, agents, least=None):
         self.all = [Machine(id_, f"m{id_}:1", 1, f"m{id_}") for id_ in range(agents)]
         self.members, self.now = tuple(self.all[:members]), 20
+        self.keeper = None  # If set, no worker holds the state, and this one has a checkpoint.
         self.roster = Roster(0.0, Policy(members, least, machine_timeout_s=TIMEOUT_S))
 
     def hear(self, links=(), after_s=1):
@@ -25,7 +26,8 @@ class Story:
         for each in self.all:
             news = {
                 "unreachable": tuple(b for a, b in links if a == each.id),
-                "holds": 7 if each in self.members else None,
+                "holds": 7 if each in self.members and self.keeper is None else None,
+                "files": ((4, 44),) if each.id == self.keeper else (),
             }
             beat = Heartbeat(each, self.roster.policy, self.now, (1, 1), 1, **news)
             self.roster.hear(beat, self.now)
@@ -80,6 +82,25 @@ def test_links_that_have_healed_are_tried_again_when_no_view_can_avoid_them():
     for link in (0, 1), (0, 1), (0, 2), (1, 2):
         story.fail(link)
     assert story.settle([(0, 1), (1, 2)], 3) == {0, 2}
+
+
+def test_a_link_is_forgotten_when_a_step_has_passed_with_both_its_ends():
+    story = Story(2, 3)
+    assert story.settle([(0, 1)], 3) == {0, 2}
+    story.grows_after(0.1)
+    del story.all[2]
+    story.hear(after_s=TIMEOUT_S)
+    assert story.fail() == {0, 1}
+    story.grows_after(0.1)
+    story.all.append(Machine(3, "m3:1", 1, "m3"))
+    assert story.fail() == {0, 1}
+
+
+@pytest.mark.parametrize("keeper", [0, 1])
+def test_the_end_of_a_bad_link_that_has_the_checkpoint_stays(keeper):
+    story = Story(2, 3)
+    story.keeper = keeper
+    assert story.settle([(0, 1)], 3) == {keeper, 2}
 
 
 def test_a_large_job_keeps_the_larger_side_of_a_partition():

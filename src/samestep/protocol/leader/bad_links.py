@@ -48,6 +48,9 @@ class BadLinks:
 
         Trying a link again may undo a replay, so the time doubles until a step is committed.
         """
+        if self._failed_in and (self.unavoidable or self._forget_at == inf):
+            sound = {*agents}
+            self._keep({link: at for link, at in self._failed_in.items() if not link <= sound})
         self.failing, self.unavoidable = set(), False
         self._in_a_row, self._failing_since = 0, inf
         self._doublings *= replay
@@ -55,11 +58,7 @@ class BadLinks:
             self._forget_at, self._doublings = inf, self._doublings + replay
             self._keep({})
         elif self._failed_in and self._forget_at == inf:
-            self._forget_at, sound = (
-                now + _KEPT_TIMEOUTS * 2**self._doublings * timeout_s,
-                {*agents},
-            )
-            self._keep({link: at for link, at in self._failed_in.items() if not link <= sound})
+            self._forget_at = now + _KEPT_TIMEOUTS * 2**self._doublings * timeout_s
 
     def failing_s(self, now: float) -> float:
         """For how long links have kept every step from passing."""

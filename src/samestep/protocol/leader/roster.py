@@ -197,7 +197,8 @@ class Roster:
     def _left_out(self, members: Sequence[Machine], wanted: int, resize: bool) -> set[int]:
         """The agents that their bad links keep out of the next view.
 
-        The last that hold the state get as long to mend their links as a silent machine would.
+        The last that hold the latest state, in a worker or else in a checkpoint, get as long to
+        mend their links as a silent machine would.
         """
 
         def size(left_out: set[int]) -> int:
@@ -205,12 +206,14 @@ class Roster:
             return 0 if isinstance(machines, str) else len(machines)
 
         heard = [self.heartbeats[each.id] for each in members if each.id in self.heartbeats]
-        latest = max((each.holds for each in heard if each.holds is not None), default=-1)
+        held = {x.machine.id: x.holds for x in heard if x.holds is not None}
+        held = held or {x.machine.id: max(x.files)[0] for x in heard if x.files}
+        latest = max(held.values(), default=None)
         return self.links.to_leave_out(
             [each.id for each in members],
             self.heartbeats.keys(),
             size,
-            holders={each.machine.id for each in heard if each.holds == latest},
+            holders={agent for agent, step in held.items() if step == latest},
             may_lose_holders=self.links.failing_s(self._now) > self.policy.machine_timeout_s,
         )
 
