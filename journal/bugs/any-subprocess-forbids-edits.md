@@ -6,18 +6,17 @@ no release.
 **How it showed.** A loop that had once run another program exited 2 when it later imported a module
 that had been edited.
 
-**Cause.** Any change after that start counted as possibly the other program's work.
+**Cause.** Any change after that start counted as possibly the other program's work. A first fix
+narrowed that to the rest of the step, which left the case that had shown it.
 
-**Fix.** Only a change between that start and the worker's next vote does.
+**Fix.** `Tools` compares the modules' times at the start of the other program with those at its end.
+That is when `os.system` or `Popen.wait` returns and has left no process behind, or else the next vote.
+No clock is compared with a file's time any more.
 
-**Test.** `test_a_tool_that_ran_steps_before_an_edit_is_not_suspected`, in
-`tests/worker/test_as_launched.py`.
+**Test.** `test_an_edit_after_a_tool_has_ended_is_not_suspected` and
+`test_what_a_tool_writes_in_the_background_is_not_passed_over`, in `tests/worker/test_as_launched.py`.
 
-**Cost.** A tool that runs in the background for several steps, and then writes over a module of the
+**Cost.** Each tool costs two listings of `/proc`, and two looks at each module that has yet to be
+imported. An edit while a tool runs still stops the job by name, since nothing says who wrote. A tool
+that runs in the background for several steps or as a daemon, and then writes over a module of the
 launch, is taken for an edit, so the launch's copy runs.
-
-**What is left.** The case that showed it still exits 2, since it edits in the very pass that ran the
-other program. There an edit and that program's work look alike, so the job names the file, and the
-manual now says so.
-`test_an_edit_in_the_pass_that_ran_a_tool_does_not_stop_the_job`, in `tests/open/test_remainders.py`,
-is an expected failure.

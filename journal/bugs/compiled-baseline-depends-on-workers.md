@@ -12,5 +12,4 @@
 
 **Cost.** As for that bug.
 
-**Other ways.** A function that the program itself calls on several shapes before its first step or
-evaluation still gets a general kernel.
+**Other ways.** What was compiled before that stayed: see `compile-keeps-general-kernels`.

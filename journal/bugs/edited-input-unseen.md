@@ -1,19 +1,24 @@
-# A new worker trains on an edited file
+# A new worker trained on an edited file
 
-This bug is open. It was noted as a limit of a fix, and then reproduced on real processes.
+**Found by.** It was noted as a limit of a fix, and then reproduced on real processes.
 
-## How it showed
+**How it showed.** The program read a rate from a file before `join`. The file was edited, and the
+worker killed. Its successor read the new rate, and the job exited 0 with 24 where 12 is right. That
+held for a file with a zero byte, one over 1 MiB, and one opened from C.
 
-The program read a rate from a file before `join`. The file was edited, and the worker killed. Its
-successor read the new rate, and the job exited 0 with 24 where 12 is right. That held for a file
-with a zero byte, one over 1 MiB, and one opened from C. With a small text file that Python opened,
-the test passes.
+**Cause.** `Files` digested only small text files, since `torch.save` writes from C, and a program's
+own checkpoint would have passed for an edit. Python's audit hook does not see C's reads either.
 
-## The cause
+**Fix.** Every file that Python opens counts. One over 64 MiB is known by its size and time, since
+512 workers cannot each read a mapped corpus at every start. `torch.save` is heard as a write.
 
-`Files` learns of reads through Python's audit hook, which C code bypasses, and digests only text
-files of up to 1 MiB.
+**Test.** `test_a_replacement_that_reads_an_edited_file_of_any_kind_stops_the_job` in
+`tests/worker/test_as_launched.py`, and `test_what_torch_saves_from_c_stops_nothing` in
+`test_own_writes.py`.
 
-## The test
+**Cost.** A start reads up to 100 more files twice. A file that Python reads before `join`, and that
+other C code or a tool rewrites in the loop, stops the job by name at its next new worker.
 
-`test_a_new_worker_does_not_train_on_an_edited_file` in `tests/open/test_gaps.py`.
+**What is left.** A file that is opened from C, and any after the first 100 small texts or 100 others.
+`test_a_new_worker_does_not_train_on_an_edited_file`, in `tests/open/test_gaps.py`, is an expected
+failure.

@@ -1,17 +1,15 @@
-# `index` joins `corpus.en` and `test.en`
+# `index` joined `corpus.en` and `test.en`
 
-This bug is open. It was noted as a limit of a fix, and then reproduced on real processes.
+**Found by.** It was noted as a limit of a fix, and then reproduced on real processes.
 
-## How it showed
+**How it showed.** `samestep index texts --format text --include '*.en'` made one corpus of both files,
+with exit 0, so held-out data would be trained on.
 
-`samestep index texts --format text --include '*.en'` made one corpus of both files, with exit 0, so
-held-out data would be trained on.
+**Cause.** Files of unknown endings may be source code, where a name such as `test` marks no split. So
+`index` wanted the words of two splits, and `corpus` is none.
 
-## The cause
+**Fix.** One word for held-out data is enough, unless the files include known source code.
 
-Files of unknown endings may be source code, where a name such as `test` marks no split. So
-`_has_splits` wants the words of two splits, and `corpus` is none.
+**Test.** `test_names_mark_splits_under_any_ending`, in `tests/data/test_discovery.py`.
 
-## The test
-
-`test_index_does_not_join_a_test_split_of_an_unknown_ending` in `tests/open/test_gaps.py`.
+**Cost.** Code in a language that is not on the list is asked about if it has a `test` folder.

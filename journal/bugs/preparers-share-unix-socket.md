@@ -1,17 +1,22 @@
-# Preparers get each other's answers over a Unix socket
+# Preparers got each other's answers over a Unix socket
 
-This bug is open. It was noted as a limit of a fix, and then reproduced on real processes.
+**Found by.** It was noted as a limit of a fix, and then reproduced on real processes.
 
-## How it showed
+**How it showed.** Four preparers asked an echo server over a Unix socket that was opened before the
+loop. They read each other's answers. In one run the job exited 0 with 2.25 where 12 is right.
 
-Four preparers asked an echo server over a Unix socket that was opened before the loop. They read
-each other's answers. In one run the job exited 0 with 2.25 where 12 is right.
+**Cause.** Preparers are forked. Only TCP connections were cut in them, for the sake of queues and
+loggers. See `preparers-share-file-offset`. Datagram sockets and pipes from a child had the same fault.
 
-## The cause
+**Fix.** With several preparers, none reads from a socket or a pipe that it has inherited. A connection
+looks closed, and a pipe cannot be read. A datagram socket becomes a new one with the same peer, so a
+logger still sends, and answers come to the right process. `multiprocessing.Queue` only writes to a
+pipe, which stays possible. The error says what to do.
 
-Preparers are forked. Inherited TCP connections look closed in them, but Unix sockets stay shared,
-since queues and loggers rely on that. See `preparers-share-file-offset`.
+**Test.** `test_two_processes_never_ask_over_one_unix_socket` and the two after it, in
+`tests/interface/test_prepare_beside_the_program.py`.
 
-## The test
+**Cost.** A logger on a Unix stream must connect anew, and a duplex `multiprocessing.Pipe` fails.
 
-`test_preparers_do_not_get_each_others_answers_over_a_unix_socket` in `tests/open/test_gaps.py`.
+**Other ways.** Letting writes through and failing only reads would spare those, but the worker would
+then get the answers to its preparers' requests.

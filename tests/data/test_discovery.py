@@ -295,7 +295,14 @@ def test_the_hubs_shards_mark_splits_of_any_name(put, corpus, indexed, names):
 
 
 @pytest.mark.parametrize(
-    "names", ["wiki.train.tokens wiki.test.tokens", "train/a.en dev/a.en", "ptb.train ptb.valid"]
+    "names",
+    [
+        "wiki.train.tokens wiki.test.tokens",
+        "train/a.en dev/a.en",
+        "ptb.train ptb.valid",
+        "corpus.en test.en",
+        "news/a.de dev/a.de",
+    ],
 )
 def test_names_mark_splits_under_any_ending(put, indexed, names):
     put(own_names(names.split()))

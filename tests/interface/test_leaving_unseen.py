@@ -86,3 +86,73 @@ def test_a_rank_that_blocks_after_its_body_has_failed_is_replaced(shell):
     write(shell, text)
     run(shell, "--deadline", 1)
     assert saved(shell) == (12, 12)
+
+
+HELD = """
+def ends(step):
+    return update(step) == 5
+
+def generator(loop):
+    for step in loop:
+        yield step
+
+lines = set()
+def tracer(frame, event, _):
+    if event == "line" and frame.f_code.co_filename.endswith("train.py"):
+        lines.add(frame.f_code.co_name)
+    return tracer
+
+with join() as job:
+    held = (step for step, _ in job.map_reduce(gradient))
+    {}
+    state["w"] += {}
+"""
+BREAKS = """
+    for step in held:
+        lines.clear()
+        if ends(step):
+            assert lines >= {{"<module>", "ends"}}
+            {}
+            break
+"""
+TRACES = "sys.settrace(tracer); sys._getframe().f_trace = tracer"
+
+
+def test_a_break_is_seen_under_another_tracer_which_misses_nothing(shell):
+    write(shell, HELD.format(TRACES + BREAKS.format(""), 100) + "assert sys.gettrace() is tracer")
+    run(shell, workers=1)
+    assert saved(shell) == (6, 6)
+
+
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "any(map(ends, held))",
+        "any(ends(step) for step in held)",
+        "[update(step) for step in itertools.islice(held, 6)]",
+        "held = generator(held); any(map(ends, held))",
+        TRACES + BREAKS.format("sys.settrace(None)"),  # As a debugger's `continue` does.
+    ],
+    ids=["map", "generator", "comprehension", "wrapper", "detached"],
+)
+def test_a_change_that_may_have_come_after_the_loop_is_not_saved(shell, loop):
+    write(shell, HELD.format(loop, 100))
+    assert "cannot tell where" in run(shell, workers=1, code=2).err
+    write(shell, HELD.format(TRACES + BREAKS.format(""), 100))
+    run(shell, workers=1)
+    assert saved(shell) == (6, 6)
+
+
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "any(map(ends, held))",
+        "[update(step) for step in itertools.islice(held, 5)]\n    update(next(held))",
+        "(first,) = itertools.islice(held, 1); update(first); any(map(ends, held))",
+    ],
+    ids=["alone", "before next", "twice"],
+)
+def test_a_call_may_drive_the_loop(shell, loop):
+    write(shell, HELD.format(loop, 0))
+    run(shell, workers=1)
+    assert saved(shell) == (6, 6)

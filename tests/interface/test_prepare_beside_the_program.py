@@ -1,5 +1,6 @@
 """`prepare` beside the program's threads, open files, socket settings and own containers."""
 
+import os
 import socket
 import time
 from collections import Counter, OrderedDict, UserDict, defaultdict, namedtuple
@@ -147,3 +148,47 @@ def test_no_process_writes_over_anothers_lines(tmp_path):
     ):
         value(0)
     assert (tmp_path / "log").read_bytes() == text
+
+
+@pytest.mark.parametrize("kind", [socket.SOCK_STREAM, socket.SOCK_SEQPACKET, socket.SOCK_DGRAM])
+def test_two_processes_never_ask_over_one_unix_socket(kind):
+    ours, theirs = socket.socketpair(type=kind)
+    with ours, theirs, preparing(lambda _: ours.send(b"?")) as value:
+        with pytest.raises(PrepareError, match="BrokenPipe") as failure:
+            value(0)
+        assert "was open before the loop" in str(failure.value.__notes__)
+        ours.send(b"!")
+        assert theirs.recv(9) == b"!"
+
+
+@pytest.mark.parametrize("family", [socket.AF_INET, socket.AF_UNIX])
+@pytest.mark.parametrize("connects", [False, True])
+def test_each_process_sends_datagrams_from_an_address_of_its_own(family, connects):
+    with (
+        socket.socket(family, socket.SOCK_DGRAM) as server,
+        socket.socket(family, socket.SOCK_DGRAM) as client,
+    ):
+        for each in server, client:
+            each.bind("" if family is socket.AF_UNIX else ("127.0.0.1", 0))
+        address = server.getsockname()
+        if connects:
+            client.connect(address)
+
+        def ask(part):
+            if part.step == 0 and part.slot < 2:
+                client.send(b"?") if connects else client.sendto(b"?", address)
+
+        with preparing(ask) as value:
+            value(0, 0), value(0, 1)
+        assert len({client.getsockname(), server.recvfrom(1)[1], server.recvfrom(1)[1]}) == 3
+
+
+def test_two_processes_never_read_one_pipe_but_may_write_to_it():
+    reader, writer = os.pipe()
+    with open(reader, "rb", 0) as answers, open(writer, "wb", 0) as log:
+        with (
+            preparing(lambda _: log.write(b".") and answers.read(1)) as value,
+            pytest.raises(PrepareError, match="Bad file descriptor"),
+        ):
+            value(0)
+        assert answers.read(1) == b"."

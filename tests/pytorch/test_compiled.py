@@ -13,12 +13,18 @@ def backend(graph, inputs):
     is_general = any(isinstance(each, torch.SymInt) for each in inputs)
     return lambda *arguments: [each + 1 + is_general for each in graph(*arguments)]
 
+DYNAMIC = sys.argv[1] == "is dynamic" or None
 model = torch.nn.Linear(1, 1)
 optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
-total = torch.compile(lambda x: x.sum(), backend=backend)
+total = torch.compile(lambda x: x.sum(), backend=backend, dynamic=DYNAMIC)
+if sys.argv[1] == "warms up":
+    total(torch.zeros(20)), total(torch.zeros(30))
 
 def mean_loss(part):
-    assert total(torch.zeros(2 + part.slot)) == 1
+    values = torch.zeros(2 + part.slot)
+    if sys.argv[1] == "marks":
+        torch._dynamo.mark_dynamic(values, 0)
+    assert total(values) == 1
     return model(torch.ones(1)).sum()
 
 data, state = samestep.Manifest.from_counts([12]), dict(model=model, optimizer=optimizer)
@@ -31,7 +37,7 @@ with samestep.join(data, seed=0, global_batch=12, slots=12, state=state) as job:
 """
 
 
-@pytest.mark.parametrize("first", ["trains", "evaluates"])
+@pytest.mark.parametrize("first", ["trains", "evaluates", "warms up", "is dynamic", "marks"])
 def test_every_shape_gets_a_kernel_of_its_own(shell, first):
     """There are more shapes than torch compiles by default."""
     (shell.folder / "train.py").write_text(PROGRAM)

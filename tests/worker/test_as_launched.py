@@ -265,3 +265,64 @@ def test_a_script_that_replaces_itself_is_still_the_worker(shell):
     """
     write(shell, before=before)
     assert result(run(shell)) == 12
+
+
+@pytest.mark.parametrize("tool", ["os.system('true')", "__import__('subprocess').run('true')"])
+def test_an_edit_after_a_tool_has_ended_is_not_suspected(shell, tool):
+    put(shell.folder / "rates.py", 1)
+    late = "if n == 8: from rates import RATE; state['w'] *= RATE"
+    write(shell, loop=f"if n == 3: {tool}{WAITS}{late}")
+    command = hold(shell, lambda: shell.start(*RUN))
+    put(shell.folder / "rates.py", 2)
+    (shell.folder / "hold").unlink()
+    assert result(command.ends_with(0)) == 12
+
+
+@pytest.mark.parametrize(
+    "start", ["os.system(f'({LINE}) &')", "tool = subprocess.Popen(LINE, shell=True)"]
+)
+def test_what_a_tool_writes_in_the_background_is_not_passed_over(shell, start):
+    put(shell.folder / "rates.py", 1)
+    before = """
+        import subprocess
+        LINE = "until [ -e go ]; do sleep 0.02; done; echo RATE = 2 >rates.py; touch made"
+    """
+    loop = f"""
+        if n == 3:
+            {start}
+            subprocess.run(["touch", "go"])
+            while not os.path.exists("made"): time.sleep(0.02)
+        if n == 8: import rates
+    """
+    write(shell, before=before, loop=loop)
+    assert "rates.py has changed" in run(shell, workers=1, code=2).err
+
+
+@pytest.mark.parametrize("size", [2, 2 << 20, 1 << 30], ids=["binary", "large", "huge"])
+def test_a_replacement_that_reads_an_edited_file_of_any_kind_stops_the_job(shell, size):
+    def edit(text):
+        with open(shell.folder / "rate", "r+b") as file:
+            file.write(text)
+            file.truncate(size)
+
+    (shell.folder / "rate").touch()
+    edit(b"1")
+    loop = f"{WAITS}if n == 3: die_once()\nif n == 8: state['w'] *= RATE"
+    write(shell, before="RATE = int(open('rate', 'rb').read(1))", loop=loop)
+    command = hold(shell, lambda: shell.start(*RUN[:-3], "train.py"))
+    edit(b"2")
+    (shell.folder / "hold").unlink()
+    said = command.ends_with(2).err
+    (shell.folder / "rate").unlink()
+    assert "rate has changed" in said
+
+
+def test_machines_whose_prepare_imports_different_copies_are_refused(shell):
+    write(shell, before="prepare = lambda part: __import__('ra' + 'tes').RATE")
+    text = (shell.folder / "train.py").read_text()
+    text = text.replace("(gradient)", "(lambda part: {'g': part.prepared}, prepare=prepare)")
+    for host in 2, 3:
+        put(shell.folder / f"home{host}/rates.py", host)
+        (shell.folder / f"home{host}/train.py").write_text(text)
+    for each in launch(shell, (2, 3), cwd=lambda host: f"home{host}").values():
+        assert "different versions of the program's file rates.py" in each.ends_with(2).err

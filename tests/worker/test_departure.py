@@ -48,6 +48,10 @@ class Steps:
             self._departure.dropped(sys._getframe(1))
 
 
+def tracer(*_):
+    return tracer
+
+
 def indented(text, levels):
     return "\n".join("    " * levels + line for line in text.splitlines())
 
@@ -56,7 +60,8 @@ def indented(text, levels):
 @pytest.mark.parametrize("leave", ["break", "raise OSError", "open('/')"])
 @pytest.mark.parametrize("loop", LOOPS)
 @pytest.mark.parametrize("outside", OUTSIDE)
-def test_the_end_is_seen_at_once_with_its_cause(tmp_path, outside, loop, leave):
+@pytest.mark.parametrize("other", [None, tracer])
+def test_the_end_is_seen_at_once_with_its_cause(tmp_path, other, outside, loop, leave):
     text = (
         f"{LOOPS[loop]}\n"
         "    try: int('caught')\n"
@@ -75,10 +80,14 @@ def test_the_end_is_seen_at_once_with_its_cause(tmp_path, outside, loop, leave):
         departure.done = True
         log.append("on purpose" if error is None else isinstance(error, OSError))
 
-    departure = Departure(on_left)
+    departure = Departure(on_left, pytest.fail)
     departure.done = False
     names = {"contextlib": contextlib, "log": log, "bar": bar}
     names["steps"] = lambda will_drop=False: Steps(departure, will_drop)
-    exec(compile(text, path, "exec"), names)
+    sys.settrace(other)
+    try:
+        exec(compile(text, path, "exec"), names)
+        assert sys.gettrace() is other
+    finally:
+        sys.settrace(None)
     assert log[:3] == ["last", "on purpose" if leave == "break" else True, "after"]
-    assert sys.gettrace() is None

@@ -31,3 +31,14 @@ def test_an_export_that_is_read_before_join_stops_nothing(shell, how):
 def test_what_a_tool_writes_in_each_start_stops_nothing(shell):
     write(shell, before="os.system('echo $$ >note'); open('note').read()", loop=DIES)
     assert result(run(shell)) == 12
+
+
+@pytest.mark.parametrize("first", ["import torch", "x = 1"])  # The template may have loaded it.
+def test_what_torch_saves_from_c_stops_nothing(shell, first):
+    torch = pytest.importorskip("torch")
+    torch.save(-1, shell.folder / "last.pt")
+    loop = "if n == 3: torch.save(n, 'last.pt'); die_once()"
+    write(shell, before="import torch; torch.load('last.pt')", loop=loop)
+    script = shell.folder / "train.py"
+    script.write_text(first + script.read_text())
+    assert result(run(shell, workers=1)) == 12

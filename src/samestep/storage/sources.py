@@ -44,6 +44,7 @@ class Sources:
         self.copies: dict[str, bytes] = {}  # Taken before anything asked for them.
         self.written: set[str] = set()  # By the program.
         self.inputs: dict[str, int] = {}  # The digest of each when it was first read.
+        self.forked: dict[str, int] = {}  # By name, the digests of what workers' forks have run.
         self._log, self._offset = log, 0
         self._run: dict[str, bytes] = {}
         self._paths: dict[tuple[str, str], list[str]] = {}
@@ -79,6 +80,10 @@ class Sources:
     def note_folders(self, folders: list[str]) -> None:
         if not self.folders:
             self._add("folders", "", "", folders)
+
+    def note_forked(self, name: str, digest: int) -> None:
+        if name not in self.forked:
+            self._add("forked", name, "", digest)
 
     def first_input(self, path: str, digest: int) -> int:
         self.catch_up()
@@ -116,6 +121,8 @@ class Sources:
             self.folders.update(value)
         elif kind == "written":
             self.written.add(path)
+        elif kind == "forked":
+            self.forked.setdefault(module, value)
         elif kind == "input":
             self.inputs.setdefault(path, value)
         else:

@@ -46,30 +46,56 @@ def unshare_offsets(offsets: dict[int, int]) -> None:
         os.close(own)
 
 
-def hang_up() -> None:
-    """Makes each inherited TCP connection look, in this process alone, as if its peer had left.
+def hang_up(kept: int) -> None:
+    """Keeps this process from getting the answer to another's request, except over `kept`.
 
-    Otherwise one process could get the answer to another's request. Most clients then connect anew.
+    Here alone, each inherited connection looks as if its peer had left, and most clients then
+    connect anew. A socket for datagrams is replaced by a like one, and a pipe cannot be read.
     """
     timeout = socket.getdefaulttimeout()
     socket.setdefaulttimeout(None)  # With one, looking at a socket would change its shared mode.
-    dead, peer = socket.socketpair()
-    peer.close()
-    with dead:
-        for descriptor in _descriptors():
-            with suppress(OSError):
-                if _is_tcp(descriptor):
-                    os.dup2(dead.fileno(), descriptor, os.get_inheritable(descriptor))
+    spared = {_identity(each) for each in (1, 2, kept)}
+    for descriptor in _descriptors():
+        with suppress(OSError):  # It has been closed, or is of another kind.
+            if _identity(descriptor) not in spared and (own := _stand_in(descriptor)) is not None:
+                os.set_blocking(own, os.get_blocking(descriptor))
+                os.dup2(own, descriptor, os.get_inheritable(descriptor))
+                os.close(own)
     socket.setdefaulttimeout(timeout)
 
 
-def _is_tcp(descriptor: int) -> bool:
-    """Raises OSError if it is no socket."""
-    probe = socket.socket(fileno=descriptor)
+def _stand_in(descriptor: int) -> int | None:
+    if stat.S_ISFIFO(os.fstat(descriptor).st_mode):
+        is_read = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY
+        return os.open(os.devnull, os.O_WRONLY) if is_read else None
+    shared = socket.socket(fileno=descriptor)
     try:
-        return probe.getsockopt(socket.SOL_SOCKET, socket.SO_PROTOCOL) == socket.IPPROTO_TCP
+        if shared.family not in (socket.AF_INET, socket.AF_INET6, socket.AF_UNIX):
+            return None
+        if shared.type is socket.SOCK_DGRAM:
+            with suppress(OSError):  # Its peer may have no address.
+                return _like(shared)
+        dead, peer = socket.socketpair()
+        peer.close()
+        return dead.detach()
     finally:
-        probe.detach()
+        shared.detach()
+
+
+def _like(shared: socket.socket) -> int:
+    with socket.socket(shared.family, shared.type, shared.proto) as own:
+        if own.family is socket.AF_UNIX:
+            own.bind("")  # Linux picks an address.
+        try:
+            peer = shared.getpeername()
+        except OSError:
+            return own.detach()
+        own.connect(peer)
+        return own.detach()
+
+
+def _identity(descriptor: int) -> str:
+    return os.path.realpath(f"/proc/self/fd/{descriptor}")
 
 
 def _descriptors() -> set[int]:

@@ -24,7 +24,7 @@ HUB_SHARD = re.compile(r"/data/\w+(\.\w+)*-\d{5}-of-\d{5}[^/]*$")
 def check(selection: Selection) -> None:
     for choice in selection.choices:
         data = {path for path in choice if endings.format_of(path)}
-        if _has_splits(selection, choice - data):
+        if _has_held_out(selection, choice - data):
             data = choice
         _check_splits(selection, data)
         _check_series(selection, data)
@@ -32,11 +32,11 @@ def check(selection: Selection) -> None:
             _check_set_aside_folders(selection, data)
 
 
-def _has_splits(selection: Selection, files: set[str]) -> bool:
-    """Files of unknown endings may be source code, so one word such as "test" is no sign."""
+def _has_held_out(selection: Selection, files: set[str]) -> bool:
+    """Whether these files of unknown endings name such a split. Among source code, none does."""
     names = {name for path in files for name in selection.relative(path).split(os.sep)}
     splits = {split for name in names for split in _parse(name)[0]}
-    return len(splits) > 1 and not any(map(endings.is_source_code, files))
+    return bool(splits - {"train"}) and not any(map(endings.is_source_code, files))
 
 
 def _check_splits(selection: Selection, files: set[str]) -> None:

@@ -15,85 +15,102 @@ from typing import Any
 from samestep.system.own_code import is_own
 from samestep.worker.leaving.statements import (
     LoopLines,
+    calls_next,
     enters_handler,
     instruction,
+    is_lazy,
     loops_around,
     may_repeat,
 )
-
-# A frame's own trace function is called only while there is a global one. This one does nothing,
-# and is no Python function, which would slow every call and be seen by `torch.compile`.
-_TRACE_NOTHING: Any = ().__init__  # type: ignore[misc]
+from samestep.worker.leaving.tracing import Tracing
 
 
 class Departure:
-    """Make it inside `join`. It calls `on_left` with the exception, or else with None."""
+    """Make it inside `join`. It calls `on_left` with the exception, or else with None.
 
-    def __init__(self, on_left: Callable[[BaseException | None], None]) -> None:
-        self._on_left = on_left
+    A call such as `any` may drive the loop. When that returns, the program may be done with the
+    loop or may yet ask for a step, so `on_return` is called.
+    """
+
+    def __init__(
+        self, on_left: Callable[[BaseException | None], None], on_return: Callable[[], None]
+    ) -> None:
+        self._on_left, self._on_return = on_left, on_return
         self._joined_at = [(frame.f_code, line) for frame, line in walk_stack(sys._getframe())]
-        self._traced: dict[FrameType, tuple[Any, bool]] = {}  # With their own trace settings.
-        self._other_tracer: Any = None
+        self._tracing = Tracing(self._event)
         self._lines = range(0)  # The traced frame is in the loop while it is on one of these.
         self._handled: BaseException | None = None  # The loop may lie in an `except` block.
         self._raised: BaseException | None = None
         self._unwinding: FrameType | None = None
         self._calls: dict[FrameType, int] = {}  # Where each frame was when the step was asked for.
+        self._driver: tuple[FrameType, range] | None = None  # With its comprehension's lines.
+
+    @property
+    def is_blind(self) -> bool:
+        """Whether the loop's statement may have been left unseen."""
+        return bool(self._lines) and not self._calls and self._tracing.was_displaced
 
     def pass_begins(self, caller: FrameType, *, will_drop: bool) -> None:
         """`will_drop` means that `dropped` is sure to be called when the loop is left."""
         self._handled = sys.exception()
-        if will_drop or sys.gettrace() is not None:  # A debugger must go on working in the pass.
+        if will_drop:
             return
-        loops = list(self._loops_since_join(caller))
-        if any(loop.body for _, loop in loops):
-            frame, outermost = loops[0]
-            self._trace([frame], outermost.whole)
-            return
-        # A call drives the loop, such as `any`. If that returns, another may yet ask for a step.
-        self._calls = {x: x.f_lasti for x, _ in walk_stack(caller) if is_own(x.f_code)}
-        if self._calls:
-            self._trace(list(self._calls), range(sys.maxsize))
+        frames = list(self._frames_since_join(caller))
+        loops = [(frame, loop) for frame in frames for loop in self._loops_in(frame)]
+        holder = loops[0][0] if any(loop.body for _, loop in loops) else None
+        if holder is not None:
+            self._lines = loops[0][1].whole
+            self._tracing.add(holder, opcodes=False)
+            if not is_lazy(holder):
+                return
+        stack = (frame for frame, _ in walk_stack(holder or caller) if frame is not holder)
+        self._calls = {frame: frame.f_lasti for frame in stack if is_own(frame.f_code)}
+        for frame in self._calls:
+            self._tracing.add(frame, opcodes=False)
+        drivers = [frame for frame in frames if frame in self._calls and not is_lazy(frame)]
+        if drivers and not calls_next(driver := drivers[-1]):
+            is_inlined = instruction(driver) == "FOR_ITER" and loops_around(driver)
+            self._driver = driver, loops_around(driver)[-1].whole if is_inlined else range(0)
+            self._tracing.add(driver, opcodes=not is_inlined)
 
     def dropped(self, caller: FrameType) -> None:
         """The program has let go of the loop. What its frames do next shows why."""
         raised = self._raised
         self.stop()
         self._raised = raised
-        self._trace([frame for frame, _ in walk_stack(caller)], range(0))
+        for frame, _ in walk_stack(caller):
+            self._tracing.add(frame, opcodes=True)
 
     def stop(self) -> None:
-        if self._traced:
-            for frame, (function, opcodes) in self._traced.items():
-                if frame.f_trace == self._event:
-                    frame.f_trace, frame.f_trace_opcodes = function, opcodes
-            self._traced, self._raised, self._unwinding, self._calls = {}, None, None, {}
-            if sys.gettrace() is _TRACE_NOTHING:
-                sys.settrace(self._other_tracer)
+        self._tracing.stop()
+        self._raised, self._unwinding, self._driver = None, None, None
+        self._lines, self._calls = range(0), {}
 
-    def _loops_since_join(self, caller: FrameType) -> Iterator[tuple[FrameType, LoopLines]]:
+    def _frames_since_join(self, caller: FrameType) -> Iterator[FrameType]:
         """The outermost first. They end at a library's loop, whose end cannot be seen."""
         for frame, _ in reversed(list(walk_stack(caller))):
             code = frame.f_code
-            joins = [line for each, line in self._joined_at if each is code]
-            if not (joins or is_own(code)) and may_repeat(code, frame.f_lasti):
+            has_joined = any(each is code for each, _ in self._joined_at)
+            if not (has_joined or is_own(code)) and may_repeat(code, frame.f_lasti):
                 return
-            for loop in loops_around(frame):
-                if not any(line in (loop.body or loop.whole) for line in joins):
-                    yield frame, loop
+            yield frame
 
-    def _trace(self, frames: list[FrameType], lines: range) -> None:
-        self._lines, self._other_tracer = lines, sys.gettrace()
-        for frame in frames:
-            self._traced[frame] = frame.f_trace, frame.f_trace_opcodes
-            frame.f_trace, frame.f_trace_opcodes = self._event, not lines
-        sys.settrace(_TRACE_NOTHING)
+    def _loops_in(self, frame: FrameType) -> list[LoopLines]:
+        """Those that began after `join`."""
+        joins = [line for code, line in self._joined_at if code is frame.f_code]
+        return [x for x in loops_around(frame) if not any(n in (x.body or x.whole) for n in joins)]
 
     def _event(self, frame: FrameType, event: str, argument: Any) -> None:
-        if self._calls:
+        if frame in self._calls:
             in_call = event == "exception" and frame.f_lasti == self._calls.get(frame)
             if in_call and not isinstance(argument[1], StopIteration | GeneratorExit):
                 self._left(frame, argument[1])
+            elif self._driver and self._driver[0] is frame and event != "exception":
+                is_past = event == "return" or frame.f_lineno not in self._driver[1]
+                if is_past:
+                    self._driver = None
+                    self._tracing.add(frame, opcodes=False)
+                    self._on_return()
         elif event == "exception":
             self._raised = None if isinstance(argument[1], GeneratorExit) else argument[1]
         elif event == "return":

@@ -10,6 +10,8 @@ from collections.abc import Generator
 from types import FrameType
 from typing import Any, ClassVar, TypeVar
 
+from samestep.core.errors import UsageError
+from samestep.state.digest import digests
 from samestep.worker.ending import end_program
 from samestep.worker.leaving.departure import Departure
 from samestep.worker.leaving.signals import Signals, Stopped
@@ -27,14 +29,16 @@ class LoopEnd:
     def __init__(self, session: Session, loop: Loop) -> None:
         self.in_with = False  # Whether the job's `with` will pass on a `SystemExit`.
         self._session, self._loop = session, loop
-        self._departure, self._signals = Departure(self.leave), Signals()
+        self._departure, self._signals = Departure(self.leave, self._call_returned), Signals()
         self._steps: Generator[Any, None, None] | None = None
         self._left_early = False
+        self._after_call: dict[str, int] | None = None  # The state as a driving call has left it.
         LoopEnd.current, session.on_end = self, self.end
 
     def next(self, steps: Generator[Item, None, None], *, will_drop: bool) -> Item:
         """The program asks for a step. `will_drop` means that `dropped` follows a `break`."""
         self._departure.stop()
+        self._after_call = None
         if self._left_early or self._steps not in (None, steps):
             if self._loop.failure is not None and self._session.launched:
                 end_program(self._loop.failure)  # A program that tries again might never give up.
@@ -61,6 +65,7 @@ class LoopEnd:
 
     def leave(self, error: BaseException | None) -> None:
         """The program has left its loop by `error`, or else by none. Only the first call counts."""
+        was_blind = error is None and self._departure.is_blind
         self._departure.stop()
         loop, session = self._loop, self._session
         if self._left_early or session.forked:
@@ -77,7 +82,7 @@ class LoopEnd:
         elif not is_success(error):
             assert error is not None
             loop.give_up(error)
-        elif failure := loop.failure or (self._left_early and stop):
+        elif failure := loop.failure or (self._left_early and (stop or self._doubt(was_blind))):
             loop.give_up(failure)
             raise failure
         else:
@@ -90,3 +95,24 @@ class LoopEnd:
         self.leave(error)
         if is_success(error) and self._session.open and self._loop.failure is not None:
             raise self._loop.failure
+
+    def _digests(self) -> dict[str, int]:
+        assert self._session.state is not None
+        return digests(self._session.state.values)
+
+    def _call_returned(self) -> None:
+        if not self._session.forked:
+            self._after_call = self._digests()
+
+    def _doubt(self, was_blind: bool) -> UsageError | None:
+        """The refusal, if the state may hold changes from after the loop."""
+        if was_blind:
+            why = "a debugger took over the tracing of its last pass. Run the same command again"
+        elif self._after_call is not None and self._after_call != self._digests():
+            why = (
+                "`state` changed after the call that took the last step had returned. Drive the "
+                "loop by a `for` statement, or make that change after the job's `with`"
+            )
+        else:
+            return None
+        return UsageError(f"samestep cannot tell where the program left its loop, since {why}")

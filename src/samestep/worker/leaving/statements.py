@@ -4,6 +4,7 @@ import ast
 import dis
 import inspect
 import linecache
+import re
 from collections.abc import Iterator
 from enum import Enum, auto
 from functools import cache
@@ -45,6 +46,18 @@ def how_taken(frame: FrameType) -> Taken:
     if names[is_call:][:2] != ["GET_ITER", "FOR_ITER"]:
         return Taken.OTHERWISE
     return Taken.BY_WRAPPER if is_call else Taken.BY_FOR
+
+
+def is_lazy(frame: FrameType) -> bool:
+    """Whether it is a generator's or a comprehension's, and so runs at another frame's bidding."""
+    code = frame.f_code
+    return bool(code.co_flags & inspect.CO_GENERATOR) or code.co_name.endswith("comp>")
+
+
+def calls_next(frame: FrameType) -> bool:
+    """Whether its line takes a single item, so that the code after it is that item's pass."""
+    line = linecache.getline(frame.f_code.co_filename, frame.f_lineno or 0)
+    return not line or bool(re.search(r"\b(next|__next__|send)\(", line))
 
 
 def instruction(frame: FrameType) -> str:

@@ -5,6 +5,7 @@ seed, so its value does not depend on whether it was foreseen. The value comes b
 shared memory. See journal/prepare.md.
 """
 
+import errno
 import os
 import signal
 import socket
@@ -34,6 +35,7 @@ from samestep.worker.seeding import prepare_seed, seed_generators
 PREPARERS = 2
 _PARTS_AHEAD = 2  # For each process, as in torch's DataLoader.
 _MOST_BEGUN = 16  # For each process. Answers that nobody wants must not fill its socket.
+_HUNG_UP = errno.EPIPE, errno.EBADF
 _REQUEST = struct.Struct("3q")
 
 
@@ -118,7 +120,15 @@ class Preparers:
     def _prepare(self, place: Place) -> Any:
         part = ComingPart(self._feed, place, self._order.seed)
         seed_generators(part.seed)
-        return self._function(part)
+        try:
+            return self._function(part)
+        except (OSError, EOFError) as error:
+            if self._count > 1 and getattr(error, "errno", errno.EPIPE) in _HUNG_UP:
+                error.add_note(
+                    "If this connection or pipe was open before the loop, several processes cannot "
+                    "share it. Open it in `prepare`, or pass preparers=1"
+                )
+            raise
 
 
 class _Task:
@@ -146,7 +156,7 @@ class _Process:
         def set_apart() -> None:
             unshare_offsets(offsets)
             if has_rivals:
-                hang_up()
+                hang_up(theirs.fileno())
 
         self._worker, self._pid = os.getpid(), os.fork()
         if not self._pid:

@@ -72,4 +72,4 @@ def with_files(findings: Findings) -> Findings:
         return findings
     files = Program.running.files
     files.step_ended()
-    return replace(findings, code=files.late, written=files.written_inputs())
+    return replace(findings, code=files.late_code(), written=files.written_inputs())

@@ -1,16 +1,16 @@
 """Which version of each of the program's files a worker gets, and which ones have been edited.
 
 A module is copied at the launch, or else when it is first imported, and all workers run that copy.
-But a file that the program itself has written is meant to be read as it is. Small text files that
-are read before `join`, such as settings, cannot be given from a copy, so an edit of one is refused.
+But a file that the program itself has written is meant to be read as it is. Other files that are
+read before `join`, such as settings, cannot be given from a copy, so an edit of one is refused.
 This module imports only the standard library. See journal/one-program.md.
 """
 
 import os
 import sys
-import time
-from collections import deque
-from contextlib import suppress
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from hashlib import blake2b
 from math import inf
 from pathlib import Path
@@ -19,10 +19,13 @@ from typing import Any
 from samestep.core.errors import UsageError
 from samestep.storage.sources import Sources
 from samestep.system.own_code import is_own_file
+from samestep.worker.start import patches
 from samestep.worker.start.reach import folders_around, modules_reached, neighbours
+from samestep.worker.start.tools import Tools, changed_at
 
-_LARGEST_INPUT = 1 << 20
-_MOST_INPUTS = 100  # Their names travel in every heartbeat.
+_LARGEST_TEXT = 1 << 20
+_LARGEST_READ = 64 << 20  # A larger input is known by its size and time.
+_MOST_INPUTS = 100  # Of small texts, and of others. Their names travel in every heartbeat.
 _MOST_WRITES = 10_000
 _TICK_S = 0.02  # Files get their times from a coarser clock.
 _SYSTEM = "/proc/", "/sys/", "/dev/", "/run/", "/var/run/"
@@ -34,15 +37,15 @@ class Files:
     def __init__(self, sources: Sources, script: str, package: str, arguments: list[str]) -> None:
         """`script` is an absolute path. Raises OSError if it cannot be read."""
         self.code: dict[str, int] = {}  # A digest of each own file that has been run so far.
-        self.late: dict[str, int] = {}  # Those of them that were first run after `join`.
         self.inputs: dict[str, int] = {}
         self.altered: dict[str, int] = {}  # See `Start`.
         self._sources, self._script, self._package = sources, script, package
         self._directory, self._named = os.getcwd(), set(map(os.path.abspath, arguments))
         self._input_paths: dict[str, set[str]] = {}  # A write to any of them changes the input.
         self._writes, self._has_joined, self._is_busy = 0, False, False
-        # Since `join`: from each start of another program, until the vote that followed it.
-        self._tool_times: deque[list[float]] = deque(maxlen=1000)
+        self._late: dict[str, int] = {}  # Those of `code` that were first run after `join`.
+        self._counts = Counter[bool]()  # Of the inputs, by whether they are small texts.
+        self._tools, self._pid = Tools(), 0
 
     def copy(self) -> None:
         """Call at the launch. A copy of a file that is never imported does no harm."""
@@ -51,7 +54,7 @@ class Files:
             with suppress(OSError):
                 self._sources.copy(module, path)
 
-    def watch(self) -> None:
+    def watch(self, calls: patches.Patches) -> None:
         """Call in a worker, just before its program begins."""
 
         def hook(event: str, arguments: tuple[Any, ...]) -> None:
@@ -64,6 +67,9 @@ class Files:
                     self._is_busy = False
 
         sys.addaudithook(hook)
+        calls.around("os", "system", self._tools.awaiting)
+        calls.around("subprocess", "Popen.wait", self._tools.awaiting)
+        calls.around("torch.serialization", "_open_zipfile_writer", _writing)
 
     def joined(self) -> dict[str, int]:
         """The digests of the files that the script can reach. They are the same on every rank."""
@@ -74,7 +80,7 @@ class Files:
                 sources.read(module, path)
             if sources.was_run(path) or path not in sources.written:
                 found |= self._digested(module, path, sources.copy(module, path))
-        self._has_joined = True
+        self._has_joined, self._pid = True, os.getpid()
         sources.note_time("join")
         return found
 
@@ -93,33 +99,41 @@ class Files:
         source = sources.read(module, path, content)
         self.code |= self._digested(module, path, source)
         if self._has_joined and self._lies_with_program(path):
-            self.late = self.late | digested(module, path, source)
+            self._late = self._late | digested(module, path, source)
+            if os.getpid() != self._pid:  # A preparer has no vote of its own.
+                name = path.removeprefix(f"{os.path.dirname(self._script)}/")
+                sources.note_forked(self._name(name), _digest(source))
         return source
 
     def step_ended(self) -> None:
-        if self._tool_times and self._tool_times[-1][1] == inf:
-            self._tool_times[-1][1] = time.time()
+        self._tools.have_ended()
+
+    def late_code(self) -> dict[str, int]:
+        """The modules that this worker, or a fork on its machine, has first run after `join`."""
+        self._sources.catch_up()
+        return self._sources.forked | self._late
 
     def written_inputs(self) -> tuple[str, ...]:
         """Other machines cannot see who writes these, and must not take that for an edit."""
         paths = self._input_paths
         return tuple(name for name in paths if paths[name] & self._sources.written)
 
+    def reached_sources(self) -> list[bytes]:
+        return [self._sources.copy(*each) for each in self._reached([]).items()]
+
     def _may_be_a_tools(self, path: str) -> bool:
         """Whether it changed as the first workers started, after they had run another program."""
         times = self._sources.times
-        return times.get("spawn", inf) - _TICK_S < self._changed_at(path) < times.get("join", inf)
+        return times.get("spawn", inf) - _TICK_S < changed_at(path) < times.get("join", inf)
 
     def _is_in_doubt(self, path: str, copy: bytes | None) -> bool:
         """Whether an edit of this module, which has changed, cannot be told from its making."""
         if copy is not None:
-            changed_at = self._changed_at(path)
-            by_tool = any(start < changed_at < stop for start, stop in self._tool_times)
-            return by_tool and copy != Path(path).read_bytes()
+            return self._tools.may_have_written(path) and copy != Path(path).read_bytes()
         # All that lay beside the script was copied. So a file there is new, as in a new folder.
         folders = self._sources.folders - {os.path.dirname(self._script), self._directory}
         inner = (each for each in folders if self._lies_with_program(f"{each}/"))
-        return not self._tool_times and any(path.startswith(f"{each}/") for each in inner)
+        return not self._tools.have_run and any(path.startswith(f"{each}/") for each in inner)
 
     def _reached(self, further: list[str]) -> dict[str, str]:
         script = self._sources.read("__main__", self._script)
@@ -134,20 +148,14 @@ class Files:
 
     def _is_altered(self, path: str) -> bool:
         is_own_work = path in self._sources.written
-        return not is_own_work and self._changed_at(path) > self._sources.launched_at
-
-    @staticmethod
-    def _changed_at(path: str) -> float:
-        try:
-            return os.stat(path).st_ctime
-        except OSError:
-            return 0.0
+        return not is_own_work and changed_at(path) > self._sources.launched_at
 
     def _note(self, event: str, arguments: tuple[Any, ...]) -> None:
         if event in ("os.system", "subprocess.Popen"):
             if is_own_file(_caller()):
-                if self._has_joined and (not self._tool_times or self._tool_times[-1][1] < inf):
-                    self._tool_times.append([time.time() - _TICK_S, inf])
+                if self._has_joined:
+                    copied = list(self._sources.copies)
+                    self._tools.one_starts(x for x in copied if not self._sources.was_run(x))
                 self._sources.note_time("spawn")
             return
         if isinstance(file := arguments[event == "os.rename"], int):
@@ -163,7 +171,7 @@ class Files:
             end = "/" if event == "os.rename" and os.path.isdir(arguments[0]) else ""
             for each in {path, real}:
                 self._note_write(each + end)
-        elif not self._has_joined and len(self._input_paths) < _MOST_INPUTS:
+        elif not self._has_joined and self._counts.total() < 2 * _MOST_INPUTS:
             caller = _caller()
             is_near = path in self._named or self._lies_with_program(path)
             is_wanted = not caller.startswith(_SAMESTEP) and (is_near or is_own_file(caller))
@@ -177,12 +185,17 @@ class Files:
             sources.note_written(path)
 
     def _note_input(self, path: str) -> None:
-        name = ascii(path.removeprefix(f"{self._directory}/"))[1:-1]
+        name = self._name(path)
         if name in self._input_paths or not os.path.isfile(path):  # Reading a pipe would drain it.
             return
-        if os.path.getsize(path) > _LARGEST_INPUT or b"\0" in (text := Path(path).read_bytes()):
+        size = (status := os.stat(path)).st_size
+        is_text = size <= _LARGEST_TEXT and b"\0" not in Path(path).read_bytes()
+        if self._counts[is_text] >= _MOST_INPUTS:
             return
-        first = self._sources.first_input(path, digest := _digest(text))
+        is_read = size <= _LARGEST_READ
+        digest = _digest(Path(path).read_bytes() if is_read else b"%r" % ((size, status.st_mtime),))
+        first = self._sources.first_input(path, digest)
+        self._counts[is_text] += 1
         spellings = {path, os.path.realpath(path)}
         folders = {f"{folder}/" for each in spellings for folder in Path(each).parents}
         self._input_paths[name] = spellings | folders
@@ -192,6 +205,9 @@ class Files:
             self.inputs[name] = digest
             if first != digest or self._is_altered(path):
                 self.altered[name] = first
+
+    def _name(self, path: str) -> str:
+        return ascii(path.removeprefix(f"{self._directory}/"))[1:-1]
 
     def _lies_with_program(self, path: str) -> bool:
         """Hidden folders do not count, since libraries keep their caches there."""
@@ -207,6 +223,14 @@ def digested(module: str, path: str, source: bytes) -> dict[str, int]:
     return {name: _digest(source)}
 
 
+@contextmanager
+def _writing(file: object = None, *_: object) -> Iterator[None]:
+    """`torch.save` opens its file from C."""
+    if isinstance(file, str | os.PathLike):
+        sys.audit("open", os.fspath(file), "w", os.O_WRONLY)
+    yield
+
+
 def _digest(content: bytes) -> int:
     return int.from_bytes(blake2b(content, digest_size=8).digest())
 
@@ -220,4 +244,5 @@ def _caller() -> str:
 
 
 def _is_standard(file: str) -> bool:
-    return file.startswith(("<frozen ", _STDLIB)) and "/site-packages/" not in file
+    is_pythons = file.startswith(("<frozen ", _STDLIB)) and "/site-packages/" not in file
+    return is_pythons or file == patches.__file__

@@ -19,6 +19,7 @@ from typing import ClassVar
 from samestep.storage.sources import Sources
 from samestep.system.own_code import is_own_file, name_script
 from samestep.worker.start.files import Files
+from samestep.worker.start.patches import Patches
 from samestep.worker.start.unported import Unported
 
 
@@ -28,7 +29,7 @@ class Program:
     def __init__(self, command: list[str], sources: Sources) -> None:
         """Prepares this process for the program, and runs none of it."""
         self.command, self.directory, script = tuple(command), os.getcwd(), command[0]
-        self.unported = Unported()
+        self._calls = Patches()
         self.link: int | None = None  # The descriptor of the link to the agent.
         self._script, self._sources = script, sources
         self._path = os.path.abspath(script)
@@ -40,13 +41,15 @@ class Program:
             self.statements = []
         self._package = _set_search_path(Path(script).resolve().parent, self.statements)
         self.files = Files(sources, self._path, self._package, command[1:])
+        self.unported = Unported(self._calls, self.files.reached_sources)
         if self.statements:
             self.files.copy()
 
     def run(self) -> None:
         Program.running = self
         self._take_over_imports()
-        self.files.watch()
+        self.files.watch(self._calls)
+        self._calls.apply()
         main = sys.modules["__main__"] = ModuleType("__main__")
         vars(main).update(
             __file__=self._path, __package__=self._package or None, __builtins__=builtins
@@ -82,6 +85,7 @@ class Program:
             path = os.fspath(loader.path)
             code = self._compile(name, path) if is_own_file(path) else from_disk(loader, name)
             self.unported.note_loaded(name, code)
+            self._calls.apply()
             return code
 
         SourceFileLoader.get_code = get_code  # type: ignore[method-assign, assignment]
