@@ -156,3 +156,18 @@ def test_a_call_may_drive_the_loop(shell, loop):
     write(shell, HELD.format(loop, 0))
     run(shell, workers=1)
     assert saved(shell) == (6, 6)
+
+
+def test_an_exit_after_an_alarm_is_a_stop_that_says_how_to_end_the_job(shell):
+    text = """
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        for step, _ in join().map_reduce(gradient):
+            signal.raise_signal(signal.SIGALRM)
+            if update(step) == 5:
+                {}
+    """
+    write(shell, text.format("sys.exit(0)"))
+    assert "leave by `break`" in run(shell, workers=1, code=75).err
+    write(shell, text.format("break"))
+    run(shell, workers=1)
+    assert saved(shell) == (6, 6)

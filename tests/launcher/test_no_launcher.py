@@ -1,11 +1,14 @@
 """`python train.py`: the program starts its own job, and is its only worker."""
 
 import re
+import shlex
 import signal
 import subprocess
 import sys
 
 import pytest
+
+from tests.interface import small_jobs
 
 pytestmark = pytest.mark.slow
 # A shell starts a background command with SIGINT ignored, and the tests may be one.
@@ -126,3 +129,13 @@ def test_a_job_that_cannot_start_ends_the_program(shell):
     assert (
         "another launcher" in shell.run("train.py", env={"WORLD_SIZE": "2"}, code=1, **PYTHON).err
     )
+
+
+def test_advice_to_give_an_option_comes_with_a_command_that_takes_it(shell):
+    small_jobs.write(shell, before="count = 0", loop="count += 1; state['w'] += count > 9")
+    small_jobs.run(shell, workers=1)
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    refused = shell.run("train.py", "a b", env={"SAMESTEP_DIR": "fork"}, code=1, **PYTHON)
+    advice = refused.err.rpartition("samestep run")[2].replace("OPTION", "--recover lossy")
+    assert shlex.split(advice)[-2:] == ["train.py", "a b"]
+    assert small_jobs.result(shell.run("run", *shlex.split(advice))) == 12

@@ -25,6 +25,8 @@ class Stopped(SystemExit):
     def __init__(self, number: signal.Signals) -> None:
         super().__init__(int(Exit.INTERRUPTED if number is SIGINT else Exit.STOPPED))
         self.reason = f"the program left its loop after {number.name}. The same command resumes it"
+        if number is SIGALRM:
+            self.reason += ". If the alarm was no time limit, leave by `break` to end the job"
 
     @classmethod
     def by_ctrl_c(cls) -> "Stopped":

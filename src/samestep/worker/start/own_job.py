@@ -7,6 +7,7 @@ journal/no-launcher.md.
 
 import atexit
 import os
+import shlex
 import socket
 import subprocess
 import sys
@@ -14,7 +15,7 @@ from contextlib import suppress
 from itertools import count
 from pathlib import Path
 
-from samestep.core.errors import UsageError
+from samestep.core.errors import JobFailed, UsageError
 from samestep.device import visible
 from samestep.state.tensors import imported_torch
 from samestep.system.cores import THREAD_VARIABLES
@@ -53,6 +54,7 @@ def start_own_job() -> int:
             pass_fds=[theirs.fileno()],
             start_new_session=True,  # Ctrl-C is for the program alone.
         )
+    atexit.register(_explain_options, folder)  # It runs after `_end`.
     atexit.register(_end, ours, launcher, os.getpid())
     return os.dup(ours.fileno())
 
@@ -95,3 +97,11 @@ def _end(link: socket.socket, launcher: subprocess.Popen[bytes], owner: int) -> 
         with link, suppress(OSError):
             link.shutdown(socket.SHUT_RDWR)
         launcher.wait()
+
+
+def _explain_options(folder: str) -> None:
+    """The job's last words may advise an option, which plain `python` cannot be given."""
+    error = getattr(sys, "last_value", None)
+    if isinstance(error, JobFailed) and " --" in str(error):
+        line = ["samestep", "run", "--dir", folder, "OPTION", *restart.first_command()[0]]
+        print(f"samestep: to give an option, go on with: {shlex.join(line)}", file=sys.stderr)
