@@ -15,5 +15,4 @@ makes each compilation static, and `torch._dynamo.mark_dynamic` does nothing.
 **Test.** `test_every_shape_gets_a_kernel_of_its_own`, in `tests/pytorch/test_compiled.py`.
 
 **Cost.** A warm-up before the loop is traced again. A program with `dynamic=True` compiles once for
-each shape, and its bits may differ from those of 0.3.0. A `mark_dynamic` that was imported by name
-before the loop still has its effect.
+each shape, and its bits may differ from those of 0.3.0.

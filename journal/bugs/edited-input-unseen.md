@@ -22,3 +22,12 @@ other C code or a tool rewrites in the loop, stops the job by name at its next n
 **What is left.** A file that is opened from C, and any after the first 100 small texts or 100 others.
 `test_a_new_worker_does_not_train_on_an_edited_file`, in `tests/open/test_gaps.py`, is an expected
 failure.
+
+**Ways to see C's reads.** None was built.
+
+| Way | Why not |
+| --- | --- |
+| inotify | It does not say who read, so a log that someone follows would stop the job. A user gets 128 instances |
+| fanotify | It says who read, but needs Linux 5.13, and Docker's default profile forbids it |
+| The files that are open or mapped at `join` | A loader has closed its file by then |
+| A preloaded library in front of `open` and `rename` | It would work, and is the next thing to try. It must also see every write from C, even that of a worker which is killed at once, or a program's own exports would stop its job |

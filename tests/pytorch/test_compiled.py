@@ -7,6 +7,7 @@ pytest.importorskip("torch")
 
 PROGRAM = """
 import sys, torch, samestep, samestep.torch
+from torch._dynamo import mark_dynamic
 
 def backend(graph, inputs):
     # It stands for a compiler whose general kernels round otherwise than its special ones.
@@ -23,7 +24,7 @@ if sys.argv[1] == "warms up":
 def mean_loss(part):
     values = torch.zeros(2 + part.slot)
     if sys.argv[1] == "marks":
-        torch._dynamo.mark_dynamic(values, 0)
+        torch._dynamo.mark_dynamic(values, 0), mark_dynamic(values, 0)
     assert total(values) == 1
     return model(torch.ones(1)).sum()
 

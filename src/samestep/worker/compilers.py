@@ -4,6 +4,7 @@ Workers differ in how many calls they have made, since they hold different slots
 """
 
 import sys
+from types import ModuleType
 from typing import Any
 
 
@@ -15,15 +16,25 @@ def forget_history() -> None:
         dynamo.config.automatic_dynamic_shapes = False
         dynamo.config.cache_size_limit = dynamo.config.accumulated_cache_size_limit = 2**31
         if _keep_shapes not in dynamo.callback_handler.start_callbacks:
-            dynamo.reset()  # It may have made general kernels by now.
-            # A general kernel that is asked for is no better: the first shape tunes it.
-            dynamo.on_compile_start(_keep_shapes)
-            dynamo.mark_dynamic = lambda *_, **__: None
+            _drop_general_kernels(dynamo)
     if (native := sys.modules.get("torch._C")) is not None:
         # TorchScript profiles a function's first call, and runs later ones with other formulas.
         native._jit_set_profiling_mode(False)
         # A function that was optimized before this would still profile each new shape.
         native._jit_set_num_profiled_runs(2**62)
+
+
+def _drop_general_kernels(dynamo: Any) -> None:
+    """Both those made by now and those that are asked for, since the first shape tunes each."""
+    handler = dynamo.callback_handler
+    starts, ends = [*handler.start_callbacks], [*handler.end_callbacks]
+    dynamo.reset()
+    handler.start_callbacks += [*starts, _keep_shapes]
+    handler.end_callbacks += ends
+    for module in list(sys.modules.values()):
+        mark = vars(module).get("mark_dynamic") if type(module) is ModuleType else None
+        if getattr(mark, "__module__", None) == "torch._dynamo.decorators":
+            vars(module)["mark_dynamic"] = lambda *_, **__: None
 
 
 def _keep_shapes(*_: object) -> None:

@@ -44,11 +44,15 @@ def check_fork(history: History, policy: Policy) -> None:
 
 
 def refusal(history: History, reason: str) -> MustHalt:
+    risk, user = "the job could end in another model", "training"
+    if history.finished:
+        risk = "the code after the loop could write over the results of this finished job"
+        user = "that code"
     return MustHalt(
         Exit.USAGE,
         f"no worker is left that has {listed(history.checks.needed)}, which the program carries "
-        f"from pass to pass outside `state` ({reason}). Without it the job could end in another "
-        "model. Resume with --recover origin to rebuild it, which replays "
-        f"{history.cursor - history.origin:,} steps that took {history.run_s:,.0f} s. If training "
+        f"from pass to pass outside `state` ({reason}). Without it {risk}. "
+        "Resume with --recover origin to rebuild it, which replays "
+        f"{history.cursor - history.origin:,} steps that took {history.run_s:,.0f} s. If {user} "
         "does not depend on it, resume with --recover lossy",
     )
