@@ -33,7 +33,7 @@ A drop is sure if a `for`, in a function that is no generator, takes the loop it
 `enumerate`. Otherwise each pass is traced by line, in the one frame that has the outermost `for` or `while`
 that began after `join`. That covers `groupby`, and `islice` in a loop over epochs. The lines come from the
 source's syntax tree, since in bytecode the block that ends in `break` is not part of the cycle.
-A debugger's trace function is never displaced for a whole pass, so under one a held wrapper still hides its `break`.
+A debugger's trace function [gets its events passed on](bugs/leaving-seen-late.md).
 
 ## Signals
 

@@ -58,17 +58,17 @@ objection above.
 | Watch what the program opens for writing | Kept, by an audit hook. It misses a tool that the program runs, such as `protoc` |
 | A change between any worker's start and its `join` is the program's | [It ran an edit](bugs/edit-in-a-workers-start-runs.md) |
 | The same, but only in the first start, and after the program has run another | Kept. On a spare, an edit then differs from the job's digests, which stops it |
-| A change in a step in which the program has started a process | That could be either, so the job stops and names the file |
+| A change while a process that the program has started is running | That could be either, so the job stops and names the file |
 
 Sending a spare the files was never an option, since an agent is sent no code. Sending it the ledger's names would cover
 folders that the program adds to `sys.path`, but an edit could still come first. Since a needless copy does no harm, the
 launch looks for unknown names in the folders around the script instead. An edit of any other module stops the job by name.
 
-The same hook digests small text files that are read before `join`. Text, since settings are, and a
-program's own `torch.save` is written from C, unseen. Files that a library opens count only if they lie with the
+The same hook digests files that are read before `join`. At first those were only small texts, since a
+program's own `torch.save` is written from C: see [the bug](bugs/edited-input-unseen.md). Files that a library opens count only if they lie with the
 program, outside hidden folders, or a rotated credential would stop a job.
 
 ## What it misses
 
-Binary and large files, variables, installed libraries, compiled extensions, and interpreters that the
+Files that are opened from C, variables, installed libraries, compiled extensions, and interpreters that the
 program spawns. The proof that a restored worker gives is what catches those.

@@ -35,6 +35,7 @@ def test_a_long_job_is_refused_until_the_user_chooses(shell):
     for copy in "lossy", "edited":
         shutil.copytree(shell.folder / "run", shell.folder / copy)
     assert result(run(shell, "--recover", "origin", workers=1)) == 112
+    assert "the results of this finished job" in run(shell, workers=1, code=2).err
     assert result(run(shell, "--recover", "lossy", workers=1, folder="lossy")) == 12
 
     # Once it carries only what it prints, the job needs the option no more.

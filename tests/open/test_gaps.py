@@ -6,10 +6,8 @@ import sys
 
 import pytest
 
-from samestep import load_state
 from tests.interface.small_jobs import result, run, write
 from tests.launcher.hosts import Hosts
-from tests.worker.test_as_launched import launch
 
 pytestmark = pytest.mark.slow
 RUN = "run", "--coordinators", 1, "--dir"
@@ -22,42 +20,10 @@ def rewrite(shell, old, new):
     script.write_text(script.read_text().replace(old, new, 1))
 
 
-LEAVES = {
-    "a tracer": "sys.settrace(lambda *_: None)\n    for x in held:\n        if ends(x): break",
-    "any": "any(map(ends, held))",
-}
-
-
-@pytest.mark.xfail(reason="leaving-seen-late", strict=True)
-@pytest.mark.parametrize("how", LEAVES)
-def test_a_change_after_a_wrapped_loop_is_left_is_not_saved(shell, how):
-    before = """
-        def ends(step):
-            state["w"] += 1
-            return step.number == 5
-    """
-    write(shell, before=before)
-    start = (shell.folder / "train.py").read_text().partition(LOOP)[0]
-    held = "held = (step for step, _ in job.map_reduce(gradient))"
-    (shell.folder / "train.py").write_text(
-        f"{start}{held}\n    {LEAVES[how]}\n    state['w'] += 100"
-    )
-    run(shell, workers=1)
-    assert load_state(shell.folder / "run")["w"][0] == 6
-
-
-INPUTS = {
-    "binary": ("\0", "open('rate', 'rb').read(1)"),
-    "large": (" " * 2**20, "open('rate', 'rb').read(1)"),
-    "opened from C": ("", "os.read(__import__('ctypes').CDLL(None).open(b'rate', 0), 1)"),
-}
-
-
 @pytest.mark.xfail(reason="edited-input-unseen", strict=False)
-@pytest.mark.parametrize("kind", INPUTS)
-def test_a_new_worker_does_not_train_on_an_edited_file(shell, kind):
-    padding, read = INPUTS[kind]
-    (shell.folder / "rate").write_text("1" + padding)
+def test_a_new_worker_does_not_train_on_an_edited_file(shell):
+    read = "os.read(__import__('ctypes').CDLL(None).open(b'rate', 0), 1)"
+    (shell.folder / "rate").write_text("1")
     loop = """
         if n == 4:
             once("waiting")
@@ -68,25 +34,9 @@ def test_a_new_worker_does_not_train_on_an_edited_file(shell, kind):
     write(shell, before=f"rate = int({read})", loop=loop)
     job = shell.start(*RUN, "run", "train.py")
     shell.until((shell.folder / "waiting").exists)
-    (shell.folder / "rate").write_text("2" + padding)
+    (shell.folder / "rate").write_text("2")
     (shell.folder / "edited").touch()
     assert job.process.wait(120) == 2 or result(job) == 12
-
-
-@pytest.mark.xfail(reason="prepare-import-not-compared", strict=False)
-def test_machines_whose_prepare_imports_different_copies_are_refused(shell):
-    before = """
-        prepare = lambda part: __import__("ra" + "tes").RATE
-        gradient = lambda part: {"g": np.ones(2) * part.prepared}
-    """
-    write(shell, before=before)
-    rewrite(shell, "(gradient)", "(gradient, prepare=prepare, preparers=1)")
-    for host in 2, 3:
-        (home := shell.folder / f"home{host}").mkdir()
-        (home / "rates.py").write_text(f"RATE = {host}")
-        (home / "train.py").write_text((shell.folder / "train.py").read_text())
-    hosts = launch(shell, (2, 3), cwd=lambda host: f"home{host}").values()
-    assert [each.process.wait(120) for each in hosts] == [2, 2]
 
 
 STARTS = {
@@ -106,35 +56,6 @@ def test_plain_python_has_a_workers_hash_seed_however_it_is_started(shell, how):
     job = shell.start(*STARTS[how], program=(sys.executable,), stdin=stdin)
     job.process.communicate(timeout=120)
     assert "RANDOM 0" in job.ends_with(0).out
-
-
-@pytest.mark.xfail(reason="preparers-share-unix-socket", strict=False)  # The preparers race.
-def test_preparers_do_not_get_each_others_answers_over_a_unix_socket(shell):
-    before = """
-        import socket, threading
-        client, server = socket.socketpair()
-        def echo():
-            while True: server.send(server.recv(1))
-        threading.Thread(target=echo, daemon=True).start()
-        def prepare(part):
-            client.send(asked := bytes([int(part.ids[0])]))
-            time.sleep(asked[0] % 5 / 100)
-            return client.recv(1) == asked
-        gradient = lambda part: {"g": np.ones(2) * part.prepared}
-    """
-    write(shell, before=before)
-    rewrite(shell, "(gradient)", "(gradient, prepare=prepare, preparers=4)")
-    job = shell.start(*RUN, "run", "train.py")
-    assert job.process.wait(120) != 0 or result(job) == 12
-
-
-@pytest.mark.xfail(reason="one-split-word-joined", strict=True)
-def test_index_does_not_join_a_test_split_of_an_unknown_ending(shell):
-    (shell.folder / "texts").mkdir()
-    for name in "corpus.en", "test.en":
-        (shell.folder / "texts" / name).write_text(f"a line of {name}\n")
-    index = "index", "texts", "--format", "text", "--include", "*.en"
-    assert "several splits" in shell.run(*index, code=2).err
 
 
 @pytest.mark.xfail(reason="copied-folder-steers-original", strict=False)  # It copies live files.

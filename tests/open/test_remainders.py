@@ -34,21 +34,3 @@ def test_a_change_by_a_worker_that_goes_on_alone_is_not_copied(shell):
     script.write_text(script.read_text().replace("slots=4", "slots=4, balance=True"))
     job = shell.start(*RUN, "run", "--workers", 2, "train.py")
     assert job.process.wait(120) == 4 or result(job) == 12
-
-
-@pytest.mark.xfail(reason="any-subprocess-forbids-edits", strict=True)
-def test_an_edit_in_the_pass_that_ran_a_tool_does_not_stop_the_job(shell):
-    (shell.folder / "rates.py").write_text("RATE = 1")
-    loop = """
-        if n == 4:
-            os.system("true")
-            once("waiting")
-            while not os.path.exists("edited"): time.sleep(0.01)
-        if n == 8: from rates import RATE; state["w"] *= RATE
-    """
-    write(shell, loop=loop)
-    job = shell.start(*RUN, "run", "train.py")
-    shell.until((shell.folder / "waiting").exists)
-    (shell.folder / "rates.py").write_text("RATE = 20")
-    (shell.folder / "edited").touch()
-    assert result(job.ends_with(0)) == 12

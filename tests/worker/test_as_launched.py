@@ -13,6 +13,7 @@ from tests.interface.small_jobs import result, run, status, write
 
 pytestmark = pytest.mark.slow
 RUN = "run", "--dir", "run", "--coordinators", 1, "--workers", 2, "train.py"
+RUN_ALONE = "run", "--dir", "run", "--coordinators", 1, "train.py"
 PYTHON = {"program": [sys.executable]}
 WAITS = """
 while n == 3 and os.path.exists("hold"):
@@ -272,7 +273,7 @@ def test_an_edit_after_a_tool_has_ended_is_not_suspected(shell, tool):
     put(shell.folder / "rates.py", 1)
     late = "if n == 8: from rates import RATE; state['w'] *= RATE"
     write(shell, loop=f"if n == 3: {tool}{WAITS}{late}")
-    command = hold(shell, lambda: shell.start(*RUN))
+    command = hold(shell, lambda: shell.start(*RUN_ALONE))
     put(shell.folder / "rates.py", 2)
     (shell.folder / "hold").unlink()
     assert result(command.ends_with(0)) == 12
@@ -309,7 +310,7 @@ def test_a_replacement_that_reads_an_edited_file_of_any_kind_stops_the_job(shell
     edit(b"1")
     loop = f"{WAITS}if n == 3: die_once()\nif n == 8: state['w'] *= RATE"
     write(shell, before="RATE = int(open('rate', 'rb').read(1))", loop=loop)
-    command = hold(shell, lambda: shell.start(*RUN[:-3], "train.py"))
+    command = hold(shell, lambda: shell.start(*RUN_ALONE))
     edit(b"2")
     (shell.folder / "hold").unlink()
     said = command.ends_with(2).err
