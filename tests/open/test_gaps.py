@@ -1,13 +1,11 @@
 """Limits that the fixes have left. Each reason names the bug's file in journal/bugs."""
 
-import os
 import subprocess
 import sys
 
 import pytest
 
 from tests.interface.small_jobs import result, run, write
-from tests.launcher.hosts import Hosts
 
 pytestmark = pytest.mark.slow
 RUN = "run", "--coordinators", 1, "--dir"
@@ -58,19 +56,6 @@ def test_plain_python_has_a_workers_hash_seed_however_it_is_started(shell, how):
     assert "RANDOM 0" in job.ends_with(0).out
 
 
-@pytest.mark.xfail(reason="copied-folder-steers-original", strict=False)  # It copies live files.
-def test_a_copy_of_a_running_hosts_folder_does_not_stop_the_original(shell):
-    job = Hosts(shell, "a", *shell.endless)
-    try:
-        job.reach(3)
-        subprocess.call(["cp", "-a", "a", "copy"], cwd=shell.folder)  # Files may vanish meanwhile.
-        shell.start("stop", "--dir", "copy", "--timeout", 3).process.wait(120)
-        with pytest.raises(subprocess.TimeoutExpired):
-            job.commands[0].process.wait(5)
-    finally:
-        job.kill()
-
-
 @pytest.mark.xfail(reason="timer-taken-for-carried-data", strict=False)  # It reads a clock.
 def test_a_timer_on_an_object_is_not_taken_for_carried_data(shell):
     before = """
@@ -82,15 +67,3 @@ def test_a_timer_on_an_object_is_not_taken_for_carried_data(shell):
     run(shell, workers=1)
     shell.run("fork", "run", "--at", 6, "--dir", "fork")
     assert result(run(shell, workers=1, folder="fork")) == 12
-
-
-@pytest.mark.xfail(reason="checkpoint-dir-owner-unchecked", strict=True)
-def test_another_users_checkpoint_dir_is_refused(shell):
-    write(shell)
-    (shared := shell.folder / "shared").mkdir()
-    shared.chmod(0o777)
-    try:
-        os.chown(shared, 4243, -1)
-    except OSError:
-        pytest.skip("it needs a root that can give files away")
-    assert "another user" in run(shell, "--checkpoint-dir", "shared", workers=1, code=2).err
