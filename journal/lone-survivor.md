@@ -34,3 +34,21 @@ Under `balance`, one worker may go on alone for many steps, as the manual promis
 come back and be compared with it die, its state is the job's.
 
 Several survivors that all made one change agree with each other, and are believed.
+
+## An attempt to close it
+
+The first option was built for every lone survivor, with or without `balance`: the job gives it up, and replays from a checkpoint.
+
+| Program | Outcome |
+| --- | --- |
+| Rank 0 changes the state in the pass in which rank 1 dies | Mended |
+| A counter outside `state` acts after the kill | Exit 0, where the survivor had exposed it with exit 4. The check that the survivor gives is lost |
+| A correct program, with one kill at step 50 of 60 | 111 passes on rank 0, in place of 60 |
+
+That trades one silent case for a likelier one, and charges every correct job of two workers, so it was undone. Under `balance` it would also end
+the promise that a killed worker is covered.
+
+One way is left that would be exact and replay nothing. In such a job each worker keeps a snapshot from before its last pass, and the agent keeps that
+step's results. A new worker gets the older state, runs that pass as a follower would, and is then compared. A snapshot took 4 ms of processor time for 32 MiB and 38 ms for
+512 MiB, which is about what the digest takes, and the state's memory again. It was not built: only a job with `balance` can follow, and a replaced rank would run a
+pass again that it may have ended. Under `balance` the snapshot would have to last, with all later results, until the new worker has started.

@@ -41,7 +41,7 @@ until it adds a name, so rank 0 says that once when a pass takes over 10 s. `wor
 
 **No cross-check of named calls.** A named call is the one way to put a timing in the state. A check
 of results cannot tell a rounded timing from a wrong setting, and a check of code cannot tell a
-logging wrapper from one. Both would stop correct programs. The calling lines stay in the key, so
+logging wrapper from one. Both would stop correct programs, as [three trials](bugs/14-named-evaluation-mixes-functions.md) bore out. The calling lines stay in the key, so
 one name that is used on two lines by mistake gives two evaluations.
 
 ## What is stored

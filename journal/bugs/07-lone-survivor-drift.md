@@ -22,5 +22,6 @@ went from 64 steps to that one pass.
 **The case's own check** cannot confirm this fix, and exits 2. It insists that the kill of step 8
 happens, but the job now stops for the drift at step 6, with exit 4, which is what it asks for.
 
-**What is left** is shown by an expected failure in `tests/open/test_remainders.py`:
-`test_a_change_in_the_pass_in_which_the_other_rank_dies_is_not_copied`.
+**What is left** is shown by two expected failures in `tests/open/test_remainders.py`:
+`test_a_change_in_the_pass_in_which_the_other_rank_dies_is_not_copied` and `test_a_change_by_a_worker_that_goes_on_alone_is_not_copied`.
+A replay for every lone survivor mended the first, and was undone, since it let lost variables pass that the survivor exposes.

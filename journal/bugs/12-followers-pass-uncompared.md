@@ -13,6 +13,7 @@ were restored at that very step, they ran no pass, and the vote has nothing to c
 - On a machine with a surviving worker, that worker's pass is in the vote.
 
 **Test.** The simulator's referee now fails any run in which a machine that ran no pass votes while another follows. None of 1,500 `followers` seeds did so.
+The `forks` scenario has the one exception: at a fork's first step no machine has run a pass, so there is none to compare.
 This is an argument and a search, and no proof. The limit is gone from the manual.
 
 **The fix that was not made.** A follower could refuse such results and ask another machine. With two machines there is no other, and it would start afresh and lose its passes.

@@ -23,6 +23,6 @@ those of the first attempt could have entered the second.
 
 **Tests.** `tests/interface/test_every_slot.py` counts every slot of a parent and its fork.
 `test_a_step_whose_slots_are_not_each_computed_once_is_not_committed` plants a lost and a doubled slot. The simulator's
-referee fails any run in which the leader's check has to act.
+referee fails any run in which the leader's check has to act. Its scenario `forks` finds this bug within ten seeds when it is planted again.
 
 **Cost.** A vote grows by one span for each worker, or a few under `balance`. The time was not measured.

@@ -84,7 +84,7 @@ def test_a_fork_is_refused_from_the_first_change_on_and_so_is_its_own_fork(shell
     assert result(run(shell, workers=1, folder="before")) == expected
 
 
-@pytest.mark.parametrize("kind", ["kept"])
+@pytest.mark.parametrize("kind", ["kept", "named"])
 def test_a_checkpoint_knows_of_data_that_the_pass_before_it_first_changed(shell, kind):
     loop = LATE + "if n == 69: job.checkpoint('best')\n" * (kind == "named")
     write(shell, before="drops = 0", loop=loop + "if n == 71: die_once()", steps=100)

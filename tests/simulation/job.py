@@ -58,8 +58,9 @@ class Job:
         compute_s=0.001,
         stateless=False,
         zones=("",),
+        prepare=lambda job: None,
     ):
-        """`workers` has a count for each machine, spares included."""
+        """`workers` has a count for each machine, spares included. `prepare` may fill the disks."""
         self.world, self.policy, self.slots, self.compute_s = world, policy, slots, compute_s
         self.start = program.start(steps, slots, stateless)
         self.homes = {
@@ -74,6 +75,7 @@ class Job:
         self.habits = program.Habits()
         self.referee, self.keeper = Referee(self), Keeper(self)
         self.ledger = Ledger(world, coordinators, partial(self.COORDINATOR, self))
+        prepare(self)
         self.ledger.start()
         self.start_agents()
 

@@ -11,7 +11,7 @@ from samestep.protocol.consensus.lineage import Lineage
 from samestep.protocol.consensus.log import Log, LogCopy
 from samestep.protocol.consensus.node import Node
 from samestep.protocol.consensus.replication import LogFollower, LogLeader
-from samestep.protocol.leader import closing
+from samestep.protocol.leader import closing, recovery
 from samestep.protocol.leader.bad_links import BadLinks
 from samestep.protocol.leader.checkpoint_schedule import CheckpointSchedule
 from samestep.protocol.leader.cover import Cover
@@ -148,6 +148,15 @@ ALONE_BUGS = {
     "a checkpoint passes a lone follower by": (alone._stays, "directive.save or", ""),
     "a lone follower meets the others": (Meetings.arrive, "if worker.alone:", "if False:"),
     "a named checkpoint passes it by": (Attempt.try_vote, "if self._is_short and", "if False and"),
+}
+
+FORK_BUGS = {
+    "an attempt under the parent's limit": (Steps.advance, "and is_settled", ""),
+    "a replay of the parent's steps": (
+        recovery.latest_restore,
+        "max(provable, history.origin)",
+        "provable",
+    ),
 }
 
 LINK_BUGS = {

@@ -162,6 +162,14 @@ class Referee:
             return
         require(halt.code in self.excused or hopeless, f"the job halted: {halt.reason}")
 
+    def inherit(self, parent, step):
+        """This job is a fork of the one that `parent` has watched."""
+        self._commits, self._results = parent._commits[:step], parent._results[:step]
+        self._states = parent._states[: step + 1]
+
+    def state_at(self, step):
+        return self._states[step]
+
     def digest_of_state(self, step):
         return checksum(self._states[step])
 
@@ -206,7 +214,8 @@ class Referee:
         self._last_votes[agent] = vote
         if vote.step < self.history.cursor:  # The ledger has the results to compare with.
             self._followed.difference_update(agent.member.context.local_workers.all)
-        if agent.member.context.attempt.layout.following:  # Those compare their passes with this.
+        # Followers compare their passes with this. But no pass leads to a fork's first step.
+        if agent.member.context.attempt.layout.following and vote.step > self.history.origin:
             require(vote.findings.layers, f"{agent.address} supplies a step, and missed its pass")
         is_back = agent.machine.id in agent.member.context.view.behind
         self._world.events["follower taken back"] += is_back

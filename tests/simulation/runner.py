@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from . import consensus, job, links, moves
+from . import consensus, forks, job, links, moves
 from .world import Violation, World
 
 SCENARIOS = {
@@ -11,6 +11,7 @@ SCENARIOS = {
     "job": job.simulate,
     "followers": partial(job.simulate, balance=True),
     "alone": partial(job.simulate, balance=True, alone=True),
+    "forks": forks.simulate,
     "links": links.simulate,
 }
 

@@ -9,7 +9,16 @@ from samestep.core.reduce import teams
 
 from . import scale
 from .job import Job
-from .planted import ALONE_BUGS, FOLLOWER_BUGS, JOB_BUGS, LEDGER_BUGS, LINK_BUGS, MOVE_BUGS, plant
+from .planted import (
+    ALONE_BUGS,
+    FOLLOWER_BUGS,
+    FORK_BUGS,
+    JOB_BUGS,
+    LEDGER_BUGS,
+    LINK_BUGS,
+    MOVE_BUGS,
+    plant,
+)
 from .runner import run_seed
 from .world import Violation, World
 
@@ -34,6 +43,7 @@ MUST_HAPPEN = {
         *("slots added by a worker that lingered", "proof by a follower"),
     },
     "alone": {"proof by a follower", "update by a worker that follows alone", "failed proof"},
+    "forks": {"fork", "fork at the end", "commit without every rank", "Halt with STOPPED"},
     "links": {
         *("takeover", "damaged payload", "new world size", "View from CHECKPOINT"),
         *("replay from the origin", "state for a follower"),
@@ -55,6 +65,7 @@ _QUICKLY_FOUND = {
             ("job", 1, 3000),
             ("followers", 0, 900),
             ("alone", 0, 450),
+            ("forks", 0, 300),
             ("links", 0, 600),
         ]
         for first in range(0, seeds, 150)
@@ -101,6 +112,7 @@ def test_a_seed_replays_exactly(scenario, capsys):
             ("job", JOB_BUGS),
             ("followers", FOLLOWER_BUGS),
             ("alone", ALONE_BUGS),
+            ("forks", FORK_BUGS),
             ("links", LINK_BUGS),
         ]
         for name, bug in bugs.items()
