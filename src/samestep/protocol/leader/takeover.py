@@ -16,6 +16,7 @@ from samestep.protocol.history import History
 
 # A gap of more heartbeats than this means that the leader has answered the agent in between.
 _GAP_HEARTBEATS = 3
+_TIMEOUTS = 2
 
 
 class Takeover:
@@ -30,15 +31,18 @@ class Takeover:
         That is two time-outs or more. By then a spare would have replaced it if there were one, so
         a new leader interrupts no step.
         """
-        view, policy, agent = self._history.view, heartbeat.policy, heartbeat.machine.id
-        is_member = not view or bool(self._history.halt) or heartbeat.machine in view.machines
-        if lead is None or not (lead.lacks_machines or (is_member and lead.is_heard)):
+        if lead is None:
             return False
+        view, policy, agent = self._history.view, heartbeat.policy, heartbeat.machine.id
         leader, first, latest = self._calls.get(agent, (lead.address, now, now))
         if leader != lead.address or latest < now - _GAP_HEARTBEATS * policy.heartbeat_s:
             first = now
+        is_member = not view or bool(self._history.halt) or heartbeat.machine in view.machines
+        is_needed = lead.lacks_machines or (is_member and lead.is_heard)
+        if not is_needed:  # It waits only for its turn once it is.
+            first = max(first, now - _TIMEOUTS * policy.machine_timeout_s)
         turn = (self._ring.index(self._me) - self._ring.index(lead.address) - 1) % len(self._ring)
-        due = now - first > (2 + turn / 2) * policy.machine_timeout_s
+        due = is_needed and now - first > (_TIMEOUTS + turn / 2) * policy.machine_timeout_s
         self._calls[agent] = lead.address, now if due else first, now
         return due
 
