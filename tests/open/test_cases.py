@@ -29,15 +29,9 @@ CERTAIN = []
 # These race, or depend on timing or on the machine, so one pass does not show a fix.
 UNCERTAIN = [
     "progress/changing-sizes-hoard-memory",
-    "progress/cut-off-spare-blocks-restore",
-    "progress/damaging-link-never-blamed",
     "progress/descriptors-in-flight",
     "progress/follower-backlog-ends-job",
     "progress/retry-of-many-keys-never-ends",
-    "progress/spare-never-reaches-the-leader",
-    "progress/two-bad-links-one-suspect",
-    "progress/two-coordinators-trade-the-lead",
-    "progress/two-cut-off-machines-never-dropped",
     "progress/vote-over-frame-limit",
     "tools/slurm-dead-node-outlasts-the-limit",
     "tools/slurm-killed-task-prevents-requeue",
