@@ -18,11 +18,11 @@ class Keeper:
     def read_range(self, start, stop):
         return list(enumerate(self._payloads[start:stop], start))
 
-    def save(self, *counts):
+    def save(self, *counts, audited=True):
         async def main():
             for count in counts or [self.learned]:
                 self.learned = count
-                await self._archivist.save(count, audited=True)
+                await self._archivist.save(count, audited=audited)
 
         asyncio.run(main())
 

@@ -1,5 +1,7 @@
 """The shared copy of a long ledger is written in volumes, which bounds a coordinator's memory."""
 
+from pathlib import Path
+
 import pytest
 
 from samestep.coordinator.archivist import _VOLUME
@@ -45,9 +47,18 @@ def test_a_reader_keeps_up_with_a_leader_that_merges_the_last_files(tmp_path, mo
     def slowly(archive, segment):
         loads.append(segment.start)
         if segment.start < 2 * _VOLUME:
-            keeper.save(keeper.learned + 100)
+            keeper.save(keeper.learned + 100, audited=False)
         return load(archive, segment)
 
     monkeypatch.setattr(Archive, "_load", slowly)
     assert Archive(tmp_path).read() == LEDGER[: keeper.learned]
     assert loads.count(0) == 1
+
+
+@pytest.mark.parametrize("harm", [Path.unlink, lambda file: file.write_bytes(b"rot")])
+def test_a_volume_that_is_harmed_after_the_first_audit_is_written_again(tmp_path, harm):
+    keeper = Keeper(tmp_path, LEDGER)
+    keeper.save(2 * _VOLUME, 2 * _VOLUME + 1)
+    harm(min(Archive(tmp_path).path.iterdir()))
+    keeper.save(len(LEDGER))
+    assert Archive(tmp_path).read() == LEDGER

@@ -9,13 +9,14 @@ from samestep.storage.run_files import RunFiles
 
 
 class Hosts:
-    def __init__(self, shell, letters, *arguments):
+    def __init__(self, shell, letters, *arguments, moved=0):
+        """With `moved`, the same disks have other addresses."""
         self._shell, self.letters = shell, letters
         if not (secret := shell.folder / "secret").exists():
             secret.write_text(shell.secret)
         shell.environment["SAMESTEP_SECRET_FILE"] = "secret"
         network = f"127.{1 + os.getpid() // 250 % 250}.{os.getpid() % 250}"  # Apart from others.
-        names = {letter: f"{network}.{ord(letter)}" for letter in letters}
+        names = {letter: f"{network}.{ord(letter) + moved}" for letter in letters}
         hosts = "--hosts", ",".join(names.values())
         self.commands = [
             shell.start("launch", *hosts, "--host", name, "--dir", letter, *arguments)

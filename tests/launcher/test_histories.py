@@ -9,8 +9,10 @@ import pytest
 
 from samestep.client import Target
 from samestep.core import entries
+from samestep.launcher.outdated import retire_outdated_ledgers
 from samestep.protocol.consensus import Block, Outline, Write
 from samestep.storage.ledger import Ledger
+from samestep.storage.run_files import RunFiles
 from tests.launcher.hosts import Hosts, entries_in, kill_all, steps_in
 
 pytestmark = pytest.mark.slow
@@ -69,6 +71,17 @@ def test_a_lost_leaders_last_entry_does_not_keep_it_from_the_shared_history(shel
     shell.run("verify", "--dir", "old")
 
 
+def test_a_lost_leaders_last_entry_does_not_cost_it_its_vote(shell):
+    shell.run("run", "--dir", "run", *SHARED, "--until", 10, shell.script, code=75)
+    shared, folder = entries_in(shell.folder / "shared"), shell.folder / "lost/coordinator-0"
+    own = [*shared[: len(shared) // 2], entries.encode(entries.Resize(2, 1))]
+    folder.mkdir(parents=True)
+    with closing(Ledger(folder, coordinators=3)) as ledger:
+        ledger.write([Write(1, Outline(((1, 0),), len(own)), True, Block(1, 0, own))])
+    retire_outdated_ledgers(RunFiles(folder.parent), shell.folder / "shared")
+    assert entries_in(folder) == own
+
+
 def test_a_fork_holds_no_election_with_its_parent(shell):
     for until in 3, 6:
         Hosts(shell, "ABC", *SHARED, "--until", until, *shell.endless).ends_with(75)
@@ -98,6 +111,14 @@ def test_a_host_that_gives_up_ledgers_keeps_its_best(shell):
     assert entries_in(shell.folder / "B")[: len(best)] == best
     Hosts(shell, "A", "--until", confirmed + 30, *shell.endless).ends_with(75)
     assert steps_in(shell.folder / "A") == confirmed + 30
+
+
+def test_hosts_with_new_addresses_in_another_order_keep_their_ledgers(shell):
+    confirmed = run_without(shell, "ABC", 2)
+    best = max(ledgers(shell, "AB"), key=len)[:-1]
+    Hosts(shell, "BAC", "--until", confirmed + 20, *shell.endless, moved=100).ends_with(75)
+    assert all(each[: len(best)] == best for each in ledgers(shell, "ABC"))
+    assert len(list(shell.folder.glob("[ABC]/agent-*"))) == 3
 
 
 def test_the_host_with_most_ledgers_cannot_be_dropped_after_a_kill(shell):

@@ -34,9 +34,9 @@ def contents(folder):
     return {path: path.read_bytes() for path in files if path.name != "samestep.lock"}
 
 
-def held_at_the_gate(shell, *arguments, script=None):
+def held_at_the_gate(shell, *arguments, script=None, env=None):
     """Starts a job, and returns once its ten steps before the gate are in the shared folder."""
-    command = shell.start(*arguments, script or shell.script, "--gate", "open")
+    command = shell.start(*arguments, script or shell.script, "--gate", "open", env=env)
     shared = shell.folder / "shared"
     shell.until(lambda: Archive(shared).length() and steps_in(shared) == 10)
     return command
@@ -213,6 +213,62 @@ def test_a_run_whose_history_went_on_elsewhere_halts(shell):
     (shell.folder / "open").touch()
     assert "have diverged" in first.ends_with(2).err
     assert contents(shell.folder / "shared/history") == history
+
+
+NOTES_LISTINGS = """
+import os, sys
+def audit(event, arguments):
+    if event in ("os.listdir", "os.scandir") and str(arguments[0]).endswith("/shared"):
+        os.close(os.open("listed", os.O_CREAT))
+sys.addaudithook(audit)
+"""
+
+
+@slow
+def test_a_run_that_was_overtaken_deletes_none_of_its_successors_checkpoints(shell):
+    (shell.folder / "hook").mkdir()
+    (shell.folder / "hook/sitecustomize.py").write_text(NOTES_LISTINGS)
+    env, listed = {"PYTHONPATH": str(shell.folder / "hook")}, shell.folder / "listed"
+    first = held_at_the_gate(shell, *run("run", *SHARED), env=env)
+    (shell.folder / "shared/samestep.lock").unlink()
+    shell.run(*run("second", *SHARED, "--keep-every", 2, "--until", 6), shell.script, code=75)
+    for _ in range(2):  # The leader has then answered a listing that has the new files.
+        listed.unlink()
+        shell.until(listed.exists)
+    (shell.folder / "open").touch()
+    assert "have diverged" in first.ends_with(2).err
+    assert all(load_state(shell.folder / "shared", step) for step in (2, 4, 6))
+
+
+@slow
+@pytest.mark.parametrize("harm", [lambda x: x.unlink(True), lambda x: x.write_bytes(b"rot")])
+def test_a_history_that_is_harmed_during_a_run_is_whole_at_its_end(shell, harm):
+    gates = "step.number == 9 and args.gate and not args.gate.exists()"
+    script = shell.folder / "two_gates.py"
+    more = f"({gates}) or (step.number == 12 and not os.path.exists('go'))"
+    script.write_text(Path(shell.script).read_text().replace(gates, more))
+    job = held_at_the_gate(shell, *run("run", *SHARED), script=script)
+    (shell.folder / "open").touch()  # By its next save, the leader has read the history back.
+    shell.until(lambda: steps_in(shell.folder / "shared") == 13)
+    harm(min((shell.folder / "shared/history").glob("*.v1")))
+    (shell.folder / "go").touch()
+    job.ends_with(0)
+    assert steps_in(shell.folder / "shared") == 20
+
+
+@slow
+def test_the_folder_knows_of_another_world_size_before_its_first_commit(shell):
+    script, end = shell.folder / "looks.py", "        if args.steps >"
+    look = """        if step.world_size == 1:
+            print("size:", RunFiles(Path("shared")).history().view.world_size)
+            break
+"""
+    text = Path(shell.script).read_text().replace(end, look + end).replace("slots=4, ", "")
+    script.write_text(f"from samestep.storage.run_files import RunFiles\n{text}")
+    job = shell.start(*run("run", *SHARED, "--machines", 2), script, *shell.endless[1:])
+    shell.status_when(lambda now: now.committed_steps > 3)
+    shell.start("resize", "--dir", "run", "--machines", 1)
+    assert "size: 1" in job.ends_with(0).out
 
 
 @slow

@@ -43,7 +43,8 @@ class Archivist:
         self._archive = Archive(checkpoint_dir)
         self.saved = 0  # How many entries the copy is known to hold.
         self._turn = asyncio.Lock()
-        # The copy is read back once, while the ledger can still repair it. That can take long.
+        # The copy is read back at first, and before a good halt, while the ledger can still repair
+        # it. That can take long.
         self._audit: asyncio.Future[str] | None = None
         self._is_sound = False
 
@@ -67,13 +68,15 @@ class Archivist:
     async def save(self, count: int, *, audited: bool) -> None:
         """Returns once the copy has so many of the learned entries.
 
-        With `audited`, its older files are known to be undamaged too.
+        With `audited`, its older files have just been found undamaged too, or written again.
         """
-        if not self._is_sound:
-            self._audit = self._audit or on_a_thread(self._damage)
-            if audited:
-                await asyncio.wait([self._audit])
+        if audited:
+            await asyncio.wait([audit := on_a_thread(self._damage)])
         async with self._turn:
+            if audited:
+                self._audit, self._is_sound = audit, False
+            elif not self._is_sound:
+                self._audit = self._audit or on_a_thread(self._damage)
             if self._job():  # Otherwise there is nothing to continue elsewhere.
                 await self._save(count)
 
@@ -86,6 +89,11 @@ class Archivist:
         if self._audit and is_audited and not self._is_sound and (damage := self._audit.result()):
             log.warning("%s; writing it again", damage)
             start = 0
+        elif (whole := _whole_length(segments)) < start:
+            log.warning(
+                "%s lacks entries from %d on; writing them again", self._archive.path, whole
+            )
+            start = whole
         if start < stop:
             await on_a_thread(partial(claim_shared, self.checkpoint_dir, self._job()))
             await self._write(segments, start, stop)
@@ -148,6 +156,14 @@ class Archivist:
 
 def _length(segments: list[Segment]) -> int:
     return max((each.stop for each in segments), default=0)
+
+
+def _whole_length(segments: list[Segment]) -> int:
+    """Up to the first gap. The segments are in the order of their starts."""
+    length = 0
+    for each in segments:
+        length = max(length, each.stop) if each.start <= length else length
+    return length
 
 
 def _spans_volumes(segment: Segment) -> bool:

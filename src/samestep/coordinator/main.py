@@ -182,7 +182,7 @@ class Coordinator:
         if isinstance(entry, Halt):
             self._note_halt(entry)
         self._evaluations.learned(index, entry)
-        self._shared.learned(index, entry)
+        self._shared.learned(index, entry, self._history)
         if self._leader is None:
             return
         if self._copy and isinstance(entry, Halt):
@@ -253,7 +253,7 @@ class Coordinator:
             halt = replace(halt, code=objection.code, reason=objection.reason)
         self.replica.append([entries.encode(replace(halt, time=self.date()))])
 
-    async def _commit_after_halt(self, copy: SharedHistory, commit: Commit) -> None:
+    async def _commit_if_shared(self, copy: SharedHistory, commit: Commit) -> None:
         if (objection := await copy.share_resume()) is None:
             self.replica.append([entries.encode(commit)])
         elif self._leader is not None:
@@ -292,8 +292,8 @@ class Coordinator:
             self.replica.confirm(partial(self._refuse_unrecorded, entry))
         elif isinstance(entry, Halt) and entry.code in GOOD and self._copy:
             self._begin(self._halt_if_shared(self._copy, entry))
-        elif isinstance(entry, Commit) and self._shared.has_halted and self._copy:
-            self._begin(self._commit_after_halt(self._copy, entry))
+        elif isinstance(entry, Commit) and self._shared.must_catch_up and self._copy:
+            self._begin(self._commit_if_shared(self._copy, entry))
         else:
             self.replica.append([entries.encode(entry)])
 

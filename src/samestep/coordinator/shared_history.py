@@ -42,7 +42,10 @@ class SharedFolder:
     ) -> None:
         """With `remembered`, `given` is from an earlier run, and the ledger may name a later."""
         self.wanted = 0  # How many of the ledger's entries belong in the folder.
-        self.has_halted = False  # Whether there is a halt after the last commit.
+        # Whether the folder must have every entry before the next commit. Without a halt's end or a
+        # new world size, it would let other machines run that step again with other bits.
+        self.must_catch_up = False
+        self._world_size = 0
         self._given, self._remembered, self.own = given, remembered, own
         self._coordinators = tuple(coordinators)
         self._tenancies: dict[Location, Tenancy] = {}
@@ -51,8 +54,12 @@ class SharedFolder:
         if given is not None:
             self.tenancy(given).lock_soon()
 
-    def learned(self, index: int, entry: Entry) -> None:
+    def learned(self, index: int, entry: Entry, history: History) -> None:
         if isinstance(entry, View):
+            has_slots = history.start and history.start.settings.slots
+            is_elastic = has_slots or (entry.policy and entry.policy.min_machines)
+            self.must_catch_up |= self._world_size not in (0, entry.world_size) and not is_elastic
+            self._world_size = entry.world_size
             agents = {machine.id for machine in entry.machines}
             self._has_progressed &= not agents.isdisjoint(self._agents)
             self._agents = agents
@@ -62,7 +69,7 @@ class SharedFolder:
             self.wanted = index + 1
         self._has_progressed &= not isinstance(entry, Halt)
         if isinstance(entry, Halt | Commit):
-            self.has_halted = isinstance(entry, Halt)
+            self.must_catch_up = isinstance(entry, Halt)
 
     def is_used(self, history: History) -> bool:
         return self._given is not None or bool(history.shared_folders)
@@ -200,7 +207,7 @@ class SharedHistory:
                 await self._insist(self._shared.wanted, patience_s, audited=False)
 
     async def share_resume(self) -> ExitOrder | None:
-        """Call before a resume's first commit, which a folder that ends in a halt would deny.
+        """Call before the first commit after a resume or a resize: see `must_catch_up`.
 
         With `slots`, steps that are run again get the same bits, so a disk that fails or hangs
         holds the step up only briefly. Without, this returns the halt to append in its place.
@@ -214,9 +221,9 @@ class SharedHistory:
             return ExitOrder(Exit.USAGE, str(error))
         return ExitOrder(
             Exit.FAILED,
-            f"the shared folder cannot be told that the job has resumed: {self.trouble}. Other "
-            "machines could then run the next steps with other bits, so none was committed. Mend "
-            "the folder, and run the same command again",
+            f"the shared folder cannot be told that the job has resumed or been resized: "
+            f"{self.trouble}. Other machines could then run the next steps with other bits, so "
+            "none was committed. Mend the folder, and run the same command again",
         )
 
     async def _look(self) -> Archivist | None:

@@ -35,9 +35,17 @@ def retire_outdated_ledgers(home: RunFiles, shared: Location | None) -> None:
             if not useful or _continues(own, archive):
                 continue
             at = first_difference(own, copy())
-            if at is not None and useful <= at < len(copy()):
+            if at is not None and useful <= at < len(copy()) and not _was_outvoted(own, copy(), at):
                 aside = retire(folder)
                 log.warning("the job has gone on elsewhere, so this ledger is kept in %s", aside)
+
+
+def _was_outvoted(own: list[bytes], copy: list[bytes], at: int) -> bool:
+    """Whether the same run went on without its last entry. An election mends that."""
+    is_another_run = isinstance(entries.decode(own[at - 1]), entries.Halt) or isinstance(
+        entries.decode(copy[at]), entries.TakeUp
+    )
+    return at == len(own) - 1 and not is_another_run
 
 
 def _continues(own: list[bytes], archive: Archive) -> bool:

@@ -2,7 +2,8 @@
 
 `samestep launch` names its folders `agent-N` and `coordinator-N` after the machine's place in
 --hosts. If a job is resumed with another list, each machine gives its folders their new numbers.
-Several machines may share one --dir, so a folder is only ever moved by the host that last used it.
+Several machines may share one --dir, so a folder is only ever moved by the host that last used it,
+under its present name or one that has left the list.
 A host that gives up some of its ledgers keeps the most advanced.
 """
 
@@ -59,6 +60,13 @@ def renumber(home: RunFiles, hosts: list[str], *, place: int, coordinators: Sequ
         wanted = [home.path / f"{role}-{number}" for number in numbers]
         others = sorted(set(home.path.glob(f"{role}-*/")) - set(wanted))
         own = [each for each in others if _host_of(each, former) == host and not is_locked(each)]
+        if (
+            not own
+            and not any(map(Path.exists, wanted))
+            and (role == "coordinator" or not others[1:])
+        ):
+            # In a --dir that hosts share, the wanted ledgers would be there. So this is one host's.
+            own = [x for x in others if _host_of(x, former) not in elsewhere and not is_locked(x)]
         for folder in wanted:
             if own and role == "agent" and _is_copied(folder, own[0]):
                 _move_aside(folder)

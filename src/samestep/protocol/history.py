@@ -76,6 +76,7 @@ def unlike_settings(first: Start, second: Start) -> list[tuple[str, object, obje
 
 class History:
     def __init__(self) -> None:
+        self.length = 0  # How many entries it has.
         self.job = 0  # The job's id, once it has a view.
         self.start: Start | None = None
         self.first_start: Start | None = None
@@ -203,6 +204,7 @@ class History:
         return any(start <= step < stop for fork in self.forks for start, stop in fork.skips)
 
     def apply(self, index: int, entry: Entry) -> None:
+        self.length = index + 1
         match entry:
             case Commit():
                 self.commits.add(self.cursor, index, entry.keys)

@@ -5,11 +5,13 @@ that state. The state of step 0 is rank 0's by definition, so its checkpoint nee
 replay, the ledger must also have borne that state out, or a later one: see `stopping`.
 
 A file goes only on proof that nothing needs it. Either an entry has released it, and every copy of
-the history has that entry. Or no entry names it, and the job has passed its step without it.
+the history has that entry. Or no entry names it, and the job has passed its step without it. In
+both cases, every copy must also have taken an entry of this ledger's since the file was first
+listed. Otherwise the file may be that of another run, which has taken the shared folder over.
 """
 
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Mapping
 
 from msgspec.structs import replace
 
@@ -33,6 +35,8 @@ class CheckpointSchedule:
         self._written: Checkpoint | None = None  # The entry, until the history has it.
         self._carried = False  # Whether that view has ended, so that its writers may be gone.
         self._tried_at = 0.0
+        # By agent and file, the length of the ledger when the agent began to list it.
+        self._listed_at: dict[int, dict[File, int]] = {}
         self._synced_at: float | None = None  # When the first copy was synced.
 
     def due(self, policy: Policy, date: float) -> bool:
@@ -95,19 +99,26 @@ class CheckpointSchedule:
         if isinstance(entry, Checkpoint):
             self._written = None
 
-    def unwanted(self, files: Iterable[File], step: int, entries: int) -> tuple[File, ...]:
+    def unwanted(self, heartbeat: Heartbeat, step: int, entries: int) -> tuple[File, ...]:
         """The files that may be deleted, now that the job has come to `step`.
 
         Every copy of the history has at least so many `entries`.
         """
         unrecorded = self.step, self._written and self._written.step
+        before = self._listed_at.get(heartbeat.machine.id, {})
+        listed_at = {file: before.get(file, self._history.length) for file in heartbeat.files}
+        self._listed_at[heartbeat.machine.id] = listed_at
         return tuple(
             file
-            for file in files
-            if 0 < file[0] < step
+            for file, length in listed_at.items()
+            if length < entries
+            and 0 < file[0] < step
             and file[0] not in unrecorded
             and not self._history.retention.needs(file, entries=entries)
         )
+
+    def forget_all_but(self, agents: Container[int]) -> None:
+        self._listed_at = {agent: x for agent, x in self._listed_at.items() if agent in agents}
 
     def review(
         self, view: View, heartbeats: Mapping[int, Heartbeat], policy: Policy, date: float

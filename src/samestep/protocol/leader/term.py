@@ -43,6 +43,7 @@ class Term:
         view = None if self.history.halt else self.history.view
         self.members = {machine.id: machine for machine in view.machines} if view else {}
         self.pace.enter_view(view)
+        self.checkpoint_schedule.forget_all_but(self.roster.heartbeats)
 
     @property
     def member_heartbeats(self) -> list[Heartbeat]:
@@ -106,7 +107,7 @@ class Term:
 
     def reply(self, heartbeat: Heartbeat, view: View | None) -> None:
         unwanted = self.checkpoint_schedule.unwanted(
-            heartbeat.files, self.directive.step, self.port.entries_everywhere()
+            heartbeat, self.directive.step, self.port.entries_everywhere()
         )
         agent = heartbeat.machine.id
         invitation = self.invitations.open.get(agent)
