@@ -45,7 +45,6 @@ def test_a_copy_of_a_run_is_known_however_its_shared_folder_is_spelled(shell, sh
     for name in "run", "disk":
         (shell.folder / name).mkdir()
     (shell.folder / "run/link").symlink_to(shell.folder / "disk")
-    run(shell, "--checkpoint-dir", shared)
+    run(shell, "--checkpoint-dir", shared, "--until", 5, code=75)
     shutil.copytree(shell.folder / "run", shell.folder / "copy", symlinks=True)
-    write(shell, steps=24)
     assert "is a copy of" in run(shell, folder="copy", code=2).err

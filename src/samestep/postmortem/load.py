@@ -6,13 +6,17 @@ from typing import Any
 
 import numpy as np
 
-from samestep.core.errors import DataError, Exit
+from samestep.core.errors import DataError, Exit, trying_to
 from samestep.core.order.steps import whole_number
 from samestep.core.reduce.spec import spell
 from samestep.protocol.history import History
 from samestep.state.state import decode
+from samestep.storage.archive import Archive
+from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
 from samestep.system.paths import Location
+from samestep.system.patience import tries
+from samestep.worker.seen import seen
 
 
 def load_state(run: str | os.PathLike[str], step: int | str | None = None) -> dict[Any, Any]:
@@ -23,7 +27,7 @@ def load_state(run: str | os.PathLike[str], step: int | str | None = None) -> di
     as tensors if torch has been imported, and as arrays otherwise.
     """
     files = RunFiles(Path(run))
-    history, store = files.history(), files.checkpoints()
+    history, store = _current_history(files, step), files.checkpoints()
     known = history.checkpoints
     if not known:
         raise DataError(f"{files.location} has no checkpoint yet")
@@ -38,6 +42,31 @@ def load_state(run: str | os.PathLike[str], step: int | str | None = None) -> di
     *firsts, last = (file for file in known[step].files if file in found)
     file = next((each for each in firsts if store.sound_copy(*each)), last)
     return decode(store.load(*file, lambda size: np.empty(size, np.uint8)))
+
+
+def _current_history(files: RunFiles, step: int | str | None) -> History:
+    """In a worker of that very job, it waits for the copy at hand to have all that it has seen."""
+    for _ in tries():
+        if seen.job and not files.ledgers() and _lacks_history(files.location):
+            continue
+        history = files.history()
+        # One that has halted is a backup, and never catches up.
+        is_own = seen.job and history.job == seen.job and (files.live or not history.halt)
+        is_behind = history.cursor < seen.steps or (
+            seen.finished and history.finished_at != seen.steps
+        )
+        if not (is_own and is_behind) or step in history.checkpoints:
+            return history
+    raise DataError(
+        f"the history in {files.location} is behind this job, which has committed {seen.steps} "
+        "steps, so it may name an older checkpoint. Mend that folder, or ask for a step by number"
+    )
+
+
+def _lacks_history(shared: Location) -> bool:
+    """Whether it is this worker's job's, and has yet to get its first entries."""
+    with trying_to(f"read {shared}"):
+        return not Archive(shared).segments() and FolderClaim(shared).owner() == seen.job
 
 
 def _step_meant(history: History, step: int | str | None, run: Location) -> int:

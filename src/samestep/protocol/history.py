@@ -119,7 +119,7 @@ class History:
         # halt that came after that, if it was no failure.
         self._proven: Start | None = None
         self._clean_halt: Halt | None = None
-        self._finished_at: int | None = None
+        self.finished_at: int | None = None
         self._saved_at_end = False  # Whether that step's checkpoint is still the final one.
         # Whether the state at the `break` has been compared, and whether the program then ended.
         self._break_compared = self._break_final = False
@@ -149,7 +149,7 @@ class History:
 
         The last pass may have set the layers' modes because it was the last, and now it is not.
         """
-        goes_past = self._saved_at_end and self._finished_at == self.cursor != self.limit
+        goes_past = self._saved_at_end and self.finished_at == self.cursor != self.limit
         return self.cursor if goes_past else None
 
     @property
@@ -283,7 +283,7 @@ class History:
             case Finish():
                 if entry.step == self.left_at:
                     self.broke_at, self._break_compared = entry.step, True
-                self.finished, self._finished_at, self._saved_at_end = True, entry.step, True
+                self.finished, self.finished_at, self._saved_at_end = True, entry.step, True
                 self._note_progress()
                 self._release_checkpoints(index)
             case Halt():
@@ -308,7 +308,7 @@ class History:
             case Fork():
                 self.forks.append(entry)
                 self.shared_folders = []
-                self._clean_halt = self._finished_at = None
+                self._clean_halt = self.finished_at = None
                 self.job = forked_job_id(self.job, entry)
                 self.finished, self.broke_at, self.trial = False, None, None
                 self.left_at, self._break_compared, self._break_final = None, False, False
@@ -355,7 +355,7 @@ class History:
         else:
             self.refuted |= code is Exit.NOT_REPRODUCIBLE
         if self._clean_halt:
-            self.finished = self._finished_at == self.cursor == self.limit
+            self.finished = self.finished_at == self.cursor == self.limit
             refused = code is Exit.USAGE or (changed and code is Exit.NOT_REPRODUCIBLE)
             self.halt = self._clean_halt if refused or self.finished else self.halt
 

@@ -27,6 +27,7 @@ from samestep.worker.body.stand_in import OutOfReach, StandIn
 from samestep.worker.evaluation import Evaluator
 from samestep.worker.prepare.preparers import Preparers
 from samestep.worker.seeding import loop_seed, seed_generators
+from samestep.worker.seen import seen
 from samestep.worker.self_check import SelfCheck
 from samestep.worker.session import Abandoned, Session
 from samestep.worker.start.environment import with_files
@@ -65,6 +66,7 @@ class Loop:
         self._preparers: Preparers | None = None
         self._resumed_at, session.waited_s = time.perf_counter(), 0.0
         evaluator.reached(admit.step, in_pass=False)
+        seen.job, seen.steps = admit.job, admit.step
         mark_system_entropy()
 
     def steps(
@@ -135,6 +137,7 @@ class Loop:
     def _wait_for_go(self) -> Go:
         while not isinstance(go := self._session.receive()[0], Go):
             pass  # Results for a run that was abandoned.
+        seen.finished = go.assignment.action is Action.FINISH
         place = go.assignment.rank, go.assignment.world_size
         if place != (self.rank, self.world_size):
             self.rank, self.world_size = place
@@ -169,7 +172,7 @@ class Loop:
                 run.release()
             self._session.in_body = False
             self._session.pool.age()
-        self._step = number + bool(committed)
+        self._step = seen.steps = number + bool(committed)
         self._evaluator.reached(self._step, in_pass=bool(committed))
         seed_generators(loop_seed(self._order.seed, number))
         return committed

@@ -81,6 +81,7 @@ class Admit(Record, frozen=True, tag=True):
     replayed: bool = False  # That step is committed already.
     tidy_from: int = 0  # See `StateChecks`.
     reading: Reading = Reading()
+    job: int = 0
 
 
 class Joined(Record, frozen=True, tag=True):

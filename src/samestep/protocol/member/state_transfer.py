@@ -221,5 +221,6 @@ class StateTransfer:
             directive.replayed,
             directive.tidy_from,
             directive.reading,
+            self._view.job,
         )
         self._port.workers.send(worker.local_rank, order, state)

@@ -69,6 +69,7 @@ class Follower:
                 context.view.world_size,
                 tidy_from=context.directive.tidy_from,
                 reading=context.directive.reading,
+                job=context.view.job,
             )
             self._port.workers.send(worker.local_rank, order, state.items[0].data)
         return state.step
