@@ -150,7 +150,7 @@ def _load(path: Path | str, fingerprints: list[str]) -> Manifest:
         raise DataError("the program built its manifest in memory")
     manifest = Manifest.load(path)
     if manifest.fingerprint not in fingerprints:
-        raise DataError(f"{path} does not describe the data that this job read")
+        raise DataError(f"{manifest.path} does not describe the data that this job read")
     return manifest
 
 
