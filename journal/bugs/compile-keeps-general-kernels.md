@@ -4,7 +4,9 @@
 real processes, with a compiler whose general kernels give another value.
 
 **How it showed.** A step ran a general kernel if the program had `dynamic=True`, called
-`mark_dynamic`, or had called the function on two shapes before its first step.
+`mark_dynamic`, or had called the function on two shapes before its first step. With torch
+2.13's own compiler, `dynamic=True` and four threads, the sum of a 60 x 64 matrix's squares had other
+bits if a 3 x 5 one had come first. With one thread, the few shapes that were tried gave equal bits.
 
 **Cause.** torch tunes a general kernel by the first shape that it meets, which differs between
 workers. The fix had only stopped torch from making new ones unasked.
