@@ -1,5 +1,7 @@
 """Builds the native modules. Everything else is in pyproject.toml."""
 
+import sys
+
 from setuptools import Extension, setup
 
 LOOPS = "_levels", "_loops", "_compression"
@@ -40,4 +42,7 @@ loops = [
     ]
 ]
 
-setup(ext_modules=[*sums, *loops], options={"bdist_wheel": {"py_limited_api": "cp311"}})
+# Later headers assume a later interpreter even under the limited API, so a wheel serves the Python
+# that built it and all after.
+oldest = f"cp3{sys.version_info.minor}"
+setup(ext_modules=[*sums, *loops], options={"bdist_wheel": {"py_limited_api": oldest}})

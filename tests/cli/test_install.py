@@ -1,9 +1,11 @@
 """The package as a user gets it, with nothing of the checkout or its environment."""
 
+import runpy
 import shutil
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -33,3 +35,13 @@ def test_an_installed_copy_runs_a_job(shell, source):
     assert shell.run("status", "--dir", "run", "--json", **installed).json["state"] == "finished"
     assert "launch" in shell.run("--help", **installed).out
     shutil.rmtree(shell.folder / "venv")
+
+
+def test_a_wheel_does_not_claim_a_python_older_than_the_one_that_built_it(monkeypatch):
+    given = {}
+    tools = SimpleNamespace(Extension=lambda *_, **__: None, setup=given.update)
+    with monkeypatch.context() as patch:
+        patch.setitem(sys.modules, "setuptools", tools)
+        patch.setattr(sys, "version_info", SimpleNamespace(major=3, minor=13))
+        runpy.run_path(ROOT / "setup.py")
+    assert given["options"]["bdist_wheel"]["py_limited_api"] == "cp313"

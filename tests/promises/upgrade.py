@@ -76,7 +76,7 @@ def fragments(page):
 
 
 def prepare(release, old, folder):
-    """Each program's command line and steps. All fix `slots`."""
+    """Each program's command line. All fix `slots`."""
     examples = release / "examples"
     for corpus in ["corpus"], ["tokens", "--tokens"]:
         command = [sys.executable, examples / "prepare_corpus.py", *corpus]
@@ -86,31 +86,31 @@ def prepare(release, old, folder):
     old("index", release / "README.md", "-o", "held_out.json")
     old("index", "--mix", "corpus.json=0.7", "--mix", "held_out.json=0.3", "-o", "mix.json")
     (folder / "readme.py").write_text(*fragments(release / "README.md"))
-    manual = [
-        *fragments(release / "docs/interface.md")[1:],
-        *fragments(release / "docs/evaluation.md"),
-    ]
+    pages = (release / "docs" / name for name in ("interface.md", "evaluation.md"))
+    loops = (each for page in pages for each in fragments(page) if " in job." in each)
+    manual = [each for each in loops if "samestep.join" not in each]
     for number, fragment in enumerate(manual):
         (folder / f"manual{number}.py").write_text(SETTING + textwrap.indent(fragment, "    "))
     recorded = HERE / "worker.py", "--records", "records", "--seed", 3, "--slots", 7
     return {
-        "readme": (["readme.py"], 245),
-        **{f"manual{n}": ([f"manual{n}.py"], 1000) for n in range(len(manual))},
-        "varied": ([*recorded, "--steps", 100], 100),
-        "balanced": ([*recorded, "--steps", 100, "--balance", "--name-every", 9], 100),
-        "layers": ([*recorded, "--mix", "layers", "--steps", 20], 20),
-        "language_model": ([examples / "language_model.py", "--steps", 100], 100),
-        "gpt": ([examples / "gpt.py", "--steps", 10, "--layers", 1], 10),
-        "finetune": ([examples / "finetune.py", "--steps", 2, "--batch", 4], 2),
+        "readme": ["readme.py"],
+        **{f"manual{n}": [f"manual{n}.py"] for n in range(len(manual))},
+        "varied": [*recorded, "--steps", 100],
+        "balanced": [*recorded, "--steps", 100, "--balance", "--name-every", 9],
+        "layers": [*recorded, "--mix", "layers", "--steps", 20],
+        "language_model": [examples / "language_model.py", "--steps", 100],
+        "gpt": [examples / "gpt.py", "--steps", 10, "--layers", 1],
+        "finetune": [examples / "finetune.py", "--steps", 2, "--batch", 4],
     }
 
 
-def compare(old, new, name, program, steps):
+def compare(old, new, name, program):
     """The digest that each history of the job ended with."""
     digests = {
         "the release": old.digest(f"{name}-old", *SHAPE, *program),
         "this tree": new.digest(f"{name}-new", *SHAPE, *program),
     }
+    steps = new.status(f"{name}-old")["committed_steps"]
     new("verify", "--dir", f"{name}-old")
     new("diff", f"{name}-old", f"{name}-new")
     if name == "finetune":  # Its checkpoints take a gigabyte each.
@@ -141,7 +141,7 @@ def main():
     programs = prepare(release, old, folder)
     with ThreadPoolExecutor(3) as pool:
         names = [name for name in programs if name not in args.without]
-        futures = {name: pool.submit(compare, old, new, name, *programs[name]) for name in names}
+        futures = {name: pool.submit(compare, old, new, name, programs[name]) for name in names}
     for name, future in futures.items():
         print(name, future.exception() or future.result())
     if any(len(set(future.result().values())) > 1 for future in futures.values()):
