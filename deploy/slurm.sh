@@ -23,21 +23,50 @@ shift
 mkdir -p "$job"
 [[ -e $job/secret ]] || (umask 077 && head -c 32 /dev/urandom | base64 >"$job/secret")
 
-code=0
+# The job's last halt, as JSON. It is in the shared folder before any task hears of it.
+last_halt() {
+    samestep status --dir "$job/checkpoints" --json 2>/dev/null | grep -o '"last_halt":{.*' || true
+}
+# The time limit, in seconds since 1970. With none, squeue gives a word such as NONE.
+limit() {
+    local end
+    end=$(SLURM_TIME_FORMAT=standard squeue -h -j "$SLURM_JOB_ID" -o %e) || true
+    if [[ $end == [0-9]* ]]; then date -d "$end" +%s; else echo $((1 << 60)); fi
+}
+# Whether srun is still there after so many seconds.
+outlasts() {
+    for _ in $(seq "$1"); do kill -0 "$tasks" 2>/dev/null && sleep 1 || return 1; done
+}
+
+earlier=$(last_halt)
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none \
     samestep launch \
     --workers "${WORKERS:-8}" --spares "${SPARES:-0}" \
     --dir "${TMPDIR:-/tmp}/samestep-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}" \
     --checkpoint-dir "$job/checkpoints" \
     --secret-file "$job/secret" \
-    "$@" || code=$?
+    "$@" &
+tasks=$!
+
+# srun may wait past the limit for a dead node. So in the last minute, it is enough that the job has
+# halted.
+while outlasts 10; do
+    if (($(limit) - $(date +%s) <= 60)) && halt=$(last_halt) && [[ ${halt:-$earlier} != "$earlier" ]]; then
+        break
+    fi
+done
+
+# srun gives the highest code of any task, even of one that a spare has replaced long ago. So that
+# counts only if the job has not said how it ended.
+code=0 ended_at=$(date +%s) halt=$(last_halt)
+if [[ $halt != "$earlier" && $halt =~ \"code\":([0-9]+).*\"time\":([0-9]+) ]]; then
+    code=${BASH_REMATCH[1]} ended_at=${BASH_REMATCH[2]}
+else
+    wait "$tasks" || code=$?
+fi
 
 # After `samestep stop` the job stays stopped. Only the time limit's signal sends it back.
-if ((code == 75)); then
-    # With no time limit, the end is a word such as NONE.
-    end=$(SLURM_TIME_FORMAT=standard squeue -h -j "$SLURM_JOB_ID" -o %e)
-    if [[ $end == [0-9]* ]] && (($(date -d "$end" +%s) - $(date +%s) <= 240)); then
-        scontrol requeue "$SLURM_JOB_ID"
-    fi
+if ((code == 75 && $(limit) - ended_at <= 240)); then
+    scontrol requeue "$SLURM_JOB_ID"
 fi
-exit $code
+exit "$code"

@@ -11,9 +11,10 @@ import asyncio
 import errno
 import os
 import time
-from collections.abc import Awaitable, Callable
-from contextlib import closing, suppress
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import closing, contextmanager, suppress
+from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -22,7 +23,15 @@ from msgspec.structs import replace
 from samestep.coordinator.status import recorded
 from samestep.core.errors import Unavailable, UsageError
 from samestep.core.messages.agents import Accepted, ResizeRequest, StopRequest
-from samestep.core.messages.status import CoordinatorStatus, Presence, Report, Status, StatusRequest
+from samestep.core.messages.status import (
+    AT_THE_END,
+    CoordinatorStatus,
+    HaltInfo,
+    Presence,
+    Report,
+    Status,
+    StatusRequest,
+)
 from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
 from samestep.system.lock import is_locked
@@ -52,9 +61,12 @@ class Client:
     def __init__(self, addresses: list[str], secret: bytes, crowd: int = 1) -> None:
         self.repeat_s = max(_REPEAT_S, crowd / _CROWDS_REPEATS)
         loop, answers = asyncio.get_running_loop(), Presence | Report | Accepted
+        hello = partial(StatusRequest, AT_THE_END, False)
         self._peers = [
-            RedialingLink(loop, address, secret, answers, self._receive) for address in addresses
+            RedialingLink(loop, address, secret, answers, self._receive, hello=hello)
+            for address in addresses
         ]
+        self._end: Report | None = None
         self._news = asyncio.Event()
         self._serial = 0
         self._present: dict[str | None, CoordinatorStatus] = {}
@@ -76,9 +88,12 @@ class Client:
         return leader if self._their_peers.get(leader, ours) != ours else None
 
     async def status(self, timeout_s: float, *, full: bool = True) -> Status:
-        """The job as it was at some moment during this call. `full` adds the lists of processes."""
+        """The job as it was at some moment during this call. `full` adds the lists of processes.
+
+        Once the job has halted while this client was connected, it is the job as it was then.
+        """
         self._serial += 1
-        self._present, self._report = {}, None
+        self._present, self._report = {}, self._end
         await self._ask(StatusRequest(self._serial, full), lambda: self._report, timeout_s)
         assert self._report is not None
         # Wait briefly for the other coordinators. Only a paused one uses up this time, since a dead
@@ -90,10 +105,16 @@ class Client:
 
     async def request(self, request: StopRequest | ResizeRequest, timeout_s: float) -> None:
         self._accepted = None
-        await self._ask(request, lambda: self._accepted, timeout_s)
+        await self._ask(request, lambda: self._accepted or self._end, timeout_s)
+
+    def forget_end(self, halt: HaltInfo | None) -> None:
+        """Goes on to follow the run that resumes the job from this halt."""
+        if self._end is not None and self._end.status.last_halt == halt:
+            self._end = None
 
     def send(self, request: object) -> None:
         for peer in self._peers:
+            peer.link.drain()  # A send that fails would discard a coordinator's last words.
             if peer.link.queued_bytes < 1024:  # Requests must not pile up for a paused coordinator.
                 peer.send(request)
 
@@ -120,10 +141,12 @@ class Client:
     def _receive(self, message: Presence | Report | Accepted) -> None:
         if isinstance(message, Accepted):
             self._accepted = message
+        elif isinstance(message, Report) and message.serial == AT_THE_END and message.status.over:
+            self._report = self._end = message
         elif message.serial != self._serial:
             return
         elif isinstance(message, Report):
-            self._report = message
+            self._report = self._end or message
         else:
             self._present[message.coordinator.address] = message.coordinator
             self._their_peers[message.coordinator.address] = message.peers
@@ -151,6 +174,7 @@ class Target:
     folder: RunFiles | None = None
     addresses: tuple[str, ...] = ()
     secret: bytes = b""
+    _line: tuple[asyncio.Runner, Client] | None = field(default=None, repr=False, compare=False)
 
     @classmethod
     def of_run(cls, folder: Path | str) -> "Target":
@@ -166,9 +190,22 @@ class Target:
             return cls(None, tuple(split_addresses(coordinators)), read_secret(secret_file))
         raise UsageError("name the job with either --dir or --coordinators")
 
+    @contextmanager
+    def connected(self) -> Iterator["Target"]:
+        """Gives a target that hears of the job's end, even if its coordinators are gone by then."""
+        if self.folder is not None:  # Its ledgers tell.
+            yield self
+            return
+
+        async def connect() -> Client:
+            return Client(list(self.addresses), self.secret)
+
+        with asyncio.Runner() as runner, closing(runner.run(connect())) as client:
+            yield Target(None, self.addresses, self.secret, (runner, client))
+
     def status(self, timeout_s: float = TIMEOUT_S) -> Status:
         """Asks the leader, or reads the ledgers of a run that is over. Raises `NoLeader`."""
-        status = asyncio.run(self._call(self._own_status, timeout_s))
+        status = self._run(self._own_status, timeout_s)
         if status is None:
             assert self.folder is not None
             # A single coordinator's folder has no checkpoints, though its job has.
@@ -199,11 +236,15 @@ class Target:
             await client.request(replace(request, job=status.job), left_s)
             return True
 
-        return bool(asyncio.run(self._call(ask, timeout_s)))
+        return bool(self._run(ask, timeout_s))
 
     def stop(self, timeout_s: float = TIMEOUT_S) -> Status:
         """Asks the job to save a checkpoint and stop, and returns its status once it has."""
         self._refuse_copy()
+        with self.connected() as target:
+            return target._stop(timeout_s)
+
+    def _stop(self, timeout_s: float) -> Status:
         agents_seen_at = time.monotonic()
         while not self.ended(status := self.status(timeout_s)):
             if status.agents or status.over:
@@ -226,6 +267,7 @@ class Target:
         """Otherwise the copy would say that the job is over, while it may be running."""
         if self.folder is None or self.folder.live:
             return
+        self.folder.refuse_if_left_behind("Give those with --coordinators")
         if (note := self.folder.note()).launched and self.folder.is_copied(note):
             raise UsageError(
                 f"{self.folder.given} is a copy of a launched job's folder, and is not in use. "
@@ -251,9 +293,15 @@ class Target:
         refused = os.strerror(errno.ECONNREFUSED)
         return all(each.waiting_for == refused for each in error.coordinators)
 
+    def _run(self, ask: Callable[[Client, float], Awaitable[T]], timeout_s: float) -> T | None:
+        run = self._line[0].run if self._line else asyncio.run
+        return run(self._call(ask, timeout_s))
+
     async def _call(
         self, ask: Callable[[Client, float], Awaitable[T]], timeout_s: float
     ) -> T | None:
+        if self._line is not None:
+            return await ask(self._line[1], timeout_s)
         if self.folder is None:
             with closing(Client(list(self.addresses), self.secret)) as client:
                 return await ask(client, timeout_s)

@@ -30,7 +30,8 @@ def status(
     """Show a job's progress, processes and recent faults, during a run or after it."""
     target = Target.of_options(folder, coordinators, secret_file)
     if watch:
-        return _watch(target, timeout, json=json)
+        with target.connected() as followed:
+            return _watch(followed, timeout, json=json)
     try:
         print_status(target.status(timeout), json=json)
     except NoLeader as error:

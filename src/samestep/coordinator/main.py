@@ -31,6 +31,7 @@ from samestep.core.messages.agents import (
 )
 from samestep.core.messages.evaluation import Ask
 from samestep.core.messages.status import (
+    AT_THE_END,
     CoordinatorStatus,
     Page,
     PageRequest,
@@ -193,7 +194,7 @@ class Coordinator:
             return
         if self._copy and isinstance(entry, Checkpoint | Finish):
             self._copy.save_soon()
-        self._leader.learned(entry)
+        self._tell(self._leader, entry)
         if isinstance(entry, View):
             log.info("view %d from step %d: %s", entry.number, entry.start, entry.reason)
         while isinstance(entry, Resize) and self._resizers:
@@ -215,6 +216,11 @@ class Coordinator:
         self._evaluations.start_over()
         for task in self._tasks:
             task.cancel()
+
+    def _tell(self, leader: Leader, entry: Entry) -> None:
+        leader.learned(entry)
+        if isinstance(entry, Halt):
+            self._watchers.tell_end()
 
     def _note_halt(self, halt: Halt) -> None:
         self._halted_at = self.now()
@@ -262,7 +268,7 @@ class Coordinator:
     async def _share_halt(self, copy: SharedHistory, leader: Leader, halt: Halt) -> None:
         await copy.share_halt(insist=halt.code in GOOD)
         self._leader = leader
-        leader.learned(halt)
+        self._tell(leader, halt)
 
     def _begin(self, work: Coroutine[Any, Any, None]) -> None:
         def ended(task: asyncio.Task[None]) -> None:
@@ -302,7 +308,7 @@ class Coordinator:
         self._history.apply(0, halt)
         self._note_halt(halt)
         if self._leader is not None:
-            self._leader.learned(halt)
+            self._tell(self._leader, halt)
 
     def record(self, entry: Evaluation) -> None:
         if self._leader is not None:
@@ -338,6 +344,8 @@ class Coordinator:
             case Ask():
                 if leader is not None:
                     self._evaluations.ask(message, self.now(), leader.term.roster.policy.deadline_s)
+            case StatusRequest(serial) if serial == AT_THE_END:
+                self._watchers.listeners.add(link)
             case StatusRequest():
                 own = self._own_status()
                 link.send(Presence(message.serial, own, self._peers))
@@ -389,6 +397,7 @@ class Coordinator:
             yield from (payload for _, payload in self.replica.read_range(at, at + _READ_ENTRIES))
 
     def _closed(self, link: Link, _reason: str) -> None:
+        self._watchers.listeners.discard(link)
         caller = self._callers.pop(link, None)
         if isinstance(caller, str):
             self.replica.peer_closed(caller)

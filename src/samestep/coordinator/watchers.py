@@ -13,7 +13,7 @@ from typing import cast
 import msgspec
 
 from samestep.coordinator.status import live
-from samestep.core.messages.status import Report, Status, StatusRequest
+from samestep.core.messages.status import AT_THE_END, Report, Status, StatusRequest
 from samestep.protocol.leader.leader import Leader
 from samestep.transport.frames import encode_compactly
 from samestep.transport.link import Link
@@ -41,6 +41,11 @@ class Watchers:
         self._resuming = resuming
         self._waiting: dict[Link, StatusRequest] = {}
         self._rested_at = 0.0
+        self.listeners: set[Link] = set()  # Those that have asked for a report `AT_THE_END`.
+
+    def tell_end(self) -> None:
+        """A client that polls would miss the end, since the coordinators may exit right away."""
+        self._report(dict.fromkeys(self.listeners, StatusRequest(AT_THE_END, False)))
 
     def add(self, link: Link, request: StatusRequest) -> None:
         """Call once a majority has confirmed the lead anew, so that no answer is stale."""
@@ -50,6 +55,12 @@ class Watchers:
 
     def _answer(self) -> None:
         began_at, waiting, self._waiting = self._loop.time(), self._waiting, {}
+        # A client that has yet to take its last answer gets no other.
+        self._report({link: each for link, each in waiting.items() if link.queued_bytes < 1024})
+        now = self._loop.time()
+        self._rested_at = now + min(_REST * (now - began_at), _LONGEST_REST_S)
+
+    def _report(self, requests: dict[Link, StatusRequest]) -> None:
         if (leader := self._leader()) is None:
             return
 
@@ -67,10 +78,7 @@ class Watchers:
             report = Report(request.serial, self._address, status(request.with_workers))
             return encode_compactly(report)
 
-        for link, request in waiting.items():
-            # A client that has yet to take its last answer gets no other.
-            if not link.closed and link.queued_bytes < 1024:
+        for link, request in requests.items():
+            if not link.closed:
                 link.send_frame(frame(request))
                 link.flush()
-        now = self._loop.time()
-        self._rested_at = now + min(_REST * (now - began_at), _LONGEST_REST_S)

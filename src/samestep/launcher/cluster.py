@@ -10,14 +10,16 @@ from dataclasses import replace
 from pathlib import Path
 
 from samestep.core.errors import Exit, UsageError
+from samestep.core.messages.status import Status
 from samestep.launcher.commands import Commands
+from samestep.launcher.handover import hand_over, leave_former_coordinators
 from samestep.launcher.hosts import await_own_name
 from samestep.launcher.logs import log_as
 from samestep.launcher.occupancy import occupy
 from samestep.launcher.options import AgentOptions, check_coordinator_count
 from samestep.launcher.outdated import retire_outdated_ledgers
 from samestep.launcher.progress import Progress
-from samestep.launcher.renumber import leave_former_coordinators, renumber
+from samestep.launcher.renumber import renumber
 from samestep.launcher.run_folder import RunFolder
 from samestep.launcher.supervisor import RunResult, Supervisor
 from samestep.storage.run_files import Note
@@ -73,7 +75,7 @@ def run_one_machine(
         ledgers = (home.path / f"coordinator-{number}" for number in commands.coordinators)
         home.refuse_if_used(home.path, home.path / f"agent-{place}", *ledgers)
         retire_outdated_ledgers(home, shared)
-        leave_former_coordinators(home, names[place], commands.addresses, shared=shared is not None)
+        leave_former_coordinators(home, names[place], commands.addresses, shared)
         renumber(home, names, place=place, coordinators=commands.coordinators)
         if commands.coordinators:
             home.attend()
@@ -92,6 +94,13 @@ class _OneMachine(Supervisor):
         self._place = place
         self._agent_started = False
         self._connected_at = time.monotonic()
+
+    def meet_leader(self, first: Status | None) -> None:
+        commands = self.commands
+        if first is not None and not commands.coordinators:
+            home = RunFolder(commands.folder)
+            hand_over(home, commands.addresses, first, commands.options.checkpoint_dir)
+        super().meet_leader(first)
 
     def ensure_agents(self, machines: int) -> None:
         if not self._agent_started:
@@ -118,6 +127,8 @@ class _OneMachine(Supervisor):
                 self.finish(
                     RunResult(Exit(agent.unexplained), f"{agent} has ended, and so has the job")
                 )
+            if self.stopping and agent.has_stopped:  # The coordinators may have had SIGTERM too.
+                self.finish(RunResult(Exit.STOPPED, f"{agent} has stopped, and no leader answers"))
         if time.monotonic() - self._connected_at > _ALONE_S:
             self.finish(RunResult(Exit.UNAVAILABLE, f"no leader has answered for {_ALONE_S:.0f} s"))
 

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from samestep.core.errors import Exit, UsageError
 from samestep.launcher.commands import Commands
+from samestep.launcher.handover import refuse_ledgers_left_behind
 from samestep.launcher.logs import log_as
 from samestep.launcher.options import MAX_LOCAL_MACHINES, AgentOptions, check_coordinator_count
 from samestep.launcher.outdated import retire_outdated_ledgers
@@ -43,6 +44,7 @@ def run_job(
         raise UsageError(f"{folder} has {before} coordinators, and their number cannot change")
     shared, remembered = home.choose_shared(options.checkpoint_dir)
     options = replace(options, checkpoint_dir=shared)
+    refuse_ledgers_left_behind(home, shared)
     retire_outdated_ledgers(home, shared)
     fresh = not home.ledgers() and options.checkpoint_dir is None
     with ExitStack() as stack:

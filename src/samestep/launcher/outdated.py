@@ -12,10 +12,9 @@ from functools import cache
 from samestep.coordinator.shared_history import PROGRESS
 from samestep.core import entries
 from samestep.core.errors import DataError, UsageError
-from samestep.protocol.consensus.lineage import digests_of
 from samestep.storage.archive import Archive
 from samestep.storage.ledger import read_log, retire
-from samestep.storage.run_files import RunFiles, first_difference
+from samestep.storage.run_files import RunFiles, continues, first_difference
 from samestep.system.paths import Location
 
 log = logging.getLogger(__name__)
@@ -32,7 +31,7 @@ def retire_outdated_ledgers(home: RunFiles, shared: Location | None) -> None:
             useful = max(len(own) - 1, 0)  # A lost leader's last entry may never have counted.
             while useful and not isinstance(entries.decode(own[useful - 1]), PROGRESS):
                 useful -= 1
-            if not useful or _continues(own, archive):
+            if not useful or continues(own, archive):
                 continue
             at = first_difference(own, copy())
             if at is not None and useful <= at < len(copy()) and not _was_outvoted(own, copy(), at):
@@ -46,11 +45,3 @@ def _was_outvoted(own: list[bytes], copy: list[bytes], at: int) -> bool:
         entries.decode(copy[at]), entries.TakeUp
     )
     return at == len(own) - 1 and not is_another_run
-
-
-def _continues(own: list[bytes], archive: Archive) -> bool:
-    """Whether the ledger has all of the shared history. That takes only a listing."""
-    digests = digests_of(own)
-    return all(
-        stop <= len(own) and digests[stop] == digest for _, stop, digest in archive.segments()
-    )

@@ -30,6 +30,10 @@ class RunFolder(RunFiles):
         # No link is followed. One to a device such as /dev/null only discards that log.
         refuse_links(*(log for log in self.path.glob("logs/*.log") if not log.is_char_device()))
 
+    def ledgers(self) -> list[Path]:
+        """Also those that the job has left behind, since they catch up if they are used again."""
+        return super().ledgers() or self.folders_of("coordinator")
+
     def lock(self) -> int:
         """Returns a descriptor that holds the lock. The run's processes inherit it."""
         lock = lock_folder(self.path, self._refusal, patience_s=_LOCK_PATIENCE_S)
@@ -88,15 +92,20 @@ class RunFolder(RunFiles):
             shared = shared.relative_to(self.path)
         note = self.note()
         note.checkpoint_dir, note.home = (str(shared), str(self.path)) if shared else (None, None)
-        note.elected = elected or note.elected
+        if elected:
+            note.elected, note.successors = elected, []
         self._write(note)
+
+    def leave_behind(self, successors: list[str]) -> None:
+        """Records that the job goes on with these coordinators, none of which is here."""
+        self._write(msgspec.structs.replace(self.note(), successors=successors, launched=False))
 
     def publish(self, note: Note) -> None:
         """Says how to reach the coordinators. What is remembered of earlier runs is kept."""
         old, former = self.note(), self.former_path()
         note.checkpoint_dir, note.elected = old.checkpoint_dir, old.elected or old.coordinators
         note.home = str(former) if former and old.checkpoint_dir else None
-        note.inode = self.path.stat().st_ino
+        note.inode, note.successors = self.path.stat().st_ino, old.successors
         self._write(note)
 
     def _is_at(self, path: Path) -> bool:

@@ -79,6 +79,7 @@ class Service:
     # The exit code of an agent that left by its own choice. The leader's next status shows whether
     # the job has halted, the agent was dismissed, or it must be restarted.
     unexplained: int | None = None
+    has_stopped: bool = False  # Whether it has ever left on a request to stop, as a spare does.
 
     def __str__(self) -> str:
         return f"{self.role}-{self.number}"
@@ -134,6 +135,10 @@ class Supervisor(ABC):
     @abstractmethod
     def open_progress(self) -> Progress: ...
 
+    def meet_leader(self, first: Status | None) -> None:
+        """Called before any agent starts. A fresh job does not wait for a status."""
+        self._settle_shared(first.checkpoint_dir if first else "")
+
     def start_agent(self, number: int) -> None:
         self.agents[number] = Service("agent", number)
         self._start(self.agents[number])
@@ -177,9 +182,10 @@ class Supervisor(ABC):
     async def _follow(self) -> None:
         """Polls the leader until the job halts. Meanwhile it replaces agents and shows progress."""
         first = None if self._fresh else await self._status()
-        earlier = first and first.last_halt
+        earlier = first.last_halt if first else None
         self.commands = replace(self.commands, after_halt=earlier.time if earlier else 0.0)
-        self._settle_shared(first.checkpoint_dir if first else "")
+        self.client.forget_end(earlier)
+        self.meet_leader(first)
         self.ensure_agents(self.commands.machines)
         while True:
             exited = [agent for agent in self.agents.values() if agent.unexplained is not None]
@@ -260,6 +266,7 @@ class Supervisor(ABC):
         service.pid = None
         if service.role == "agent" and code >= 0 and code != Exit.BUG:
             service.unexplained = code
+            service.has_stopped |= code == Exit.STOPPED
         elif not self._end.done():
             self.restart(service, code)
 

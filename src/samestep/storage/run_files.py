@@ -12,6 +12,7 @@ both a run's folder and its shared checkpoint folder.
 """
 
 import os
+import re
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -20,11 +21,12 @@ import msgspec
 
 from samestep.core import entries
 from samestep.core.errors import DataError, UsageError
+from samestep.protocol.consensus.lineage import digests_of
 from samestep.protocol.history import History
 from samestep.storage.archive import Archive
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.claims import FolderClaim
-from samestep.storage.ledger import DATABASE, most_advanced_log
+from samestep.storage.ledger import DATABASE, most_advanced_log, read_log
 from samestep.system.lock import is_locked
 from samestep.system.paths import Location, is_url, locate
 from samestep.system.stores import Url
@@ -41,6 +43,7 @@ class Note(msgspec.Struct):
     home: str | None = None  # Where this folder was when `checkpoint_dir` was noted.
     elected: list[str] = []  # The coordinators of the last run that had a leader.
     inode: int | None = None  # Of the folder in which `coordinators` were noted.
+    successors: list[str] = []  # The coordinators with which the job has left the ledgers here.
 
 
 class RunFiles:
@@ -69,10 +72,22 @@ class RunFiles:
             raise DataError(f"{self._note} is damaged ({error}): delete it") from None
 
     def ledgers(self) -> list[Path]:
-        """The coordinators' folders."""
+        """The coordinators' folders, unless the job has gone on without them."""
         if (self.path / DATABASE).exists():
             return [self.path]
-        return sorted(path for path in self.path.glob("coordinator-*") if path.is_dir())
+        return [] if self.note().successors else self.folders_of("coordinator")
+
+    def folders_of(self, role: str) -> list[Path]:
+        """Those that a launcher has named. One that a user has renamed is no longer the job's."""
+        name = re.compile(rf"{role}-\d+(-former\d+)?")
+        return sorted(each for each in self.path.glob(f"{role}-*/") if name.fullmatch(each.name))
+
+    def refuse_if_left_behind(self, remedy: str) -> None:
+        if successors := self.note().successors:
+            raise UsageError(
+                f"the ledger in {self.path} is outdated, since the job has gone on with the "
+                f"coordinators {','.join(successors)}. {remedy}"
+            )
 
     def shared(self) -> Location | None:
         """The shared checkpoint folder, if the job has one."""
@@ -122,6 +137,7 @@ class RunFiles:
         folders, shared = self.ledgers(), self.shared()
         copied = Archive(shared).length() if shared and not (folders and self.original()) else 0
         if not folders and not copied:
+            self.refuse_if_left_behind("Give those, or the --dir on one of their hosts")
             raise UsageError(
                 f"{self.location} holds no run: give the --dir or the --checkpoint-dir of a job"
             )
@@ -130,12 +146,16 @@ class RunFiles:
         are_here = len({address.rpartition(":")[0] for address in addresses}) == 1
         spare = len(addresses) // 2 if are_here and len(folders) == len(addresses) else 0
         log = most_advanced_log(folders, spare=spare) if folders else None
-        if log is not None and log.position.length >= copied:
+        if log is not None and not copied:
             return log.payloads
         assert shared is not None
+        if log is not None and continues(read_log(log.folder).payloads, Archive(shared)):
+            return read_log(log.folder).payloads
         own, copy = list(log.payloads if log else ()), Archive(shared).read()
         # A leader that was lost may have one last entry that no majority ever had.
         at = first_difference(own[:-1], copy)
+        if at == len(copy) and at:
+            return own  # It has all of the copy.
         if at == 0:
             return own  # The folder has since been given to another job.
         if at and any(isinstance(entries.decode(each), entries.Commit) for each in own[at:-1]):
@@ -157,6 +177,14 @@ def _is_same(one: Location | None, other: Location) -> bool:
     if one == other or not (isinstance(one, Path) and isinstance(other, Path)):
         return one == other
     return one.samefile(other)
+
+
+def continues(ledger: Iterable[bytes], archive: Archive) -> bool:
+    """Whether the ledger has all of the shared history. That takes only a listing."""
+    digests = digests_of(ledger)
+    return all(
+        stop < len(digests) and digests[stop] == digest for _, stop, digest in archive.segments()
+    )
 
 
 def first_difference(shorter: list[bytes], longer: list[bytes]) -> int | None:

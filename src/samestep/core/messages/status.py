@@ -92,6 +92,10 @@ class Status(Struct, kw_only=True):
         return self.state in ("finished", "stopped", "failed", "interrupted")
 
 
+AT_THE_END = 0
+"""The serial of a request that only the leader answers, when it next halts the job."""
+
+
 class StatusRequest(Record, frozen=True, tag=True):
     """Every coordinator answers with a `Presence`, and the leader with a `Report` too."""
 

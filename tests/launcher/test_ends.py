@@ -1,0 +1,94 @@
+"""Everyone hears of the job's end, even one who is held up until the coordinators are gone."""
+
+import json
+import os
+import signal
+
+import pytest
+
+from samestep.client import Target
+from samestep.storage.run_files import RunFiles
+from tests.launcher.hosts import kill_all
+
+pytestmark = pytest.mark.slow
+
+
+def gated_run(shell):
+    """Returns a job that waits in step 10, and the options that name it by its addresses."""
+    options = "--dir", "run", "--deadline", 600
+    job = shell.start("run", *options, *shell.endless, "--gate", "open")
+    shell.status_when(lambda now: now.committed_steps == 10)
+    addresses = ",".join(RunFiles(shell.folder / "run").note().coordinators)
+    return job, addresses
+
+
+def test_a_watch_by_addresses_ends_with_the_job(shell):
+    job, addresses = gated_run(shell)
+    options = "--coordinators", addresses, "--secret-file", "run/secret"
+    watch = shell.start("status", "--watch", "--json", *options)
+    shell.until(lambda: '"running"' in watch.out)
+    watch.signal(signal.SIGSTOP)
+    job.signal(signal.SIGTERM)
+    (shell.folder / "open").touch()
+    job.ends_with(75)
+    watch.signal(signal.SIGCONT)
+    assert json.loads(watch.ends_with(0).out.splitlines()[-1])["state"] == "stopped"
+
+
+def test_a_stop_by_addresses_returns_though_the_coordinators_are_gone(shell, monkeypatch):
+    job, addresses = gated_run(shell)
+    request = Target.request
+
+    def request_and_stall(*arguments):
+        accepted = request(*arguments)
+        (shell.folder / "open").touch()
+        job.ends_with(75)
+        return accepted
+
+    monkeypatch.setattr(Target, "request", request_and_stall)
+    target = Target.of_options(None, addresses, shell.folder / "run/secret")
+    assert target.stop().state == "stopped"
+
+
+def host_and_spare(shell):
+    """Returns the two launchers of a job that waits in step 10, its target, and the spare's pid."""
+    shell.environment["SAMESTEP_SECRET"] = shell.secret
+    address = shell.address()
+    port = address.rpartition(":")[2]
+    target = Target(None, (address,), shell.secret.encode())
+
+    def launch(host):
+        place = "--hosts", "127.0.0.[1-2]", "--host", host, "--port", port, "--dir", host
+        options = "--coordinators", 1, "--spares", 1, "--deadline", 600
+        return shell.start("launch", *place, *options, *shell.endless, "--gate", "open")
+
+    first = launch("127.0.0.1")
+    shell.status_when(lambda now: now.committed_steps == 10, target)
+    last = launch("127.0.0.2")
+    return first, last, target, shell.until(lambda: spares_of(target))[0]
+
+
+def spares_of(target):
+    return [agent.pid for agent in target.status(600).agents if agent.spare]
+
+
+def test_a_spares_host_hears_of_a_stop_that_it_slept_through(shell):
+    first, last, _, spare = host_and_spare(shell)
+    last.signal(signal.SIGSTOP)
+    os.kill(spare, signal.SIGKILL)
+    first.signal(signal.SIGTERM)
+    (shell.folder / "open").touch()
+    first.ends_with(75)
+    last.signal(signal.SIGCONT)
+    last.ends_with(75)
+
+
+def test_a_stopping_host_whose_spare_has_stopped_does_not_wait_for_a_leader(shell):
+    first, last, target, spare = host_and_spare(shell)
+    last.signal(signal.SIGTERM)
+    shell.until(lambda: "stopping" in last.err)
+    os.kill(spare, signal.SIGTERM)
+    shell.until(lambda: set(spares_of(target)) - {spare} or last.process.poll())
+    first.signal(signal.SIGKILL)
+    last.ends_with(75)
+    kill_all(shell, first)

@@ -1,0 +1,69 @@
+"""A ledger that the job has left behind never passes for the job's, and none is left too soon."""
+
+import shutil
+
+import pytest
+
+import samestep
+from samestep.core.errors import UsageError
+from tests.launcher.hosts import Hosts, entries_in, steps_in
+from tests.launcher.test_histories import SHARED, ledgers, run_without
+
+pytestmark = pytest.mark.slow
+
+
+def test_a_former_coordinators_host_does_not_speak_for_the_job(shell):
+    Hosts(shell, "ABC", "--until", 5, *shell.endless).ends_with(75)
+    job = Hosts(shell, "DABC", *shell.endless)
+    job.reach(10)
+    for command in "stop", "status":
+        assert job.target.addresses[0] in shell.run(command, "--dir", "C", code=2).err
+    shell.run("stop", "--dir", "A")
+    job.ends_with(75)
+    with pytest.raises(UsageError, match="has gone on"):
+        samestep.load_state(shell.folder / "C")
+    assert "has gone on" in Hosts(shell, "C", *shell.endless).ends_with(2)
+    assert "has gone on" in shell.run("run", "--dir", "C", *shell.endless, code=2).err
+    until = steps_in(shell.folder / "A") + 5
+    Hosts(shell, "CAB", "--until", until, *shell.endless).ends_with(75)
+    assert steps_in(shell.folder / "C") == until
+
+
+def test_readdressed_hosts_with_the_newest_ledgers_cannot_be_put_last(shell):
+    confirmed = run_without(shell, "ABC", 2)
+    best = max(ledgers(shell, "AB"), key=len)[:-1]
+    job = Hosts(shell, "CDEAB", "--until", confirmed + 20, *shell.endless, moved=100)
+    for last in job.commands[3:]:
+        assert "lack commits" in last.ends_with(2).err
+    job.kill()
+    for letter in "CDE":
+        shutil.rmtree(shell.folder / letter)
+    Hosts(shell, "ABC", "--until", confirmed + 20, *shell.endless, moved=100).ends_with(75)
+    assert entries_in(shell.folder / "C")[: len(best)] == best
+
+
+def test_a_new_shared_folder_does_not_stand_in_for_most_ledgers(shell):
+    confirmed = run_without(shell, "AB", 1)
+    job = Hosts(shell, "B", *SHARED, "--until", confirmed, *shell.endless)
+    assert "may lack commits" in job.ends_with(2)
+
+
+def test_a_longer_ledger_does_not_hide_that_the_job_went_on_elsewhere(shell):
+    alone = "--coordinators", 1, *SHARED
+    shell.run("run", "--dir", "old", *alone, "--until", 5, *shell.endless, code=75)
+    shutil.copytree(shell.folder / "shared", shell.folder / "earlier")
+    shell.run("run", "--dir", "old", "--until", 60, *shell.endless, code=75)
+    shutil.rmtree(shell.folder / "shared")
+    (shell.folder / "earlier").rename(shell.folder / "shared")
+    assert steps_in(shell.folder / "old") == 60
+    shell.run("run", "--dir", "new", *alone, "--until", 10, *shell.endless, code=75)
+    assert "have diverged" in shell.run("status", "--dir", "old", code=2).err
+
+
+def test_a_ledger_that_was_moved_away_stays_there(shell):
+    Hosts(shell, "A", "--until", 5, shell.script).ends_with(75)
+    bad = (shell.folder / "A/coordinator-1").rename(shell.folder / "A/coordinator-1.bad")
+    before = entries_in(bad)
+    Hosts(shell, "A", "--until", 10, shell.script).ends_with(75)
+    assert entries_in(bad) == before
+    assert len(shell.run("status", "--dir", "A", "--json").json["coordinators"]) == 3
