@@ -33,11 +33,6 @@ UNCERTAIN = [
     "progress/follower-backlog-ends-job",
     "progress/retry-of-many-keys-never-ends",
     "progress/vote-over-frame-limit",
-    "tools/slurm-dead-node-outlasts-the-limit",
-    "tools/slurm-killed-task-prevents-requeue",
-    "tools/spare-misses-slurms-stop",
-    "tools/stop-by-address-exits-69",
-    "tools/watch-misses-the-end",
 ]
 
 
