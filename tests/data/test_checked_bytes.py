@@ -89,9 +89,9 @@ def by_url(tmp_path, monkeypatch):
     """Loads the manifest through the store's cache, which starts empty."""
     pytest.importorskip("fsspec")
     monkeypatch.setenv("SAMESTEP_CACHE_DIR", str(tmp_path))
-    objects.machine_cache.cache_clear()
+    objects._opened_cache.cache_clear()
     yield lambda: Manifest.load(f"file://{tmp_path}/corpus.json")
-    objects.machine_cache.cache_clear()
+    objects._opened_cache.cache_clear()
 
 
 @pytest.mark.parametrize("name", ["a.parquet", "a.feather", "a.arrows"])

@@ -54,3 +54,21 @@ def test_each_writers_file_counts_though_their_bytes_differ(shell, lost):
     assert samestep.load_state(shell.folder / "fork", 4)["log"] == [3]
     assert small_jobs.result(small_jobs.run(shell, "--machines", 2, workers=1)) == 12
     assert samestep.load_state(folder, "best")["log"] == [3]
+
+
+@pytest.mark.slow
+def test_the_first_weights_that_rank_0_keeps_outlive_a_restore_from_another_rank(shell):
+    small_jobs.write(
+        shell,
+        before="""first = state["w"] if os.environ["RANK"] == "0" else None""",
+        loop="""
+            if (n, job.rank) == (5, 0):
+                die_once()
+        """,
+        after="""if job.rank == 0: print("FIRST", first[0])""",
+    )
+    script = shell.folder / "train.py"
+    script.write_text(script.read_text().replace('"w"] += ', '"w"] = state["w"] + '))
+    job = small_jobs.run(shell, "--machines", 2, workers=1)
+    assert (shell.folder / "died").exists()
+    assert small_jobs.result(job) == 12 and "FIRST 0.0" in job.out

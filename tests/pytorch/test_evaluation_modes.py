@@ -49,3 +49,39 @@ def test_an_extended_job_saves_its_old_end_again_without_the_last_passs_modes(sh
     for steps in 4, 8:
         shell.run("run", "--dir", "run", "--coordinators", 1, "job.py", steps)
     assert "steps, 4 to 5" in shell.run("replay", "--dir", "run", "--step", 5).err
+
+
+GRAD_MODE = """
+import sys, torch, samestep
+
+model = torch.nn.Linear(1, 1, bias=False)
+torch.nn.init.zeros_(model.weight)
+optimizer = torch.optim.SGD(model.parameters(), lr=1)
+
+def loss(part):
+    if part.slot == 0:  # It has no graph, on purpose, and leaves the mode off.
+        torch.set_grad_enabled(False)
+    return -model(torch.ones(1)).sum()
+
+def measure(part):
+    torch.set_grad_enabled(False)
+    return {"count": 1}
+
+data, state = samestep.Manifest.from_counts([16]), {"model": model, "optimizer": optimizer}
+with samestep.join(data, seed=1, global_batch=4, slots=2, state=state) as job:
+    for _ in samestep.torch.train(job, model, optimizer, loss):
+        job.evaluate(data, measure) if sys.argv[1] == "evaluation" else measure(None)
+print("weight", model.weight.item())
+"""
+
+
+@pytest.mark.slow
+def test_the_grad_mode_that_a_slot_or_an_evaluation_sets_reaches_no_other_slot(shell):
+    (shell.folder / "job.py").write_text(GRAD_MODE)
+    assert "weight 2.0" in shell.run("run", "--dir", "run", "job.py", "evaluation").out
+
+
+@pytest.mark.slow
+def test_a_loop_that_leaves_the_grad_mode_off_is_stopped(shell):
+    (shell.folder / "job.py").write_text(GRAD_MODE)
+    assert "grad mode off" in shell.run("run", "--dir", "run", "job.py", "loop", code=2).err

@@ -341,6 +341,40 @@ def test_any_graph_survives_a_restore_at_any_step():
         check_every_restore(partial(random_program, seed), f"seed {seed},")
 
 
+def rank(*, keeps_first):
+    """Its arrays and containers are rebound twice in some passes, but for those named `same`."""
+    values = {"w": np.zeros(1), "same": np.zeros(1), "same list": []}
+    values["tree"] = {"layer": {"b": np.zeros(1)}, "log": [0]}
+    first = [*values.values()] if keeps_first else None
+
+    def update(step):
+        values["same"] += 1
+        values["same list"].append(step)
+        for _ in range(2 * (step > 1)):
+            values["w"] = values["w"] + 1
+            values["tree"] = {"layer": {"b": values["tree"]["layer"]["b"] + 1}, "log": [step]}
+        return repr(values), repr(first)
+
+    return values, update
+
+
+@pytest.mark.parametrize(
+    "keeper",
+    [0, pytest.param(1, marks=pytest.mark.xfail(reason="later-ranks-first-array", strict=True))],
+)
+def test_what_one_rank_keeps_of_the_first_state_outlives_a_restore_from_another(keeper):
+    keeps, other = partial(rank, keeps_first=True), partial(rank, keeps_first=False)
+    unbroken = run(keeps)
+    donor = run(other, run(other if keeper else keeps)[0][0])  # All begin with rank 0's state.
+    for start in range(STEPS):
+        for saved in (
+            donor[start][0],
+            run(other, donor[start // 2][0], start // 2)[-(-start // 2)][0],
+        ):
+            seen = [each for _, each in run(keeps, saved, start)]
+            assert seen == [each for _, each in unbroken[start:]], start
+
+
 def scaled(factor):
     return lambda value: factor * value
 

@@ -1,6 +1,7 @@
 """Version 0.2.0's checkpoints restore and load."""
 
 import runpy
+from copy import deepcopy
 from pathlib import Path
 
 import numpy as np
@@ -8,6 +9,7 @@ import pytest
 
 from samestep.state.digest import digests
 from samestep.state.state import State, decode
+from tests.state.test_identities import Holder
 
 FOLDER = Path(__file__).parent / "written"
 STATES = runpy.run_path(str(FOLDER / "states.py"))["STATES"]
@@ -43,6 +45,7 @@ def test_a_replay_from_an_older_checkpoint_gives_the_next_one(name):
 @pytest.mark.parametrize("name", ["arrays", "model"])
 def test_a_state_that_needs_no_record_keeps_its_bytes(name):
     state, update = start(name)
+    state.memory.held.discard("w")  # A record tells the other ranks of the variable `w`.
     state.begin_loop()
     update()
     state.end_pass()
@@ -56,6 +59,25 @@ def test_an_older_checkpoint_leaves_modes_and_tied_weights_as_the_program_set_th
     model = state.values["model"]
     assert not model.training and model[0].weight is model[1].weight
     assert model[1].weight.tolist() == [[0.75, 0.75]] * 2
+
+
+def test_two_names_in_an_older_checkpoint_stay_one_unless_their_values_differ():
+    def made(copy, parted):
+        rng, log = np.random.default_rng(0), [np.zeros(1), [1]]
+        values = {"rng": rng, "again": copy(rng), "log": log, "inside": Holder(copy(log))}
+        return values | {"parted": copy(rng) if parted is None else np.random.default_rng(parted)}
+
+    saved = snapshot(State(made(deepcopy, 1)))  # It has no record, as if 0.3.0 had written it.
+    State(values := made(lambda each: each, None)).restore(saved)
+    assert values["rng"] is values["again"] is not values["parted"]
+    assert values["log"] is values["inside"].held
+
+
+def test_two_names_that_have_parted_with_equal_values_stay_apart():
+    donor, joiner = (State(dict.fromkeys("ab", np.random.default_rng(0))) for _ in range(2))
+    donor.values["b"] = deepcopy(donor.values["a"])
+    joiner.restore(snapshot(donor))
+    assert joiner.values["a"] is not joiner.values["b"]
 
 
 def test_an_older_checkpoint_loads():

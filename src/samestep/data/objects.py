@@ -25,7 +25,15 @@ Range = tuple[str, int, int]
 Page = tuple[str, int]
 T = TypeVar("T")
 
-machine_cache = cache(PageCache)
+
+def machine_cache() -> PageCache:
+    return _opened_cache(os.getpid())
+
+
+@cache
+def _opened_cache(_pid: int) -> PageCache:
+    """A preparer opens it again, since it can only read the files that it has inherited."""
+    return PageCache()
 
 
 def past_the_cache(read: Callable[[], T]) -> T:

@@ -1,5 +1,6 @@
 """Where the elements of arrays lie in memory."""
 
+import os
 from bisect import bisect_right
 from collections.abc import Callable
 from pathlib import Path
@@ -48,6 +49,18 @@ def in_read_only_memory(arrays: dict[str, NDArray[Any]]) -> list[str]:
     starts = {name: array.ctypes.data for name, array in arrays.items() if array.size}
     ends = [int(end, 16) for span in spans for end in span]  # In rising order.
     return [name for name, start in starts.items() if bisect_right(ends, start) % 2]
+
+
+def in_writable_files(arrays: dict[str, NDArray[Any]]) -> dict[str, str]:
+    """The path of the file that a write to each array would change, if there is one."""
+    paths: dict[str, str] = {}
+    for line in Path("/proc/self/maps").read_bytes().splitlines():
+        span, access, *_, path = line.split(maxsplit=5)
+        if access == b"rw-s" and os.path.isfile(path):
+            low, high = (int(end, 16) for end in span.split(b"-"))
+            inside = (name for name, x in arrays.items() if x.size and low <= x.ctypes.data < high)
+            paths |= dict.fromkeys(inside, os.fsdecode(path))
+    return paths
 
 
 def is_dense(array: NDArray[Any]) -> bool:

@@ -6,12 +6,13 @@ the snapshot's record says otherwise. The record is empty for most states, and h
     same    name -> an earlier name with the same elements. Only that one is stored.
     views   name -> [kind, base, offset, strides]. It lies in the array `base`, in the home of
             `base`, or in a new block named after `base`. A block also keeps a tensor's alignment.
-    left    name -> whether anything still refers to the home that it has left.
+    left    name -> whether anything, on any rank, may refer to the home that it has left.
     orders  name -> its axes from the slowest to the fastest, where that has changed.
     resized name -> True, if `ndarray.resize` has changed its size, and taken its home along.
 
 Homes are followed only for arrays that began with another name or another reference, and for
-the tensors of objects. Nothing can tell what became of the others.
+the tensors of objects. Nothing can tell what became of the others. Rank 0 may have references that
+the other ranks lack, so a snapshot lists the `held` arrays, and whoever restores it follows them.
 """
 
 import sys
@@ -112,7 +113,7 @@ class Aliasing:
     def __init__(self, sources: dict[str, Any], in_objects: Iterable[str]) -> None:
         held = _held_by_program(sources)
         # A module lists detached tensors, which say nothing of who refers to their memory.
-        held.update(name for name in in_objects if name in sources and is_tensor(sources[name]))
+        listed = {name for name in in_objects if name in sources and is_tensor(sources[name])}
         arrays = views_of(sources)
         shared = {name for group in overlapping(arrays) if len(group) > 1 for name in group}
         self._orders = {name: order_of(array) for name, array in arrays.items()}
@@ -122,14 +123,24 @@ class Aliasing:
             for name, array in arrays.items()
             if array.flags.writeable and not is_dense(array)
         }
+        followed = held | listed
         self._homes = {
             name: _Home(sources[name], array)
             for name, array in arrays.items()
-            if name in shared or (name in held and array.size and array.flags.writeable)
+            if name in shared or (name in followed and array.size and array.flags.writeable)
         }
+        self.held = self._homes.keys() - listed - shared
+        self._held_elsewhere: set[str] = set()
         self._forgotten: set[str] = set()
         self._resized: set[str] = set()
         self._restored: tuple[dict[str, MemoryPlace], Record] | None = None
+
+    def follow(self, held: list[str], sources: dict[str, Any]) -> None:
+        """Call before a restore. Also follows the arrays that only another rank refers to."""
+        for name in (sources.keys() & held) - self._homes.keys() - self.held:
+            self._homes[name] = _Home(sources[name], array_of(sources[name], name))
+            self._held_elsewhere.add(name)
+        self.held.update(held)
 
     def live_homes(self) -> Arrays:
         """A view of each home whose memory has not been freed, by the name of its array."""
@@ -176,10 +187,11 @@ class Aliasing:
         first: dict[MemoryPlace, str] = {}
         same = {name: first.setdefault(places[name], name) for name, x in arrays.items() if x.size}
         orders = {name: order_of(x) for name, x in arrays.items() if name not in views}
+        wanted = homes.keys() | self._held_elsewhere
         record: Record = {
             "same": {name: other for name, other in same.items() if other != name},
             "views": dict(sorted(views.items())),
-            "left": {name: name in homes for name in self._homes if name not in at_home},
+            "left": {name: name in wanted for name in self._homes if name not in at_home},
             "resized": dict.fromkeys(sorted(self._resized & at_home), True),
             "orders": {
                 name: order

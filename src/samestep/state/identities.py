@@ -7,6 +7,10 @@ variables may refer to it. The record is empty while nothing has moved, and has 
     moved       place at `join` -> where that one lies now. None if only the program still refers to
                 it, so that a restore must leave it alone. False if nothing does. A variable that
                 referred to it has then moved on with the state, and so must get the saved values.
+    unheld      Those of the last kind to which no variable referred at `join` either. A rank that
+                does have such a variable has kept it for itself, and a restore leaves it alone.
+    parted      True if some had two names at `join`, and none has now. Without this or
+                `containers`, the snapshot of such a state is from before they were recorded.
 """
 
 import sys
@@ -23,24 +27,37 @@ Record = dict[str, Any]
 
 class Identities:
     def __init__(self, values: dict[Any, Any]) -> None:
-        self._first, inside = _lasting(values)
+        self._first, inside, self._twins = _lasting(values)
+        self._unheld = {x for x in self._first if _references(self._first, x) <= 1}
         self._gone: set[str] = set()
         # An object's `load_state_dict` usually makes new containers, which is fine if it has the
         # only reference.
         for place in inside:
-            if _references(self._first, place) <= 1:
+            if place in self._unheld:
                 del self._first[place]
 
     def describe(self, flat: Flattener) -> Record:
         self._forget_the_dead()
-        places = _first_places(flat.mutable)
-        same = {x: places[id(each)] for x, each in flat.mutable.items() if type(each) is not tuple}
+        places, same = _first_places(flat.mutable), _later_places(flat.mutable)
         moved: Record = {label: places.get(id(each)) for label, each in self._first.items()}
         moved |= dict.fromkeys(self._gone, False)
         return {
-            "containers": {place: first for place, first in same.items() if place != first},
+            "containers": same,
             "moved": {label: place for label, place in sorted(moved.items()) if place != label},
+            "unheld": sorted(self._gone & self._unheld),
+            "parted": bool(self._twins) and not same,
         }
+
+    def undescribed(self, record: Record) -> dict[str, str]:
+        """The places that shared at `join`, each with the first, if the record leaves them open."""
+        return {} if record.keys() & {"containers", "parted"} else self._twins
+
+    def as_seen_here(self, record: Record) -> Record:
+        """The record as a rank with this one's variables would have written it."""
+        unheld = record.get("unheld", [])
+        kept = tuple(f"{x}." for x in unheld if x in self._first and x not in self._unheld)
+        left = {label: None for label in unheld if f"{label}.".startswith(kept)}
+        return record | {"moved": record.get("moved", {}) | left}
 
     def claims(self, record: Record) -> dict[str, Any]:
         """What a restore must fill and put at each place, if that is the first of its places."""
@@ -118,15 +135,26 @@ def refill(target: Any, value: Any) -> Any:
     return target
 
 
-def _lasting(values: dict[Any, Any]) -> tuple[dict[str, Any], list[str]]:
-    """By first place, all that no `state_dict` made afresh. And the places that are in objects."""
+def _lasting(values: dict[Any, Any]) -> tuple[dict[str, Any], list[str], dict[str, str]]:
+    """By first place, all that no `state_dict` made afresh.
+
+    Also those of their places that are in objects, and all `_later_places`.
+    """
     flat, again = Flattener(), Flattener()
     flat.flatten(values, "")
     again.flatten(values, "")
     kept = set(map(id, again.mutable.values()))
     places = _first_places(flat.mutable)
     lasting = {place: flat.mutable[place] for key, place in places.items() if key in kept}
-    return lasting, [place for place in lasting if place in flat.mutable_owners]
+    inside = [place for place in lasting if place in flat.mutable_owners]
+    return lasting, inside, _later_places(flat.mutable)
+
+
+def _later_places(mutable: dict[str, Any]) -> dict[str, str]:
+    """Each place that holds the very same as an earlier one, with the first of those."""
+    places = _first_places(mutable)
+    same = {x: places[id(each)] for x, each in mutable.items() if type(each) is not tuple}
+    return {place: first for place, first in same.items() if place != first}
 
 
 def _first_places(mutable: dict[str, Any]) -> dict[int, str]:

@@ -67,7 +67,7 @@ class Restorer(Builder):
         self._lends_copies = False
 
     def build(self, node: Node, current: Any = None, name: str = "") -> Any:
-        if not _is_mutable(node):
+        if not is_mutable(node):
             return super().build(node, current, name)
         self._places.add(place := unique_name(name, self._places))
         first, is_generator = self._first_places.get(place, place), node[0] == "generator"
@@ -171,7 +171,7 @@ class Restorer(Builder):
             holder[key] = new
 
 
-def _is_mutable(node: Node) -> bool:
+def is_mutable(node: Node) -> bool:
     """Whether the `Flattener` that made the node counted it so."""
     match node:
         case ["tuple", items]:

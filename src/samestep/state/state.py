@@ -25,7 +25,9 @@ from samestep.state.aliasing import Aliasing, Arrays, Kinds, views_of
 from samestep.state.bulk import scan_all
 from samestep.state.contents import Content, parts
 from samestep.state.identities import Identities
+from samestep.state.mapped_files import MappedFiles
 from samestep.state.objects import Objects
+from samestep.state.old_sharing import still_shared
 from samestep.state.outside.guard import Guard
 from samestep.state.restore import Restorer
 from samestep.state.sets import settle_sets
@@ -74,6 +76,7 @@ class State:
         self.memory, self._flags = Aliasing(flat.sources, flat.owners), _gradient_flags(flat)
         self._layout, self.modes = Structure(found, flat.code), Modes(found)
         self._guard: Guard | None = None
+        self._files: MappedFiles | None = None
         self._check_s, self._pass_ended_at = 0.0, time.monotonic()
         self._is_checked = False  # Whether it has been checked since the loop's last pass.
 
@@ -88,6 +91,7 @@ class State:
     def begin_loop(self) -> None:
         """Call once, when the program's own preparations are over."""
         self.modes.begin()
+        self._files = MappedFiles(self._flatten()[1].arrays)
         self._guard, self._is_checked = Guard(self.values), False
 
     def end_pass(self, step: int = 1) -> None:
@@ -126,6 +130,7 @@ class State:
                 if flag != self._flags.get(name, False)
             },
             "memory": self.memory.describe(views_of(flat.sources)),
+            "held": sorted(self.memory.held),
             "device": [name for name in flat.sources if on_device(flat.arrays[name])],
         }
         record = {key: value for key, value in record.items() if value}
@@ -150,6 +155,10 @@ class State:
                     f"state {name!r} is {ours} in this program, but was {saved} when the job "
                     "began; give every rank and every restart the same state, or start a new run"
                 )
+        record = self._identities.as_seen_here(record)
+        if twins := self._identities.undescribed(record):
+            record["containers"] = still_shared(twins, tree, arrays)
+        self.memory.follow(record.get("held", []), self._flatten()[1].sources)
         # These keep the arrays and objects that began in the state from being freed meanwhile.
         kept = self.memory.live_homes(), [part.get() for part in parts(self.values)]
         self._load(tree, arrays, record)
@@ -223,6 +232,8 @@ class State:
         record |= {"objects": self._objects.describe(), **self._identities.describe(flat)}
         if self._guard is not None:
             self._guard.check()
+        if self._files is not None:
+            self._files.check(flat.arrays)
         self._is_checked = True
         return record
 

@@ -78,6 +78,13 @@ def tensor_kind(value: object) -> TensorKind:
     return is_tensor(value) and ("cuda" if cuda.holds(value) else True)
 
 
+def is_masked(value: Any) -> bool:
+    """Whether it is one of NumPy's masked arrays, and hides an element."""
+    return (
+        type(value) is not np.ndarray and isinstance(value, np.ndarray) and np.ma.is_masked(value)
+    )
+
+
 def as_array(value: Any) -> NDArray[Any]:
     """Like `view_of`, but NumPy can always read it: of a tensor on a device, it is a copy."""
     array = view_of(value)
@@ -93,6 +100,8 @@ def view_of(value: Any) -> NDArray[Any]:
         array = value
     elif is_tensor(value):
         return _tensor_as_array(value)
+    elif is_masked(value):
+        array = np.asarray(value.filled(0))  # So they add nothing to a sum.
     else:
         try:
             array = np.asarray(value)

@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 
 from samestep.core.errors import UsageError
 from samestep.system.credentials import put_back, scrubbed
+from samestep.system.own_draws import own_draws
 from samestep.system.patience import tries
 
 _LASTING = {
@@ -71,6 +72,7 @@ class Url:
             if not missing_ok:
                 raise
 
+    @own_draws()
     def _call(self, method: str, *arguments: object, **options: object) -> Any:
         call = getattr(file_system(self.text.partition("://")[0]), method)
         for _ in tries():
@@ -116,6 +118,7 @@ def file_system(scheme: str) -> Any:
 
 
 @cache
+@own_draws()
 def _client(scheme: str, _pid: int) -> Any:
     """A fork needs a client of its own, and must not close its parent's connections."""
     try:

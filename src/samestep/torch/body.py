@@ -138,7 +138,14 @@ class _Pass:
 
     def _run_slot(self, part: Part) -> None:
         """Runs one slot, and contributes all but its extras."""
-        mean, weight, further = _weighted_loss(self._body.loss, part)
+        # Whatever mode the function sets must not reach the slots that this rank runs next.
+        with torch.set_grad_enabled(has_grad := torch.is_grad_enabled()):
+            mean, weight, further = _weighted_loss(self._body.loss, part)
+        if not has_grad and mean is not None and not mean.requires_grad and self._parameters:
+            raise UsageError(
+                "the loss has no graph, because the program has left torch's grad mode off. Turn "
+                "it off only for a block, by `with torch.no_grad():`, or inside the loss function"
+            )
         loss = None if mean is None else cuda.read_later(mean.detach())
         if mean is not None:
             self._body.unshared.find(mean, self._inventory.names)

@@ -3,13 +3,14 @@
 from typing import Any
 
 from samestep.state.contents import parts
-from samestep.state.tensors import is_module
+from samestep.state.tensors import imported_torch, is_module
 
 
 class KeptSettings:
-    """Each layer's mode, and the settings that its class lists, such as a dropout's `p`."""
+    """Torch's grad mode, each layer's mode, and the settings that its class lists, such as `p`."""
 
     def __init__(self, values: dict[Any, Any]) -> None:
+        self._had_grad = (torch := imported_torch()) is None or torch.is_grad_enabled()
         roots = filter(is_module, (part.get() for part in parts(values)))
         self._kept = [
             (layer, key, getattr(layer, key))
@@ -20,6 +21,8 @@ class KeptSettings:
         ]
 
     def put_back(self) -> None:
+        if torch := imported_torch():
+            torch.set_grad_enabled(self._had_grad)
         for layer, key, value in self._kept:
             if getattr(layer, key, None) is not value:
                 setattr(layer, key, value)

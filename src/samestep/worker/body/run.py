@@ -33,7 +33,14 @@ from samestep.core.reduce.packing import SMALL_BYTES
 from samestep.core.reduce.spec import Name, Op, Spec, TensorKind, label
 from samestep.core.reduce.tree import Span
 from samestep.core.reduce.work import Work
-from samestep.state.tensors import as_array, read_only_copy, tensor_copy, tensor_kind, view_of
+from samestep.state.tensors import (
+    as_array,
+    is_masked,
+    read_only_copy,
+    tensor_copy,
+    tensor_kind,
+    view_of,
+)
 from samestep.transport import memory
 from samestep.transport.memory import Bytes
 from samestep.worker.body import threads
@@ -151,6 +158,11 @@ class BodyRun:
                 )
             if slot in given:
                 raise UsageError(f"slot {slot} contributed key {label(name)!r} twice in one step")
+            if op != "sum" and is_masked(value):
+                raise UsageError(
+                    f"key {label(name)!r} has masked elements, which only a sum can leave out; "
+                    "pass its `filled(value)`"
+                )
             array = view_of(value)
             dtype, size = dtype_name(name, array), array.nbytes
             if size * (len(leaves) if op == "gather" else 1) > MAX_BYTES:
