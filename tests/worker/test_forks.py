@@ -41,8 +41,7 @@ def stand_in_for_torch(shell, text):
         backends = types.SimpleNamespace(cpu=types.SimpleNamespace(get_cpu_capability=str))
         cuda = types.SimpleNamespace(device_count=int)
         _C = types.SimpleNamespace(_jit_set_profiling_mode=int, _jit_set_num_profiled_runs=int)
-        Tensor, Generator = type("Tensor", (), {}), type("Generator", (), {})
-        Size, UntypedStorage = type("Size", (), {}), type("UntypedStorage", (), {})
+        Tensor, Generator, Size, UntypedStorage = (type("Any", (), {}) for _ in range(4))
     """
     folder = shell.folder / "site-packages"
     write(folder / "torch.py", textwrap.dedent(head) + text)

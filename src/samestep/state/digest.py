@@ -87,9 +87,8 @@ def plain_values(values: dict[Any, Any]) -> dict[str, str]:
 
 
 def _plain(value: Any, name: str) -> Iterator[tuple[str, str]]:
-    if is_module(value):
-        return
-    value = value.state_dict() if is_stateful(value) else value
+    if is_stateful(value):
+        value = {} if is_module(value) else value.state_dict()
     if isinstance(value, dict):
         for key, item in value.items():
             if not (type(key) is str and key == "params"):  # An optimizer numbers its parameters.
