@@ -4,9 +4,14 @@ import asyncio
 import select
 import socket
 import threading
+from unittest.mock import Mock
 
 import pytest
 
+from samestep.agent.network import TcpNetwork
+from samestep.core.entries import Machine, Policy, StateSource, View
+from samestep.core.messages.following import FetchSoon
+from samestep.core.messages.peers import BetweenAgents
 from samestep.transport import watch
 from samestep.transport.flow import Flow, flow_of, swap_congestion_control
 from samestep.transport.frames import encode
@@ -67,6 +72,30 @@ def test_a_peer_is_redialled_by_name_off_the_loop_and_found_when_it_appears(monk
     monkeypatch.setattr(socket, "gethostbyname", name_server)
     asyncio.run(main())
     assert threading.current_thread() not in askers[1:]
+
+
+def test_a_new_view_keeps_no_connection_though_it_looks_sound():
+    async def main():
+        loop, links = asyncio.get_running_loop(), asyncio.Queue()
+
+        def hear(link, message, _payload):
+            if isinstance(message, FetchSoon):
+                links.put_nowait(link)
+
+        network = TcpNetwork(loop, [], b"secret", "127.0.0.1:0", Policy(2), Mock())
+        network.connect(Mock(), Mock(), Mock())
+        with Endpoint(loop, b"secret", BetweenAgents, hear, print).listen("127.0.0.1:0") as server:
+            peer, used = Machine(2, f"127.0.0.1:{server.getsockname()[1]}", 1, ""), []
+            for number in 1, 2:
+                network.enter(View(number, (peer,), 0, StateSource.FRESH, None, (), (), (), "", 0))
+                for _ in range(2):
+                    network.to_peer(peer, FetchSoon(1))
+                    used.append(await asyncio.wait_for(links.get(), 60))
+        network.close()
+        return used
+
+    first, second, third, fourth = asyncio.run(main())
+    assert first is second is not third is fourth
 
 
 @pytest.mark.parametrize(("way_is_open", "least_looks"), [(False, 20), (True, 60)])
