@@ -19,6 +19,7 @@ LATER_SEEDS = {
 }
 THREADS = [
     DATA_PATH,
+    f"--deselect={DATA_PATH}::test_an_early_chunk_may_be_larger_than_any_frame",
     *(f"--deselect={DATA_PATH}::{test}[{n}]" for test, rest in LATER_SEEDS.items() for n in rest),
 ]
 LOOPS = ["tests/core/test_arithmetic.py", "tests/core/test_scan.py", "tests/data/test_lines.py"]

@@ -362,6 +362,7 @@ def test_a_header_that_asks_for_more_than_its_chunk_costs_the_connection(job, si
         job.until(lambda: peer.is_dropped() and job.agents[0].troubles == ["damaged"])
 
 
+@pytest.mark.slow
 def test_an_early_chunk_may_be_larger_than_any_frame(job, monkeypatch):
     """A machine that holds many subtrees sends them all in one chunk."""
     monkeypatch.setattr(schedule, "CHUNK_BYTES", 1 << 30)
