@@ -16,3 +16,5 @@ the only one.
 `tests/launcher/test_histories.py`.
 
 **Cost.** None.
+
+That rule missed addresses that were swapped, and `swapped-disks-restart-job` has the one that replaced it.

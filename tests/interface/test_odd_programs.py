@@ -48,3 +48,8 @@ def test_a_copy_of_a_run_is_known_however_its_shared_folder_is_spelled(shell, sh
     run(shell, "--checkpoint-dir", shared, "--until", 5, code=75)
     shutil.copytree(shell.folder / "run", shell.folder / "copy", symlinks=True)
     assert "is a copy of" in run(shell, folder="copy", code=2).err
+
+
+def test_a_function_that_the_worker_watches_can_be_pickled(shell):
+    write(shell, before="import pickle; assert pickle.loads(pickle.dumps(os.system)) is os.system")
+    assert result(run(shell)) == 12

@@ -9,8 +9,8 @@ from samestep.storage.run_files import RunFiles
 
 
 class Hosts:
-    def __init__(self, shell, letters, *arguments, moved=0):
-        """With `moved`, the same disks have other addresses."""
+    def __init__(self, shell, letters, *arguments, moved=0, disks=None):
+        """With `moved`, the same disks have other addresses. `disks` gives each host another's."""
         self._shell, self.letters = shell, letters
         if not (secret := shell.folder / "secret").exists():
             secret.write_text(shell.secret)
@@ -19,8 +19,8 @@ class Hosts:
         names = {letter: f"{network}.{ord(letter) + moved}" for letter in letters}
         hosts = "--hosts", ",".join(names.values())
         self.commands = [
-            shell.start("launch", *hosts, "--host", name, "--dir", letter, *arguments)
-            for letter, name in names.items()
+            shell.start("launch", *hosts, "--host", name, "--dir", disk, *arguments)
+            for disk, name in zip(disks or letters, names.values(), strict=True)
         ]
         self.target = Target(
             None,

@@ -121,6 +121,14 @@ def test_hosts_with_new_addresses_in_another_order_keep_their_ledgers(shell):
     assert len(list(shell.folder.glob("[ABC]/agent-*"))) == 3
 
 
+@pytest.mark.parametrize("disks", ["BAC", "BCA"])
+def test_hosts_that_have_each_others_addresses_keep_their_ledgers(shell, disks):
+    confirmed = run_without(shell, "ABC", 2)
+    best = max(ledgers(shell, "AB"), key=len)[:-1]
+    Hosts(shell, "ABC", "--until", confirmed + 20, *shell.endless, disks=disks).ends_with(75)
+    assert all(each[: len(best)] == best for each in ledgers(shell, "ABC"))
+
+
 def test_the_host_with_most_ledgers_cannot_be_dropped_after_a_kill(shell):
     confirmed = run_without(shell, "AB", 1)
     assert "may lack commits" in Hosts(shell, "B", *shell.endless).ends_with(2)

@@ -3,7 +3,7 @@
 import pytest
 
 pytestmark = pytest.mark.slow
-pytest.importorskip("torch")
+torch = pytest.importorskip("torch")
 
 PROGRAM = """
 import sys, torch, samestep, samestep.torch
@@ -43,3 +43,14 @@ def test_every_shape_gets_a_kernel_of_its_own(shell, first):
     """There are more shapes than torch compiles by default."""
     (shell.folder / "train.py").write_text(PROGRAM)
     shell.run("run", "--dir", "run", "train.py", first)
+
+
+@pytest.mark.skipif(not hasattr(torch.export.Dim, "DYNAMIC"), reason="it needs a later torch")
+def test_a_trained_model_is_exported_with_a_dynamic_axis(shell):
+    export = """
+        shapes = [{0: torch.export.Dim.DYNAMIC}]
+        torch.export.export(model, (torch.ones(4, 1),), dynamic_shapes=shapes)
+        break
+    """
+    (shell.folder / "train.py").write_text(PROGRAM.removesuffix("pass\n") + export)
+    shell.run("run", "--dir", "run", "train.py", "trains")

@@ -19,7 +19,7 @@ from samestep.launcher.occupancy import occupy
 from samestep.launcher.options import AgentOptions, check_coordinator_count
 from samestep.launcher.outdated import retire_outdated_ledgers
 from samestep.launcher.progress import Progress
-from samestep.launcher.renumber import renumber
+from samestep.launcher.renumber import note_new_name, renumber
 from samestep.launcher.run_folder import RunFolder
 from samestep.launcher.supervisor import RunResult, Supervisor
 from samestep.storage.run_files import Note
@@ -74,6 +74,7 @@ def run_one_machine(
     with occupy(names[place], commands.addresses, commands.coordinators):
         ledgers = (home.path / f"coordinator-{number}" for number in commands.coordinators)
         home.refuse_if_used(home.path, home.path / f"agent-{place}", *ledgers)
+        note_new_name(home, names, place)
         retire_outdated_ledgers(home, shared)
         leave_former_coordinators(home, names[place], commands.addresses, shared)
         renumber(home, names, place=place, coordinators=commands.coordinators)

@@ -3,8 +3,7 @@
 `samestep launch` names its folders `agent-N` and `coordinator-N` after the machine's place in
 --hosts. If a job is resumed with another list, each machine gives its folders their new numbers.
 Several machines may share one --dir, so a folder is only ever moved by the host that last used it,
-under its present name or one that has left the list.
-A host that gives up some of its ledgers keeps the most advanced.
+whatever name it had then. A host that gives up some of its ledgers keeps the most advanced.
 """
 
 from collections.abc import Sequence
@@ -23,6 +22,22 @@ from samestep.transport.tcp import split_address
 _HOST_FILE = "samestep.host"
 
 
+def note_new_name(home: RunFiles, hosts: list[str], place: int) -> None:
+    """Marks the folders as this host's, if they are all one machine's from an earlier run.
+
+    That machine may now have any name. But if every ledger is here and its name is still in the
+    list, it may instead have been joined by others that share its --dir.
+    """
+    folders = [*home.folders_of("coordinator"), *home.folders_of("agent")]
+    names = {host_of(each, []) for each in folders}
+    if len(names) != 1 or (name := names.pop()) in (None, hosts[place]):
+        return
+    may_be_shared = name in hosts and 0 < len(home.note().coordinators) <= len(home.ledgers())
+    if not (may_be_shared or any(map(is_locked, folders))) and any(map(_job_of, folders)):
+        for folder in folders:
+            write_durably(folder / _HOST_FILE, hosts[place].encode())
+
+
 def renumber(home: RunFiles, hosts: list[str], *, place: int, coordinators: Sequence[int]) -> None:
     """Call this while the note in `home` still lists the coordinators of the run before."""
     host, elsewhere = hosts[place], {*hosts[:place], *hosts[place + 1 :]}
@@ -32,13 +47,6 @@ def renumber(home: RunFiles, hosts: list[str], *, place: int, coordinators: Sequ
         wanted = [home.path / f"{role}-{number}" for number in numbers]
         others = sorted(set(home.folders_of(role)) - set(wanted))
         own = [each for each in others if host_of(each, former) == host and not is_locked(each)]
-        if (
-            not own
-            and not any(map(Path.exists, wanted))
-            and (role == "coordinator" or not others[1:])
-        ):
-            # In a --dir that hosts share, the wanted ledgers would be there. So this is one host's.
-            own = [x for x in others if host_of(x, former) not in elsewhere and not is_locked(x)]
         for folder in wanted:
             if own and role == "agent" and _is_copied(folder, own[0]):
                 _move_aside(folder)

@@ -4,6 +4,8 @@ Workers differ in how many calls they have made, since they hold different slots
 """
 
 import sys
+from collections.abc import Callable
+from functools import partial
 from types import ModuleType
 from typing import Any
 
@@ -34,7 +36,12 @@ def _drop_general_kernels(dynamo: Any) -> None:
     for module in list(sys.modules.values()):
         mark = vars(module).get("mark_dynamic") if type(module) is ModuleType else None
         if getattr(mark, "__module__", None) == "torch._dynamo.decorators":
-            vars(module)["mark_dynamic"] = lambda *_, **__: None
+            vars(module)["mark_dynamic"] = partial(_mark_only_for_export, mark)
+
+
+def _mark_only_for_export(mark: Callable[..., None], *arguments: Any, **keywords: Any) -> None:
+    if sys._getframe(1).f_globals.get("__name__", "").startswith("torch.export"):
+        mark(*arguments, **keywords)
 
 
 def _keep_shapes(*_: object) -> None:

@@ -26,13 +26,14 @@ class Patches:
             kind, _, last = name.rpartition(".")
             owner = getattr(sys.modules[module], kind, None) if kind else sys.modules[module]
             if hasattr(owner, last) and (watcher := self._waiting.pop((module, name), None)):
-                setattr(owner, last, _wrapped(getattr(owner, last), watcher))
+                setattr(owner, last, _wrapped(getattr(owner, last), watcher, module))
 
 
-def _wrapped(function: Callable[..., Any], watcher: Watcher) -> Callable[..., Any]:
+def _wrapped(function: Callable[..., Any], watcher: Watcher, module: str) -> Callable[..., Any]:
     @wraps(function)
     def watched(*arguments: Any, **keywords: Any) -> Any:
         with watcher(*arguments):
             return function(*arguments, **keywords)
 
+    watched.__module__ = module  # Pickle looks for it there.
     return watched
