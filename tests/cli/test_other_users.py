@@ -86,7 +86,8 @@ def test_another_user_can_read_a_running_job_and_does_not_take_it_for_ended(shel
     shell.status_when(lambda now: now.committed_steps == 10)
     give_away(shell.folder / "run")
     assert len(shell.run("steps", "--dir", "run", "--csv", program=user).out.splitlines()) == 11
-    assert "another user" in shell.run("status", "--dir", "run", program=user, code=2).err
+    refused = shell.run("status", "--dir", "run", program=user, code=2)
+    assert "another user" in refused.err and "give --dir a folder" in refused.err
     kill_all(shell, job)
 
 

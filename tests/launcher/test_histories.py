@@ -10,6 +10,7 @@ import pytest
 from samestep.client import Target
 from samestep.core import entries
 from samestep.launcher.outdated import retire_outdated_ledgers
+from samestep.launcher.renumber import note_new_name, renumber
 from samestep.protocol.consensus import Block, Outline, Write
 from samestep.storage.ledger import Ledger
 from samestep.storage.run_files import RunFiles
@@ -127,6 +128,13 @@ def test_hosts_that_have_each_others_addresses_keep_their_ledgers(shell, disks):
     best = max(ledgers(shell, "AB"), key=len)[:-1]
     Hosts(shell, "ABC", "--until", confirmed + 20, *shell.endless, disks=disks).ends_with(75)
     assert all(each[: len(best)] == best for each in ledgers(shell, "ABC"))
+
+
+def test_a_first_launch_leaves_a_neighbours_new_folder_alone(tmp_path):
+    (tmp_path / "coordinator-0").mkdir()
+    note_new_name(RunFiles(tmp_path), ["a", "b", "c"], 1)
+    renumber(RunFiles(tmp_path), ["a", "b", "c"], place=1, coordinators=[1])
+    assert (tmp_path / "coordinator-0").exists()
 
 
 def test_the_host_with_most_ledgers_cannot_be_dropped_after_a_kill(shell):

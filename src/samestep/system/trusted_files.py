@@ -18,7 +18,7 @@ def require_own(*paths: Path, option: str = "--dir") -> None:
                 if owner not in (0, os.geteuid()) and owner != _owner_of_new_files(each):
                     raise UsageError(
                         f"{path} belongs to another user (id {owner}), who could steer the job "
-                        "through it. Act as that user, or give {option} a folder of your own"
+                        f"through it. Act as that user, or give {option} a folder of your own"
                     )
 
 

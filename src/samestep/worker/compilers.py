@@ -34,7 +34,7 @@ def _drop_general_kernels(dynamo: Any) -> None:
     handler.start_callbacks += [*starts, _keep_shapes]
     handler.end_callbacks += ends
     for module in list(sys.modules.values()):
-        mark = vars(module).get("mark_dynamic") if type(module) is ModuleType else None
+        mark: Any = vars(module).get("mark_dynamic") if type(module) is ModuleType else None
         if getattr(mark, "__module__", None) == "torch._dynamo.decorators":
             vars(module)["mark_dynamic"] = partial(_mark_only_for_export, mark)
 
