@@ -56,6 +56,6 @@ def test_a_large_view_travels_in_a_fifth_of_its_bytes():
 
 def test_a_message_that_expands_past_the_limit_is_refused(monkeypatch):
     frame = frames.encode_compactly(large_view())
-    monkeypatch.setattr(frames, "MAX_BYTES", len(frame))
+    monkeypatch.setattr(frames, "MAX_MESSAGE_BYTES", len(frame))
     with pytest.raises(frames.BadFrame):
         frames.Parser(View).feed(frame)

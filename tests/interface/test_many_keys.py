@@ -79,7 +79,7 @@ def test_an_idle_machine_reads_a_pack_once_it_has_the_result_and_the_listing(lis
     """They come over different links."""
     pack = packing.following(None, (("", (), 2), "sum", "float32"), (("loss", (), False),))
     read = []
-    packs = Packs(None, None, 0, None, lambda pack, data: read.append((*pack.places, data)))
+    packs = Packs(None, None, 0, None, lambda pack, data: read.append((*pack.places, data)), None)
     events = [
         lambda: packs.hear(Packed(1, 0, 0, pack.spec, listing=pack.listing)),
         lambda: packs.reduced(pack.spec, b"sum"),

@@ -1,6 +1,9 @@
 """What a program is given is its own: it keeps its values in any process, and for any time."""
 
+import os
 import resource
+import shutil
+import subprocess
 
 import pytest
 
@@ -21,6 +24,20 @@ with samestep.join(manifest, seed=1, global_batch=1, state=None) as job:
     for step, arrays in job.steps(body):
 {loop}
 {after}
+"""
+MANY_ARRAYS = """
+import numpy as np, samestep
+
+def body(step):
+    for part in step.parts:
+        for key in range(300):
+            part.gather(str(key), np.full(2048, part.slot, np.float32))
+    assert all(step.result(str(key))[-1, 0] == 7 for key in range(300))
+
+manifest = samestep.Manifest.from_counts([24])
+with samestep.join(manifest, seed=1, global_batch=8, state=None) as job:
+    for _ in job.steps(body):
+        pass
 """
 FORKS = """
         if step.number == 3 and not (child := {fork}()):
@@ -51,4 +68,18 @@ def test_kept_results_use_no_descriptors(shell):
         loop="        kept.append((arrays['sum'], arrays['gather']))",
         after="assert all((each == n).all() for n, pair in enumerate(kept) for each in pair)",
         preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (200, 200)),
+    )
+
+
+@pytest.mark.slow
+def test_hundreds_of_arrays_fit_the_manuals_descriptors_without_roots_rights(shell):
+    (shell.folder / "train.py").write_text(MANY_ARRAYS)
+    rights = "-sys_admin,-sys_resource"
+    plain = ["setpriv", "--bounding-set", rights, "--inh-caps", rights] * (os.geteuid() == 0)
+    if plain and (not shutil.which("setpriv") or subprocess.call([*plain, "true"])):
+        pytest.skip("root cannot give up its rights here")
+    shell.run(
+        *("run", "--dir", "run", "--coordinators", 1, "--workers", 8, "train.py"),
+        program=(*plain, *shell.program),
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (700, 700)),
     )

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from samestep.core.entries import Machine, Policy, StateSource, View
-from samestep.core.messages.agents import Heartbeat
+from samestep.core.messages.agents import Heartbeat, ResultList
 from samestep.core.reduce import tree
 from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.teams import Learned, Routing, Schedule, form
@@ -145,7 +145,7 @@ def test_a_job_that_shrinks_and_grows_again_keeps_its_border_and_crosses_it_once
 
 def test_only_a_machine_that_is_new_to_the_job_has_the_rivals_tried_again():
     choice, view, tally = RoutingChoice({}), view_of([""] * 8), Tally(1, 0)
-    tally.outcomes[Spec("", "grad", "sum", "float32", (1 << 21,), False, (), 0, 8)] = None
+    tally.add_list(ResultList(1, 0, 0, (), 8 << 20, 8 << 20))
 
     def tries(machines, steps=100):
         choice.enter_view(replace(view, machines=machines))

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from samestep.core import entries
 from samestep.core.entries import Halt, Machine
 from samestep.core.messages import agents
-from samestep.core.messages.agents import ExitOrder, FromLeader, Heartbeat, Vote
+from samestep.core.messages.agents import ExitOrder, FromLeader, Heartbeat, ResultList, Vote
 from samestep.core.messages.following import Fetch
 from samestep.core.messages.peers import Chunk
 from samestep.core.reduce.arithmetic import checksum
@@ -103,6 +103,9 @@ class Agent(Process):
 
     def allocate(self, size):
         return np.full(size, 0xA5, np.uint8)
+
+    def soon(self, task):
+        self.after(1e-4, task)
 
     def compute(self, work, then):
         self._check_workers()
@@ -288,7 +291,7 @@ class JobCoordinator(Coordinator):
         self.after(_TICK_S, self._tick_leader)
 
     def receive(self, sender, message):
-        if not isinstance(message, Heartbeat | Vote):
+        if not isinstance(message, Heartbeat | Vote | ResultList):
             super().receive(sender, message)
         elif self.leader:
             (self.leader.heartbeat if isinstance(message, Heartbeat) else self.leader.vote)(message)

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 from samestep.core.entries import Policy
-from samestep.core.messages.agents import Directive, Heartbeat, HeartbeatReply, Vote
+from samestep.core.messages.agents import Directive, Heartbeat, HeartbeatReply, ResultList, Vote
 from samestep.protocol import layout
 
 from .job import Job
@@ -38,7 +38,7 @@ def measure(machines, fan_in=layout.VOTE_FAN_IN):
         if "/" in sender + recipient or isinstance(message, Heartbeat | HeartbeatReply):
             return  # A worker's messages stay on its machine, and heartbeats go by the clock.
         for me, other in (sender, recipient), (recipient, sender):
-            voting = isinstance(message, Vote | Directive)
+            voting = isinstance(message, Vote | ResultList | Directive)
             kind = "leader" if me[0] == "c" else "agent_votes" if voting else "agent_data"
             messages[kind][me] += 1
             peers[kind][me].add(other)

@@ -2,6 +2,8 @@
 
 import pytest
 
+from samestep.core.messages.agents import ResultList
+
 from .test_long_pass_stories import slow_passes
 from .test_pass_stories import agent_at, job_at, leader_of
 from .worker import Worker
@@ -63,3 +65,19 @@ def test_a_follower_has_as_long_to_start_as_a_rank_that_is_awaited(monkeypatch):
     start_slowly(monkeypatch, 8)
     agent_at(job, 2).local_workers[0].crash()
     assert evictions_until_the_end(job) == 0
+
+
+def test_a_list_of_results_that_is_lost_is_asked_for_again():
+    job = job_at(5)
+    world, history, lost = job.world, job.referee.history, []
+    view, send = history.view.number, world.send
+
+    def lossy(sender, recipient, message, *extras, **options):
+        if isinstance(message, ResultList) and message.step == 7 and len(lost) < 3:
+            lost.append(message)
+        else:
+            send(sender, recipient, message, *extras, **options)
+
+    world.send = lossy
+    assert world.run(10, lambda: history.cursor == 9)
+    assert len(lost) == 3 and history.view.number == view

@@ -167,6 +167,9 @@ class Agent:
     def allocate(self, size: int) -> Bytes:
         return memory.allocate(size)
 
+    def soon(self, task: Callable[[], None]) -> None:
+        self._loop.call_soon(task)
+
     def compute(self, work: Callable[[], Value], then: Callable[[Value], None]) -> None:
         self._busy_poll.rest()
         self._loop.run_in_executor(None, work).add_done_callback(lambda done: then(done.result()))

@@ -2,6 +2,7 @@
 
 import socket
 from asyncio import AbstractEventLoop
+from collections import deque
 from collections.abc import Callable
 
 from samestep.core.messages.workers import Contribution, FromWorker, ToWorker
@@ -9,6 +10,8 @@ from samestep.protocol.member.member import NOTHING
 from samestep.transport.array_lender import ArrayLender, Envelope
 from samestep.transport.link import Link
 from samestep.transport.memory import Bytes, region_of
+
+_SENT_IN_A_TURN = 1024  # Heartbeats must leave while a step's many results do.
 
 
 class WorkerLink:
@@ -20,6 +23,8 @@ class WorkerLink:
         on_close: Callable[[], None] = lambda: None,
     ) -> None:
         lender = self._lender = ArrayLender(writable=True)
+        self._loop, self._sent = loop, 0
+        self._unsent: deque[tuple[ToWorker, Bytes | None]] = deque()
 
         def receive(link: Link, envelope: Envelope[FromWorker], _: object) -> None:
             data = lender.unwrap(envelope, link.descriptors)
@@ -33,9 +38,22 @@ class WorkerLink:
 
     def send(self, message: ToWorker, data: Bytes | None = None) -> None:
         if not self.link.closed:
-            envelope, region = self._lender.wrap(message, data)
+            self._unsent.append((message, data))
+            self._send_some()
+
+    def _send_some(self) -> None:
+        while self._unsent and self._sent < _SENT_IN_A_TURN:
+            envelope, region = self._lender.wrap(*self._unsent.popleft())
             self.link.send(envelope, file=region)
+            self._sent += 1
+            if self._sent == _SENT_IN_A_TURN:
+                self._loop.call_soon(self._next_turn)
+
+    def _next_turn(self) -> None:
+        self._sent = 0
+        self._send_some()
 
     def close(self) -> None:
+        self._unsent.clear()
         self.link.close()
         self._lender.close()

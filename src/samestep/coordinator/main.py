@@ -25,6 +25,7 @@ from samestep.core.messages.agents import (
     Heartbeat,
     HeartbeatReply,
     ResizeRequest,
+    ResultList,
     StopRequest,
     ToLeader,
     Vote,
@@ -147,7 +148,9 @@ class Coordinator:
         self._tasks: set[asyncio.Task[None]] = set()  # They are cancelled when the lead is lost.
         self._refusal = ""
         self._is_outbidding = False
-        self._server = Endpoint(loop, secret, _Inbound, self._receive, self._closed).listen(address)
+        self._server = Endpoint(
+            loop, secret, _Inbound, self._receive, self._closed, on_awaiting=self.replica.expect
+        ).listen(address)
 
     @property
     def needed(self) -> bool:
@@ -329,7 +332,7 @@ class Coordinator:
         self.replica.stay_heard()
         leader = self._leader
         match message:
-            case Vote():
+            case Vote() | ResultList():
                 if leader is not None:
                     leader.vote(message)
             case Heartbeat():

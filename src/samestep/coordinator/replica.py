@@ -104,6 +104,10 @@ class Replica:
             self._heard_at = now
             self._node.repeat_status()
 
+    def expect(self, size: int) -> None:
+        """A message of this many bytes is arriving."""
+        self._run(self._node.expect, size)
+
     @property
     def waiting_for(self) -> str | None:
         return self._node.waiting_for

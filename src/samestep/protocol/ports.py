@@ -162,6 +162,9 @@ class MemberPort(Protocol):
     def allocate(self, size: int) -> Bytes:
         """Memory that can be sent to workers, for one use. Any thread may call this."""
 
+    def soon(self, task: Callable[[], None]) -> None:
+        """Calls `task` once the events and timers that are due have had their turn."""
+
     def compute(self, work: Callable[[], Value], then: Callable[[Value], None]) -> None:
         """Runs `work` on another thread, and then calls `then` on the member's own thread."""
 

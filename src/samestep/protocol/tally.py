@@ -1,13 +1,22 @@
 """Merges the votes on one attempt at a step. Neither their order nor a repeat changes the tally."""
 
+from collections import Counter
 from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from samestep.core.entries import MAX_METRICS, LateMetrics, Timing
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import Findings, Layers, LayerSettings, ResultDigest, Vote
-from samestep.core.reduce.spec import Spec, label
+from samestep.core.messages.agents import (
+    Batch,
+    Findings,
+    Layers,
+    LayerSettings,
+    ResultDigest,
+    ResultList,
+    Vote,
+)
+from samestep.core.reduce.spec import Name
 from samestep.core.reduce.tree import Spans
 from samestep.protocol.halt import MustHalt, left_early
 
@@ -18,7 +27,9 @@ class Tally:
     def __init__(self, view: int, step: int) -> None:
         self.view, self.step = view, step
         self.machines: set[int] = set()
-        self.outcomes: dict[Spec, ResultDigest] = {}
+        self.batches: dict[int, Batch] = {}
+        self.listers: set[int] = set()
+        self.lists: dict[int, ResultList] = {}  # By place. Only the leader gets them.
         self.findings = self._last_merged = Findings()  # Most ranks repeat the one before.
         self.checked = True  # Whether every rank so far has digested its state.
         self.dispute = ""
@@ -35,14 +46,16 @@ class Tally:
             return
         if vote.findings != self._last_merged:
             self._merge(vote.findings, vote.ranks)
-        for outcome in vote.outcomes:
-            if self.outcomes.setdefault(outcome.spec, outcome).checksum != outcome.checksum:
+        for keys, batch in vote.batches.items():
+            if self.batches.setdefault(keys, batch).digest != batch.digest:
+                others = f" or one of {batch.count - 1} other keys" * (batch.count > 1)
                 raise MustHalt(
                     Exit.NOT_REPRODUCIBLE,
                     f"step {self.step}: two machines hold different results for "
-                    f"{label(outcome.spec.name)!r}. Suspect their memory.",
+                    f"{batch.key!r}{others}. Suspect their memory.",
                 )
         self.machines.update(vote.machines)
+        self.listers.update(vote.listers)
         self.arrivals.update(vote.arrivals)
         self.busy_s.update(vote.busy_s)
         self.held.update(vote.held)
@@ -51,6 +64,25 @@ class Tally:
         self.checked &= vote.checked
         self.dispute = self.dispute or vote.dispute
         self.timing = _slower(self.timing, vote.timing)
+
+    def add_list(self, listed: ResultList) -> None:
+        if (listed.view, listed.step) == (self.view, self.step):
+            self.lists[listed.place] = listed
+
+    @property
+    def unlisted(self) -> set[int]:
+        """The places whose votes have come, and whose lists have not."""
+        return self.listers - self.lists.keys()
+
+    def results(self) -> list[ResultDigest]:
+        """All that are listed, in the order of their names."""
+        results = (each for listed in self.lists.values() for each in listed.results)
+        return sorted(results, key=lambda each: each.name)
+
+    def doubled_names(self) -> list[Name]:
+        """Those that several reductions have, in groups that share a name and no slot."""
+        counts = Counter(each.name for listed in self.lists.values() for each in listed.results)
+        return [name for name, count in counts.items() if count > 1]
 
     def add_rank(self, findings: Findings, timing: Timing) -> None:
         """Adds what one worker found. Its rank is in `timing`."""
@@ -68,7 +100,8 @@ class Tally:
             self.view,
             self.step,
             tuple(self.machines),
-            tuple(self.outcomes.values()),
+            dict(self.batches),
+            tuple(self.listers),
             self.findings,
             self._ranks,
             self.timing or Timing(),

@@ -10,6 +10,7 @@ from typing import Any
 from samestep.system.polling import PollingLimit
 from samestep.transport.frames import Parser, encode
 from samestep.transport.link import File, receive_with_files
+from samestep.transport.rights import RETRY_S, Rights
 
 
 class Channel:
@@ -19,6 +20,7 @@ class Channel:
         self._socket = socket.socket(fileno=descriptor)
         self._socket.set_inheritable(False)
         self._socket.setblocking(True)
+        self._rights = Rights(self._socket)
         self._poll = select.poll()
         self._poll.register(descriptor, select.POLLIN)
         # The first of the credentials is the id of the process that made the link.
@@ -32,11 +34,15 @@ class Channel:
     def queue(self, message: object, file: File | None = None) -> None:
         """Holds a message until the next `flush` or `receive`."""
         with self._sending:
-            self._outbox.append(encode(message))
-            if file is not None:
-                data = b"".join(self._outbox)
-                self._outbox = [data[socket.send_fds(self._socket, [data], [file.fileno()]) :]]
-                self.flush()
+            frame = encode(message)
+            if file is None:
+                self._outbox.append(frame)
+                return
+            data = b"".join((*self._outbox, frame))
+            while not (sent := self._rights.send([data], [file.fileno()])):
+                time.sleep(RETRY_S)
+            self._outbox = [data[sent:]]
+            self.flush()
 
     def flush(self) -> None:
         with self._sending:

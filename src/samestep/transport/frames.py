@@ -21,7 +21,10 @@ from samestep.system.zstd import zstd
 from samestep.transport.seal import CODE_BYTES, Seal
 
 MAX_BYTES = 64 << 20
-"""The limit on a message, and on a payload."""
+"""The limit on a payload."""
+
+MAX_MESSAGE_BYTES = 1 << 30
+"""A commit names all of its step's keys, which may take 800 MB."""
 
 Place = Callable[[Any, int], memoryview]
 """Given a message and the size of its payload, returns the memory to receive the payload in."""
@@ -69,6 +72,7 @@ class Parser:
     def __init__(self, message_type: Any, place: Place | None = None) -> None:
         self.hole: memoryview | None = None
         self.seal: Seal | None = None
+        self.awaited_bytes = 0  # The size of the message that has come in part.
         self._decode = _decoder(message_type).decode
         self._place = place
         self._rest = bytearray()
@@ -78,7 +82,7 @@ class Parser:
         frames: list[tuple[Any, memoryview | None]] = []
         if self._rest:
             self._rest += data
-        at = 0
+        at = self.awaited_bytes = 0
         with memoryview(self._rest or data) as view:
             while len(view) - at >= _HEADER.size:
                 header = bytes(view[at : at + _HEADER.size])
@@ -86,10 +90,11 @@ class Parser:
                     _require(header, self.seal.header(header[:_LENGTHS_BYTES]))
                 size, payload_bytes, _ = _HEADER.unpack(header)
                 compressed, size = divmod(size, _COMPRESSED)
-                if max(size, payload_bytes) > MAX_BYTES:
-                    raise BadFrame(f"a frame is over the limit of {MAX_BYTES} bytes")
+                if size > MAX_MESSAGE_BYTES or payload_bytes > MAX_BYTES:
+                    raise BadFrame(f"a frame of {size + payload_bytes} bytes is over the limit")
                 end = at + _HEADER.size + size + (CODE_BYTES if self.seal else 0)
                 if end > len(view):
+                    self.awaited_bytes = size
                     break
                 message = self._message(header, view[at + _HEADER.size : end], compressed)
                 at = end
@@ -125,7 +130,7 @@ class Parser:
             raise BadFrame("a frame's checksum is wrong")
         try:
             return self._decode(
-                zstd.ZstdDecompressor().decompress(body, MAX_BYTES) if compressed else body
+                zstd.ZstdDecompressor().decompress(body, MAX_MESSAGE_BYTES) if compressed else body
             )
         except (msgspec.DecodeError, zstd.ZstdError) as error:
             raise BadFrame(f"a frame holds no known message: {error}") from None

@@ -15,13 +15,13 @@ from typing import Any, Protocol
 
 from samestep.transport.frames import BadFrame, Parser, Place, encode, sealed
 from samestep.transport.handshake import REFUSAL, Handshake, WrongSecret
+from samestep.transport.rights import MOST_AT_ONCE, RETRY_S, Rights
 from samestep.transport.seal import Seal
 
 _READ_BYTES = 32 << 10  # Small, since a payload that is read along with its header is copied.
 _LOCAL_READ_BYTES = 120 << 10
-_MAX_BUFFERS = 512  # Per system call. Linux allows 1024 buffers and 253 descriptors.
-_MAX_DESCRIPTORS = 250
-_RIGHTS_BYTES = socket.CMSG_SPACE(_MAX_DESCRIPTORS * 4)
+_MAX_BUFFERS = 512  # Per system call. Linux allows 1024.
+_RIGHTS_BYTES = socket.CMSG_SPACE(MOST_AT_ONCE * 4)
 
 
 class File(Protocol):
@@ -38,7 +38,8 @@ def receive_with_files(sock: socket.socket, descriptors: deque[int]) -> bytes:
 class Link:
     """`on_message(link, message, payload)` gets each frame; `on_close(link, reason)` the end.
 
-    `on_progress()` is called whenever more of an unfinished payload has come.
+    `on_progress()` is called whenever more of an unfinished payload has come, and
+    `on_awaiting(size)` whenever more of an unfinished message has.
 
     With a `handshake`, frames wait until the peer has proved itself, and are sealed. Without one
     the socket is a Unix socket, and files may travel with the messages: received ones queue in
@@ -56,6 +57,7 @@ class Link:
         handshake: Handshake | None = None,
         place: Place | None = None,
         on_progress: Callable[[], object] = bool,
+        on_awaiting: Callable[[int], object] = bool,
     ) -> None:
         self.socket = sock
         self.closed = False
@@ -67,7 +69,7 @@ class Link:
         self._parser = Parser(message_type, place)
         self._on_message = on_message
         self._on_close = on_close
-        self._on_progress = on_progress
+        self._on_progress, self._on_awaiting = on_progress, on_awaiting
         self._handshake = handshake
         self._local = handshake is None
         self._greeting = handshake.challenge if handshake else b""
@@ -75,6 +77,7 @@ class Link:
         self._early: list[tuple[bytes, memoryview | None]] = []  # They await the seal.
         self._queue: deque[bytes | memoryview] = deque()
         self._files: deque[File] = deque()
+        self._rights = Rights(sock)
         self._flush_due = self._blocked = False
         sock.setblocking(False)
         loop.add_reader(self._fd, self._read)
@@ -118,7 +121,9 @@ class Link:
             while self._greeting:
                 self._greeting = self._greeting[self.socket.send(self._greeting) :]
             while self._queue:
-                self._write()
+                if not self._write():
+                    self._flush_later()
+                    break
         except BlockingIOError:
             self._wait_for_room(True)
         except OSError as error:
@@ -167,23 +172,31 @@ class Link:
             self.close()
             self._loop.call_soon(self._on_close, self, reason)
 
-    def _write(self) -> None:
+    def _flush_later(self) -> None:
+        self._flush_due = True
+        self._loop.call_later(RETRY_S, self.flush)
+
+    def _write(self) -> bool:
+        """Returns False if descriptors must wait for room."""
         buffers = list(islice(self._queue, _MAX_BUFFERS))
         sent = self._write_with_files(buffers) if self._files else self.socket.sendmsg(buffers)
+        if not sent:
+            return False
         self.queued_bytes -= sent
         while sent:
             first = self._queue.popleft()
             if sent < len(first):
                 self._queue.appendleft(memoryview(first)[sent:])
-                return
+                break
             sent -= len(first)
+        return True
 
     def _write_with_files(self, buffers: list[bytes | memoryview]) -> int:
-        numbers = [file.fileno() for file in islice(self._files, _MAX_DESCRIPTORS)]
+        numbers = [file.fileno() for file in islice(self._files, self._rights.window)]
         if len(numbers) < len(self._files):
             buffers = [buffers[0][:1]]  # A descriptor must not arrive after its message.
-        sent = socket.send_fds(self.socket, buffers, numbers)
-        for _ in numbers:
+        sent = self._rights.send(buffers, numbers)
+        for _ in numbers if sent else ():
             self._files.popleft()
         return sent
 
@@ -221,6 +234,8 @@ class Link:
             data = self.socket.recv(_READ_BYTES)
         self._count(len(data))
         frames = self._parser.feed(data)
+        if self._parser.awaited_bytes:
+            self._on_awaiting(self._parser.awaited_bytes)
         if self._parser.hole is not None and not frames:
             return self._receive()  # The rest of the payload is probably there already.
         return frames

@@ -32,6 +32,7 @@ HUGE_PAGE_BYTES = 2 << 20  # One page table maps this much, and an aligned one m
 _MADV_COLLAPSE = 25  # From Linux 6.1, even where shared memory has no huge pages by default.
 _FAILED = ctypes.c_void_p(-1).value
 _IDLE_STEPS = 16
+_KEPT_STEPS = 2
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _pointer, _size, _int = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
@@ -217,47 +218,77 @@ def allocate(size: int) -> Bytes:
 class Pool:
     """Keeps used regions for the next request of their size, until they have idled a while.
 
-    Any thread may call it.
+    A size that the step before did not ask for takes the place of regions that this step has not
+    used, so sizes that change hoard nothing. Any thread may call it.
     """
 
     def __init__(self) -> None:
+        # By size, each with the step in which it was last lent.
         self._free: dict[int, deque[tuple[int, Region]]] = {}
         self._step = 0
+        self._sizes: set[int] = set()  # Those that this step has asked for,
+        self._last_sizes: set[int] = set()  # and the last that asked for any.
+        self._exposed: dict[Region, int] = {}  # Those that the program has, and since when.
         self._lock = threading.Lock()
 
     def has(self, size: int) -> bool:
         """Whether `allocate` needs no new memory."""
         return size < MIN_SHARED_BYTES or bool(self._free.get(_whole_pages(size)))
 
-    def allocate(self, size: int) -> Bytes:
-        """Memory that can be sent to another process. It comes back when no view of it is left."""
+    def allocate(self, size: int, *, exposed: bool = False) -> Bytes:
+        """Memory that can be sent to another process. It comes back when no view of it is left.
+
+        `exposed` memory goes to the program. If that keeps it, it soon gives up its descriptor.
+        """
         if size < MIN_SHARED_BYTES:
             return np.empty(size, np.uint8)
+        pages = _whole_pages(size)
         with self._lock:
-            free = self._free.setdefault(_whole_pages(size), deque())
+            self._sizes.add(pages)
+            if not self._free.get(pages) and pages not in self._last_sizes:
+                self._make_room(pages)
+            free = self._free.setdefault(pages, deque())
             used = free.pop()[1] if free else None
         region = used or Region.create(size, huge=size >= HUGE_PAGE_BYTES and huge_pages_work())
-        forks = _forks.count()
+        forks, step = _forks.count(), self._step
+        if exposed:
+            self._exposed[region] = step
 
         def give_back() -> None:
-            if _forks.count() == forks:  # Otherwise a child may still be looking at it.
-                free.append((self._step, region))
+            is_ours = not exposed or self._exposed.pop(region, None) is not None
+            if is_ours and _forks.count() == forks:  # Otherwise a child may still be looking at it.
+                free.append((step, region))
 
         return region.lend(size, Lease(give_back))
 
     def age(self) -> None:
         """Call once a step."""
-        self._step += 1
-        if self._step % _IDLE_STEPS:
-            return
         with self._lock:
-            for size, free in list(self._free.items()):
-                if not free:
-                    continue
-                while free and free[0][0] < self._step - _IDLE_STEPS:
-                    free.popleft()
-                if not free:
-                    del self._free[size]
+            self._step += 1
+            self._last_sizes, self._sizes = self._sizes or self._last_sizes, set()
+            for region, since in self._exposed.copy().items():
+                if since < self._step - _KEPT_STEPS and self._exposed.pop(region, None) is not None:
+                    region.close_file()
+            if not self._step % _IDLE_STEPS:
+                self._drop_idle(before=self._step - _IDLE_STEPS)
+
+    def _make_room(self, size: int) -> None:
+        """Drops what the last step did not use either, or else the region nearest in size."""
+        if self._drop_idle(before=self._step - 1):
+            return
+        idle = [each for each, free in self._free.items() if free and free[0][0] < self._step]
+        if idle:
+            self._free[min(idle, key=lambda each: max(each / size, size / each))].popleft()
+
+    def _drop_idle(self, *, before: int) -> bool:
+        dropped = False
+        for size, free in list(self._free.items()):
+            while free and free[0][0] < before:
+                free.popleft()
+                dropped = True
+            if not free and size not in self._sizes and size not in self._last_sizes:
+                del self._free[size]
+        return dropped
 
 
 def _whole_pages(size: int) -> int:

@@ -76,13 +76,14 @@ class Endpoint:
         timeout_s: float = 10.0,
         place: Place | None = None,
         on_progress: Callable[[], object] = bool,
+        on_awaiting: Callable[[int], object] = bool,
     ) -> None:
         self.loop = loop
         self._secret = secret
         self._message_type = message_type
         self._on_message = on_message
         self._on_close = on_close
-        self._place, self._on_progress = place, on_progress
+        self._place, self._on_progress, self._on_awaiting = place, on_progress, on_awaiting
         self._watch = Watch(loop, timeout_s)
 
     def dial(self, address: str, *, patient: bool = True) -> Link:
@@ -158,6 +159,7 @@ class Endpoint:
             handshake=Handshake(self._secret, dialled=dialled),
             place=self._place,
             on_progress=self._on_progress,
+            on_awaiting=self._on_awaiting,
         )
 
 

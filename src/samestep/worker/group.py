@@ -6,6 +6,7 @@ from collections.abc import Iterable
 
 from samestep.core.errors import UsageError
 from samestep.core.reduce.spec import runs
+from samestep.worker.body.run import MAX_KEY_LENGTH
 from samestep.worker.metrics import as_text
 
 
@@ -19,6 +20,8 @@ class Group:
     def __init__(self, name: str, slots: Iterable[int]) -> None:
         if not isinstance(name, str) or not name:
             raise UsageError(f"a group's name must be a string that is not empty, not {name!r}")
+        if len(name) > MAX_KEY_LENGTH:
+            raise UsageError(f"a group's name has over {MAX_KEY_LENGTH} characters: {name!r:.80}")
         try:
             self.slots = tuple(sorted({operator.index(slot) for slot in slots}))
         except TypeError:

@@ -63,6 +63,7 @@ class Directive(Record, frozen=True, tag=True):
     save: bool = False  # Checkpoint the state of this step.
     routing: Routing = Routing()
     inquire: bool = False  # The step is slow. Agents report at once, and idle ones with a `Stall`.
+    about: tuple[Name, ...] = ()  # The keys whose contributions a `Stall` is to tell of.
     check: bool = False  # Digest the whole state, even if it is not due.
     pass_done: bool = False  # The loop's pass after this step is known to have run to its end.
     last: bool = False  # The loop ends here.
@@ -121,9 +122,35 @@ class ExitOrder(Record, frozen=True, tag=True):
 
 
 class ResultDigest(Record, frozen=True):
-    spec: Spec
-    checksum: int
+    name: Name
+    digest: int  # Of its name, type and bits.
     scalar: int | float | None
+
+
+class ResultList(Record, frozen=True, tag=True):
+    """The results whose first slot this machine holds. See `protocol.member.held_results`."""
+
+    view: int
+    step: int
+    place: int
+    results: tuple[ResultDigest, ...]
+    size: int  # Their bytes,
+    common_size: int  # and the bytes of those that reach every rank.
+
+
+class ListAgain(Record, frozen=True, tag=True):
+    """The leader has this machine's vote, but not its `ResultList`."""
+
+    view: int
+    step: int
+
+
+class Batch(Record, frozen=True):
+    """Results to which the same slots contribute."""
+
+    digest: int
+    count: int
+    key: str  # One of them, for the user.
 
 
 class LayerSettings(Record, frozen=True):
@@ -166,7 +193,8 @@ class Vote(Record, frozen=True, tag=True):
     view: int
     step: int
     machines: tuple[int, ...]  # Places among the view's contributors.
-    outcomes: tuple[ResultDigest, ...]
+    batches: dict[int, Batch]  # By a digest of their keys.
+    listers: tuple[int, ...]  # Those of the places that have sent the leader a `ResultList`.
     findings: Findings  # Of all those workers together.
     ranks: dict[str, int]  # For each field of `findings` that is filled, a rank that filled it.
     timing: Timing
@@ -180,15 +208,18 @@ class Vote(Record, frozen=True, tag=True):
 
 
 class Stall(Record, frozen=True):
-    """All that an idle machine's ranks have contributed in this step, and all they wait for."""
+    """What an idle machine waits for, and what its ranks have contributed to the keys `about`."""
 
+    about: tuple[Name, ...]  # As in the directive.
     contributed: tuple[tuple[Spec, dict[int, Spans]], ...]  # By rank, the leaves that it lacks.
-    awaited: tuple[tuple[Name, tuple[int, ...]], ...]  # Each key, with the ranks that wait for it.
+    # Each key that ranks wait for, with those ranks, and the first few that only the vote awaits.
+    awaited: tuple[tuple[Name, tuple[int, ...]], ...]
     returned: tuple[int, ...]  # Ranks whose body has returned.
     exited: tuple[int, ...]  # Ranks that have left the loop.
     awaiting_state: bool  # Or more slots. Either way, a rank may yet contribute more.
     held: dict[int, Spans]  # Each rank's slots.
     threads_at_work: bool = False  # A rank that waits has other threads, which may yet contribute.
+    threaded: bool = False  # Such threads may wait for keys that it has not named.
 
 
 class Saved(Record, frozen=True):
@@ -316,5 +347,7 @@ class Accepted(Record, frozen=True, tag=True):
     """The leader's answer to the command line."""
 
 
-ToLeader = Heartbeat | Vote | Ask
-FromLeader = Directive | HeartbeatReply | KnownWork | Evict | ExitOrder | Grant | Answer | Busy
+ToLeader = Heartbeat | Vote | ResultList | Ask
+FromLeader = (
+    Directive | HeartbeatReply | KnownWork | ListAgain | Evict | ExitOrder | Grant | Answer | Busy
+)

@@ -113,6 +113,7 @@ class PeerStatus(_Message):
     hears: tuple[str, ...]
     claim: Claim
     lacks_machines: bool = False  # What that leader says of itself. See `Lead`.
+    slack: int = 0  # See `Peers.slack`.
 
 
 class Prepare(_Message):

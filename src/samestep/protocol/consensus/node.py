@@ -103,6 +103,7 @@ class Node:
     def append(self, payloads: list[bytes]) -> None:
         if not self.leading:
             raise RuntimeError(f"{self._me} was asked to append, but does not lead")
+        self.expect(sum(map(len, payloads)))
         if isinstance(self.role, LogLeader):
             self.role.append(payloads)
         else:
@@ -132,6 +133,14 @@ class Node:
         if not self._disk_trouble:
             self._announced = None
             self._announce()
+
+    def expect(self, size: int) -> None:
+        """A message of this size holds up its link, and then whoever handles it. That is no death.
+
+        A step's list of keys may take tens of megabytes.
+        """
+        if self.peers.expect(size):
+            self.repeat_status()
 
     def read_range(self, start: int, stop: int) -> list[tuple[int, bytes]]:
         """The learned entries of a range."""
@@ -238,8 +247,8 @@ class Node:
         self._deferred_ticks += 1
         self._announced = None
         self._review()
-        if self.role:
-            self.role.tick()
+        if isinstance(self.role, LogLeader) or (self.role and not self.peers.slack):
+            self.role.tick()  # The others would ask again for a block that is on its way.
 
     # Answering other coordinators.
 
@@ -286,6 +295,7 @@ class Node:
         outline = self.log.outline
         if fetch.start < outline.length and outline.term_at(fetch.start)[0] == fetch.term:
             block = self.log.read(fetch.start, outline.length)
+            self.expect(sum(map(len, block.payloads)))
             self._host.send(fetch.sender, Fetched(self._me, block))
 
     # Choosing a role.
@@ -363,7 +373,7 @@ class Node:
             state = (self.boot, log.promised, log.voter, log.outline.position)
             its = peers.reachable.get(leader or "")
             lacks = its.lacks_machines if its else self.leading and self.lacks_machines
-            status = PeerStatus(self._me, peers.coordinators, *state, *news, lacks)
+            status = PeerStatus(self._me, peers.coordinators, *state, *news, lacks, peers.slack)
             for address in peers.others:
                 self._host.send(address, status)
 

@@ -9,6 +9,7 @@ from collections.abc import Collection
 from samestep.protocol.consensus.messages import PeerStatus, Refuse
 
 SILENCE_TICKS = 10
+_BYTES_IN_A_TICK, _MOST_SLACK = 64 << 10, 600
 
 
 class Peers:
@@ -20,6 +21,8 @@ class Peers:
         self.heard: dict[str, PeerStatus] = {}
         self.reachable: dict[str, PeerStatus] = {}  # Those of `heard` who hear this one too.
         self.stranger: PeerStatus | None = None  # One that was given another list of coordinators.
+        # The ticks of silence, its own or a peer's, that a large message may yet account for.
+        self.slack = 0
         self._silence: dict[str, int] = {}
 
     def hear(self, status: PeerStatus) -> None:
@@ -35,6 +38,11 @@ class Peers:
         else:
             self.reachable.pop(status.sender, None)
 
+    def expect(self, size: int) -> bool:
+        """Makes time for a message of this many bytes. Returns whether the peers must hear."""
+        before, self.slack = self.slack, max(self.slack, min(size // _BYTES_IN_A_TICK, _MOST_SLACK))
+        return self.slack > before
+
     def hear_refusal(self, refusal: Refuse) -> None:
         status = self.heard.get(refusal.sender)
         if status and (status.boot != refusal.boot or status.promised < refusal.promised):
@@ -45,9 +53,10 @@ class Peers:
         self.reachable.pop(address, None)
 
     def tick(self) -> None:
-        for address in list(self.heard):
+        self.slack = max(self.slack - 1, 0)
+        for address, status in list(self.heard.items()):
             self._silence[address] += 1
-            if self._silence[address] > SILENCE_TICKS:
+            if self._silence[address] > SILENCE_TICKS + max(self.slack, status.slack):
                 self.forget(address)
 
     def leader(self) -> str | None:

@@ -49,7 +49,7 @@ def close_step(
         if not stops and step == history.limit != policy.until:
             return Finish(step)
         raise MustHalt(Exit.STOPPED, f"stopped at step {stopping.saved or step}, with a checkpoint")
-    if len({spec.name for spec in tally.outcomes}) < len(tally.outcomes):
+    if tally.doubled_names():
         return None  # Two reductions have one name. The job will stall, and the diagnosis says why.
     commit = make_commit(
         tally,

@@ -1,6 +1,6 @@
 """Turning a full tally into a ledger entry, and comparing two runs of one step."""
 
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -27,10 +27,10 @@ def make_commit(
     tally: Tally, history: History, *, slots: int, next_slots: int, commit_us: int, time: float
 ) -> Commit:
     """A step's digest covers its results' names, types and bits, and nothing about placement."""
-    outcomes = sorted(tally.outcomes.values(), key=lambda each: each.spec.name)
-    digests = _result_digests(tally)
+    outcomes = tally.results()
+    digests = [each.digest for each in outcomes]
     scalars = [(i, each.scalar) for i, each in enumerate(outcomes) if each.scalar is not None]
-    keys = distinct([label(each.spec.name) for each in outcomes])
+    keys = distinct([label(each.name) for each in outcomes])
     digest = digest_of(digests)
     return Commit(
         tally.step,
@@ -48,14 +48,6 @@ def make_commit(
         metrics=tally.findings.metrics,
         late_metrics=tally.late_metrics,
     )
-
-
-def _result_digests(tally: Tally, but: Container[str] = ()) -> list[int]:
-    return [
-        digest_of((each.spec.name, each.spec.dtype, each.spec.result_shape, each.checksum))
-        for each in sorted(tally.outcomes.values(), key=lambda each: each.spec.name)
-        if not but or label(each.spec.name) not in but
-    ]
 
 
 def state_check(tally: Tally, history: History) -> StateCheck | None:
@@ -117,7 +109,8 @@ def result_mismatch(
     found = differing_keys(recorded, was, repeated, now)
     if is_of_first_release(history, was, now):
         # Its digest cannot be made again, but the ledger has two bytes for each of the gradients.
-        short = _short_digests(_result_digests(tally, but=ADDED_RESULTS))
+        old = [each.digest for each in tally.results() if label(each.name) not in ADDED_RESULTS]
+        short = _short_digests(old)
         found = _differing_names(was, recorded.key_digests, short)
         if set(found) <= set(was[was.index(TALLY) % MAX_SHORT_DIGESTS :: MAX_SHORT_DIGESTS]):
             return ""

@@ -30,7 +30,7 @@ from samestep.core.entries import (
     View,
 )
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import ExitOrder, Heartbeat, Vote
+from samestep.core.messages.agents import ExitOrder, Heartbeat, ResultList, Vote
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.leader import proofs
@@ -85,7 +85,7 @@ class Leader:
             term.stop_requested |= heartbeat.stop
         self._hear(heartbeat)
 
-    def vote(self, vote: Vote) -> None:
+    def vote(self, vote: Vote | ResultList) -> None:
         self._hear(vote)
 
     def tick(self) -> None:
@@ -144,7 +144,7 @@ class Leader:
 
     # Decisions. Each appends one entry at most, and nothing is decided until that is learned.
 
-    def _hear(self, message: Heartbeat | Vote) -> None:
+    def _hear(self, message: Heartbeat | Vote | ResultList) -> None:
         try:
             can_decide = self._phase.hear(message)
         except MustHalt as halt:

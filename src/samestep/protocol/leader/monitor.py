@@ -10,8 +10,9 @@ from samestep.protocol.layout import contributors
 from samestep.protocol.leader import proofs
 from samestep.protocol.leader.notices import closing_words
 from samestep.protocol.leader.recovery import latest_restore, newest_checkpoint, slow_donor
-from samestep.protocol.leader.stalls import diagnose
+from samestep.protocol.leader.stalls import diagnose, suspects
 from samestep.protocol.leader.term import Term
+from samestep.protocol.tally import Tally
 
 
 class Monitor:
@@ -29,7 +30,9 @@ class Monitor:
         if heartbeat.loop.rewind and heartbeat.machine.id in self._view.behind:
             self.fault = self.fault or "a follower's pass failed, and must run again"
 
-    def review(self, opened_serial: int, *, all_voted: bool) -> Checkpoint | Break | None:
+    def review(
+        self, opened_serial: int, tally: Tally, *, all_voted: bool
+    ) -> Checkpoint | Break | None:
         """Sets `fault`, or returns an entry to append. Raises `MustHalt`.
 
         `opened_serial` is the serial of the directive that opened the current attempt.
@@ -57,7 +60,7 @@ class Monitor:
             if not directive.following and (end := self._loop_end(heartbeats)):
                 return end
             if all(heartbeat.activity.idle for heartbeat in heartbeats):
-                self._ask_why_idle(heartbeats)
+                self._ask_why_idle(heartbeats, tally)
         self._enforce_deadline(heartbeats, everyone=everyone, saving=saving)
         return None
 
@@ -125,7 +128,7 @@ class Monitor:
                 "the resume runs that pass again",
             )
 
-    def _ask_why_idle(self, heartbeats: list[Heartbeat]) -> None:
+    def _ask_why_idle(self, heartbeats: list[Heartbeat], tally: Tally) -> None:
         self._stop_if_asked(heartbeats)
         directive = self._term.directive
         stalls = [
@@ -136,7 +139,11 @@ class Monitor:
         if not directive.inquire:
             self._term.tell_all(replace(directive, inquire=True))
         elif len(stalls) == len(heartbeats):
-            diagnose(stalls, step=directive.step)
+            about = suspects(stalls, tally.doubled_names())
+            if all(stall.about == about for stall in stalls):
+                diagnose(stalls, step=directive.step)
+            elif about != directive.about:
+                self._term.tell_all(replace(directive, about=about))
 
     def _enforce_deadline(
         self, heartbeats: list[Heartbeat], *, everyone: bool, saving: bool

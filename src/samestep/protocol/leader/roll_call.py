@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from samestep.core.entries import Machine, StateSource, View
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import Action, Heartbeat, Trust, Vote
+from samestep.core.messages.agents import Action, Heartbeat, ResultList, Trust, Vote
 from samestep.core.reduce.spec import spell
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import first_job_id
@@ -76,9 +76,9 @@ class RollCall:
         if heartbeat.policy != self._roster.policy:
             self._choose_policy()
 
-    def hear(self, message: Heartbeat | Vote) -> bool:
+    def hear(self, message: Heartbeat | Vote | ResultList) -> bool:
         """Returns whether this was the last answer missing."""
-        if isinstance(message, Vote):
+        if not isinstance(message, Heartbeat):
             return False
         member = self._agent_by_home.get(message.machine.home)
         if member in self._end.leaving and member not in self._unanswered:

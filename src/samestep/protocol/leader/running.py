@@ -3,7 +3,16 @@
 from msgspec.structs import replace
 
 from samestep.core.entries import Commit, Entry, Recover, StateSource, Timing, View
-from samestep.core.messages.agents import Action, Directive, Heartbeat, KnownWork, Trust, Vote
+from samestep.core.messages.agents import (
+    Action,
+    Directive,
+    Heartbeat,
+    KnownWork,
+    ListAgain,
+    ResultList,
+    Trust,
+    Vote,
+)
 from samestep.protocol.agreement import Agreement
 from samestep.protocol.layout import among_contributors, vote_heads
 from samestep.protocol.leader import proofs
@@ -54,8 +63,11 @@ class Running:
                 "running job, whose own stay in force. To change them, stop the job and resume it"
             )
 
-    def hear(self, message: Heartbeat | Vote) -> bool:
+    def hear(self, message: Heartbeat | Vote | ResultList) -> bool:
         """Returns whether there is something to decide. Raises `MustHalt`."""
+        if isinstance(message, ResultList):
+            self._tally.add_list(message)
+            return self._all_voted
         vote = message if isinstance(message, Vote) else message.vote
         # A heartbeat of an older view may be a dead agent's, from before the program was changed.
         if isinstance(message, Heartbeat) and message.view == self._view.number:
@@ -66,6 +78,8 @@ class Running:
                 self._agreement.hear(message.machine, message.start)
         if vote is not None:
             self._tally.add(vote)
+            if isinstance(message, Heartbeat) and self._tally.unlisted.intersection(vote.listers):
+                self._term.port.send(message.machine.id, ListAgain(vote.view, self._tally.step))
         return (
             (vote is not None and self._all_voted) or self._may_admit or bool(self._monitor.fault)
         )
@@ -83,7 +97,7 @@ class Running:
             owing = self._cover.owes_passes or any(x.loop.owing for x in term.member_heartbeats)
             self._resize_is_due = self._resizing
             self._resizing &= not owing  # Those passes are run under the old ranks.
-            if entry := monitor.review(self._opened_serial, all_voted=self._all_voted):
+            if entry := monitor.review(self._opened_serial, self._tally, all_voted=self._all_voted):
                 return entry
         if self._all_voted and self._agreement.has_heard(self._cover.contributors):
             slots = term.directive.slots
@@ -131,7 +145,7 @@ class Running:
         followers, policy, date = cover.following, term.roster.policy, term.port.date()
         due = step == term.history.cursor and term.checkpoint_schedule.due(policy, date)
         if term.balances:
-            size = sum(spec.result_bytes for spec in self._tally.outcomes if not spec.members)
+            size = sum(each.common_size for each in self._tally.lists.values())
             overdue = cover.has_held_up(date, due=due or self._resize_is_due)
             cover.watch_followers(step, term.port.now())
             cover.next_step(step, size, needs_all=self._needs_all(step), recall=overdue)
@@ -156,7 +170,8 @@ class Running:
 
     @property
     def _all_voted(self) -> bool:
-        return len(self._tally.machines) == len(self._view.machines) - len(self._cover.following)
+        voters = len(self._view.machines) - len(self._cover.following)
+        return len(self._tally.machines) == voters and not self._tally.unlisted
 
     @property
     def _narrows(self) -> bool:

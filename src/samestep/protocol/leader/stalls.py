@@ -1,6 +1,7 @@
 """When every rank waits, tells a mistake in the program from a mere delay.
 
-Each machine reports what its ranks have contributed, and what they wait for. The reports were made
+Each machine reports what it waits for, and then what its ranks have contributed to the few keys
+that the leader asks about, so no report grows with the step's keys. The reports were made
 at different times, but a contribution is never taken back. So if none of the awaited reductions has
 all its contributions, no rank can ever wake, and stopping is safe. The same goes for a reduction
 that lacks a rank whose body has returned. A rank whose other threads may yet contribute can wake
@@ -17,10 +18,18 @@ from samestep.core.reduce.tree import Spans, joined
 from samestep.protocol.halt import MustHalt, left_early
 
 _MAX_NAMED = 5
+SAMPLED_KEYS = 32
+
+
+def suspects(stalls: Sequence[Stall], doubled: Sequence[Name]) -> tuple[Name, ...]:
+    """Every key that a rank waits for, and some of those that only hold up a vote or the commit."""
+    awaited = [each for stall in stalls for each in stall.awaited]
+    sample = sorted({*doubled, *(name for name, _ in awaited)})[:SAMPLED_KEYS]
+    return tuple(sorted({*sample, *(name for name, ranks in awaited if ranks)}))
 
 
 def diagnose(stalls: Sequence[Stall], *, step: int) -> None:
-    """Raises `MustHalt` if the ranks' reductions can never match."""
+    """Raises `MustHalt` if the ranks' reductions can never match. All are about `suspects`."""
     if any(stall.awaiting_state for stall in stalls):
         return
     if exited := [rank for stall in stalls for rank in stall.exited]:
@@ -38,7 +47,9 @@ def diagnose(stalls: Sequence[Stall], *, step: int) -> None:
     held = {rank: slots for stall in stalls for rank, slots in stall.held.items()}
     returned = {rank for stall in stalls for rank in stall.returned}
     complaints, never_completes, coming = [], False, any(x.threads_at_work for x in stalls)
-    for name, waiting in sorted(awaited.items()):
+    unexamined = awaited.keys() - stalls[0].about
+    coming |= bool(unexamined) and any(stall.threaded for stall in stalls)
+    for name, waiting in sorted(each for each in awaited.items() if each[0] not in unexamined):
         key = repr(label(name)) if name != KEY_LIST else "the keys of `map_reduce`"
         if name not in specs:
             complaints.append(f"key {key}, which no rank contributed, holds up {_ranks(waiting)}")
@@ -57,7 +68,8 @@ def diagnose(stalls: Sequence[Stall], *, step: int) -> None:
             coming = True
     if complaints and (never_completes or not coming):
         more = len(complaints) - _MAX_NAMED
-        listed = "; ".join(complaints[:_MAX_NAMED]) + (f"; and {more} more" if more > 0 else "")
+        rest = "; and more" if unexamined else f"; and {more} more" if more > 0 else ""
+        listed = "; ".join(complaints[:_MAX_NAMED]) + rest
         raise MustHalt(
             Exit.MISMATCH, f"step {step}: every rank waits, and none can go on: {listed}"
         )

@@ -7,19 +7,24 @@ The earlier ones must come out the same again, because a worker may already have
 
 from collections import defaultdict
 from collections.abc import Callable
+from functools import partial
+from heapq import nsmallest
 from typing import Any, NamedTuple
 
 from samestep.core.entries import Timing
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import ResultDigest, Stall, Trust, Vote
+from samestep.core.messages.agents import ResultList, Stall, Trust, Vote
 from samestep.core.messages.workers import Contribution, Done, Result, Waiting
 from samestep.core.reduce import arithmetic, packing, tree
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.spec import Name, Spec, label, spell
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import vote_team
+from samestep.protocol.leader.stalls import SAMPLED_KEYS
+from samestep.protocol.member.backlog import Backlog
 from samestep.protocol.member.exchange import Exchange
 from samestep.protocol.member.following.parcels import Item
+from samestep.protocol.member.held_results import HeldResults, Outcome
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.packs import Packs
 from samestep.protocol.member.plans import Plans
@@ -45,19 +50,21 @@ class Attempt:
         local_workers: LocalWorkers,
         plans: Plans,
         step: int,
-        earlier: dict[Name, ResultDigest],
+        earlier: dict[Name, Outcome],
         fail: Callable[[MustHalt], None],
+        backlog: Backlog,
     ) -> None:
         self.layout = layout = plans.layout
         self.step = step
         self.vote: Vote | None = None
         self.for_followers: list[Item] = []  # With `balance`, the results that reach every rank.
         self.exchange = Exchange(port, plans, step, self._reduced)
-        self.packs = Packs(port.network, layout, step, self.exchange, self._pack_reduced)
+        self.packs = Packs(port.network, layout, step, self.exchange, self._pack_reduced, backlog)
         self._port, self._local_workers = port, local_workers
-        self._earlier, self._fail = earlier, fail
+        self._earlier, self._fail, self._backlog = earlier, fail, backlog
         self._complete: set[Name] = set()
-        self._outcomes: dict[Spec, ResultDigest] = {}
+        self._held = HeldResults(layout.own_slots)
+        self._list: ResultList | None = None
         self._undelivered: list[list[_Result]] = [[] for _ in layout.ranks]
         self._pending: set[Spec] = set()
         self._recomputed: list[Worker] = []
@@ -77,12 +84,12 @@ class Attempt:
         runs = [worker.run for worker in self._local_workers.all if worker.run is not None]
         kept = [each for run in runs for each in run.contributions]
         self._pending.update(*(specs_of(contribution) for contribution, _ in kept))
-        for contribution, data in kept:
-            self._contribute(contribution, data)
+        self._backlog.add(partial(self._contribute, *each) for each in kept)
         self.try_vote()
 
     def close(self) -> None:
         """Cancels what still runs. Its parts then refer to it no more, so it is freed at once."""
+        self._backlog.clear()
         self.exchange.close()
         del self.packs
 
@@ -96,7 +103,8 @@ class Attempt:
         """Acts on a message from a worker's body, which its `WorkerRun` has already noted."""
         match message:
             case Contribution():
-                self._contribute(message, data)
+                self._pending.update(specs_of(message))
+                self._backlog.add([partial(self._contribute, message, data)])
             case Waiting():
                 self.deliver_if_awaited(worker)
             case Done():
@@ -104,7 +112,6 @@ class Attempt:
 
     def _contribute(self, contribution: Contribution, data: Bytes) -> None:
         self._contributed_at = self._port.now()
-        self._pending.update(specs_of(contribution))
         if contribution.listing:
             self.packs.add(packing.described(contribution.listing), contribution.span, data)
         else:
@@ -141,7 +148,7 @@ class Attempt:
         own = Tally(self._tally.view, self.step)
         own.checked = not self._is_short
         own.machines.add(self.layout.place)
-        own.outcomes, own.arrivals = self._outcomes, self.exchange.arrivals
+        own.batches, own.arrivals = self._held.batches(), self.exchange.arrivals
         runs = [worker.run for worker in workers if worker.run]
         held = [span for run in runs for span in run.slots]
         if any(run.claiming for run in runs):  # Its body did not want the parts that were left.
@@ -159,7 +166,10 @@ class Attempt:
         except MustHalt as halt:
             self._fail(halt)
             return
+        self._list = self._held.listed(own.view, self.step, self.layout.place)
+        own.listers = {self.layout.place} if self._list else set()
         self.vote = own.vote()
+        self.send_list()
         if self.layout.place == self._team[0]:
             self.collect(self.vote)
         else:
@@ -167,6 +177,10 @@ class Attempt:
         # The workers can unpack their results while the ledger is syncing the commit.
         for worker in workers:
             self.deliver(worker)
+
+    def send_list(self) -> None:
+        if self._list is not None:
+            self._port.network.to_leader(self._list)
 
     def collect(self, vote: Vote) -> None:
         """Merges a vote of this machine's team, and tells the leader when it has them all."""
@@ -178,10 +192,13 @@ class Attempt:
             self._sent_up = True
             self._port.network.to_leader(self._tally.vote())
 
-    def stall(self) -> Stall:
-        """What each rank has contributed and awaits, so that the leader can explain a stall."""
+    def stall(self, about: tuple[Name, ...]) -> Stall:
+        """What each rank awaits and has given to these keys, so the leader can explain a stall."""
         contributed: dict[Spec, dict[int, tree.Spans]] = {}
-        awaited: dict[Name, set[int]] = {spec.name: set() for spec in self._pending}
+        # One more than the leader asks about tells it that there are others.
+        sample = nsmallest(SAMPLED_KEYS + 1, {spec.name for spec in self._pending})
+        awaited: dict[Name, set[int]] = {name: set() for name in sample}
+        asked = set(about)
         workers = self._local_workers.present
         held = {worker.rank: self._local_workers.slots_of(worker) for worker in workers}
         for rank, run in (
@@ -189,14 +206,15 @@ class Attempt:
         ):
             slots = held[rank]
             sent: defaultdict[Spec, list[tree.Span]] = defaultdict(list)
-            for contribution, _ in run.contributions:
-                for spec in specs_of(contribution):
+            for contribution, _ in run.contributions if asked else ():
+                for spec in _specs_among(contribution, asked):
                     sent[spec].append(contribution.span)
             for spec, leaves in sent.items():
                 contributed.setdefault(spec, {})[rank] = tree.without(spec.leaves_of(slots), leaves)
             if run.waiting is not None:
                 awaited.setdefault(run.waiting, set()).add(rank)
         return Stall(
+            about,
             tuple(contributed.items()),
             tuple((name, tuple(ranks)) for name, ranks in awaited.items()),
             returned=tuple(worker.rank for worker in workers if worker.run and worker.run.done),
@@ -207,6 +225,7 @@ class Attempt:
             threads_at_work=any(
                 x.run and x.run.contributes_until > self._port.now() for x in workers
             ),
+            threaded=any(x.run and x.run.threaded for x in workers),
         )
 
     @property
@@ -224,7 +243,7 @@ class Attempt:
         result = _Result(pack.spec, data, set(pack.places), pack.listing)
         self._completed(result, _outcomes(pack, data))
 
-    def _completed(self, result: _Result, outcomes: list[ResultDigest]) -> None:
+    def _completed(self, result: _Result, outcomes: list[Outcome]) -> None:
         spec, specs = result.spec, [outcome.spec for outcome in outcomes]
         if not self._complete.isdisjoint(result.names):
             # Ranks have used one key in two ways, such as with two shapes. This machine then never
@@ -235,7 +254,8 @@ class Attempt:
             if self._earlier.setdefault(outcome.spec.name, outcome).checksum != outcome.checksum:
                 self._fail(self._not_reproducible(outcome.spec.name))
                 return
-            self._outcomes[outcome.spec] = outcome
+        if not spec.internal:
+            self._held.add(outcomes)
         self._completed_at = self._port.now()
         self._complete |= result.names
         if self.layout.counts is not None and not spec.members:
@@ -263,17 +283,24 @@ class Attempt:
         )
 
 
-def _outcomes(pack: packing.Pack, data: Bytes) -> list[ResultDigest]:
+def _specs_among(contribution: Contribution, names: set[Name]) -> list[Spec]:
+    if not contribution.listing:
+        return [contribution.spec] if contribution.spec.name in names else []
+    places = packing.described(contribution.listing).places
+    return [places[name].spec for name in sorted(places.keys() & names)]
+
+
+def _outcomes(pack: packing.Pack, data: Bytes) -> list[Outcome]:
     values, checksums = data.view(pack.spec.result_dtype), arithmetic.checksums(data, pack.bounds)
     return [
-        ResultDigest(spec, checksum, None if spec.shape else _scalar(values[start]))
+        Outcome(spec, checksum, None if spec.shape else _scalar(values[start]))
         for (spec, start, _), checksum in zip(pack.places.values(), checksums, strict=True)
     ]
 
 
-def _outcome(spec: Spec, data: Bytes, checksum: int) -> ResultDigest:
+def _outcome(spec: Spec, data: Bytes, checksum: int) -> Outcome:
     scalar = None if spec.result_shape else _scalar(data.view(spec.result_dtype)[0])
-    return ResultDigest(spec, checksum, scalar)
+    return Outcome(spec, checksum, scalar)
 
 
 def _scalar(value: Any) -> int | float:

@@ -14,6 +14,7 @@ from samestep.core.messages.agents import (
     FromLeader,
     HeartbeatReply,
     KnownWork,
+    ListAgain,
 )
 from samestep.core.messages.evaluation import Answer, Grant
 from samestep.core.reduce.spec import spell
@@ -44,6 +45,9 @@ class Directives:
                     context.local_workers.prepare(ranks, world_size)
             case Evict() if context.view and message.view == context.view.number:
                 self._evict(message)
+            case ListAgain(view, step) if (view, step) == (context.directive.view, context.step):
+                if context.attempt is not None:
+                    context.attempt.send_list()
             case KnownWork():
                 self._steps.follower.note(message)
             case Grant() | Answer():

@@ -151,6 +151,7 @@ class Heartbeats:
         present = local_workers.present
         quiet_s = self._waited_s()
         starting = [worker for worker in workers if worker.start is None]
+        asked = idle and context.directive.inquire
         return Activity(
             busy=tuple(worker.rank for worker in present if worker.busy),
             starting=bool(starting),
@@ -160,7 +161,7 @@ class Heartbeats:
             unhurried=self._catching_up() or any(worker.unhurried for worker in workers),
             waited_s=quiet_s if any(worker.blocked for worker in present) else 0.0,
             idle=idle,
-            stall=attempt.stall() if attempt and idle and context.directive.inquire else None,
+            stall=attempt.stall(context.directive.about) if attempt and asked else None,
             quiet_s=min(quiet_s, self._port.now() - self._awake_since),
             evaluating=tuple(each.rank for each in workers if each.evaluating and not each.exempt),
             exempt=tuple(worker.rank for worker in workers if worker.exempt),

@@ -14,7 +14,7 @@ A machine that only receives the result is sent the pack's list of keys by one m
 """
 
 from collections.abc import Callable
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -28,6 +28,7 @@ from samestep.core.reduce.packing import Pack, Series
 from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.tree import Span
 from samestep.protocol.layout import MachineLayout
+from samestep.protocol.member.backlog import Backlog
 from samestep.protocol.member.exchange import Exchange
 from samestep.protocol.ports import Network
 
@@ -42,9 +43,10 @@ class Packs:
         step: int,
         exchange: Exchange,
         on_result: Callable[[Pack, Bytes], None],
+        backlog: Backlog,
     ) -> None:
         self._network, self._layout, self._step, self._exchange = network, layout, step, exchange
-        self._on_result = on_result
+        self._on_result, self._backlog = on_result, backlog
         self._whole: dict[Spec, Pack] = {}  # The packs that are being reduced whole.
         self._unlisted: dict[Spec, Bytes] = {}  # Results that came ahead of their listings.
         self._comparison = PackComparison()
@@ -96,9 +98,11 @@ class Packs:
                     self._take_apart(pack, span, data)
 
     def _take_apart(self, pack: Pack, span: Span, data: Bytes) -> None:
-        itemsize = pack.itemsize(span)
-        for spec, start, stop in pack.places.values():
-            self._exchange.contribute(spec, span, data[start * itemsize : stop * itemsize])
+        size = pack.itemsize(span)
+        self._backlog.add(
+            partial(self._exchange.contribute, spec, span, data[start * size : stop * size])
+            for spec, start, stop in pack.places.values()
+        )
 
 
 class _Ring(NamedTuple):

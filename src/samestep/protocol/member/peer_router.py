@@ -5,6 +5,7 @@ never enter a later result. One from a newer attempt waits until this member get
 """
 
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +15,7 @@ from samestep.core.messages.following import Fetch, FetchSoon, Gone, Piece
 from samestep.core.messages.peers import Chunk, FromPeer, OfAttempt, Started, StatePiece
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.halt import MustHalt
+from samestep.protocol.member.backlog import Backlog
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.following.fetcher import Fetcher
 from samestep.protocol.member.following.supplier import Supplier
@@ -43,6 +45,7 @@ class PeerRouter:
         self._supplier, self._fetcher = supplier, fetcher
         self._context, self._heartbeats, self._advance = context, heartbeats, advance
         self._early: list[tuple[OfAttempt | _Damage, Bytes]] = []
+        self._backlog = Backlog(context.port, context.note_progress)
 
     def receive(self, message: FromPeer, payload: Bytes) -> None:
         if isinstance(message, Fetch):
@@ -91,5 +94,4 @@ class PeerRouter:
     def retry_early(self) -> None:
         """Offers the messages that came too early again. Call it when the member has moved on."""
         early, self._early = self._early, []
-        for message, payload in early:
-            self._to_attempt(message, payload)
+        self._backlog.add(partial(self._to_attempt, *each) for each in early)

@@ -8,13 +8,14 @@ follows, a `Follower` takes the attempt's place.
 from functools import partial
 
 from samestep.core.entries import Recover, StateSource, View
-from samestep.core.messages.agents import Action, Findings, ResultDigest
+from samestep.core.messages.agents import Action, Findings
 from samestep.core.messages.workers import Committed
 from samestep.core.reduce.spec import Name
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import MachineLayout, among_contributors
 from samestep.protocol.member.assignments import WouldRepeat
 from samestep.protocol.member.attempt import Attempt
+from samestep.protocol.member.backlog import Backlog
 from samestep.protocol.member.checkpoints import CheckpointWriter
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.following import alone
@@ -22,6 +23,7 @@ from samestep.protocol.member.following.follower import Follower
 from samestep.protocol.member.following.parcels import Item
 from samestep.protocol.member.following.supplier import Supplier
 from samestep.protocol.member.heartbeats import Heartbeats
+from samestep.protocol.member.held_results import Outcome
 from samestep.protocol.member.peer_router import PeerRouter
 from samestep.protocol.member.plans import Plans
 from samestep.protocol.member.state_transfer import StateTransfer
@@ -40,7 +42,7 @@ class Steps:
         self._context, self._port, self._heartbeats = context, context.port, heartbeats
         self._checkpoints = CheckpointWriter(context, heartbeats)
         self._plans: Plans | None = None
-        self._earlier: dict[Name, ResultDigest] = {}  # What any attempt at this step has produced.
+        self._earlier: dict[Name, Outcome] = {}  # What any attempt at this step has produced.
 
     def begin_view(self, view: View, step: int, *, continuous: bool) -> None:
         """The machine goes on from `step`. `continuous` means that its state is the job's."""
@@ -193,7 +195,13 @@ class Steps:
             plans.follow(directive.routing)
             self._heartbeats.learned = plans.learned
             attempt = Attempt(
-                self._port, context.local_workers, plans, step, self._earlier, self._heartbeats.fail
+                self._port,
+                context.local_workers,
+                plans,
+                step,
+                self._earlier,
+                self._heartbeats.fail,
+                Backlog(self._port, context.note_progress),
             )
         saves_soon = self._checkpoints.saves_soon(plans.layout.view) or self.supplier.gives_soon
         try:

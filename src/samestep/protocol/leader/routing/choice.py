@@ -65,7 +65,7 @@ class RoutingChoice:
         busy = [each_s / (step_s or 1) for _, each_s in sorted(tally.busy_s.items())]
         self._shares.learn(tally.arrivals, busy)
         # A step that adds up much less than others do would make any trial look good.
-        size = sum(spec.result_bytes for spec in tally.outcomes)
+        size = sum(each.size for each in tally.lists.values())
         self._heaviest = max(self._heaviest * _FADING, size)
         if size >= max(self._heaviest / 2, teams.TINY_BYTES) and step_s > 0:
             busy_s = max(tally.busy_s.values(), default=0.0)

@@ -11,7 +11,7 @@ from samestep.protocol.halt import left_early
 from samestep.protocol.leader import cover
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.following.follower import deliver
-from samestep.protocol.member.following.parcels import Item
+from samestep.protocol.member.following.parcels import Item, set_aside
 from samestep.protocol.member.following.supplier import with_key_list
 from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.worker import Owed, Worker
@@ -30,9 +30,10 @@ def excuse(context: Context) -> bool:
 
 def keep(context: Context, results: list[Item], vote: Vote) -> None:
     """Call when the current step is committed."""
-    for worker in context.local_workers.all:
-        if worker.absent and worker.step is not None:
-            worker.owe(Owed(with_key_list(results), vote.findings))
+    if owing := [x for x in context.local_workers.all if x.absent and x.step is not None]:
+        owed = Owed(set_aside(with_key_list(results)), vote.findings)
+        for worker in owing:
+            worker.owe(owed)
 
 
 def catch_up(context: Context, heartbeats: Heartbeats) -> None:
@@ -48,7 +49,7 @@ def catch_up(context: Context, heartbeats: Heartbeats) -> None:
                 proves = bool(voted.work)
                 run = context.assignments.start_idle(worker, slots, world_size, proves=proves)
                 worker.set_late_run(run)
-            if not deliver(port, worker, run, context.me.id, results):
+            if not deliver(port, [(worker, run)], context.me.id, results):
                 local_workers.replace(worker)
                 heartbeats.abort(f"rank {worker.rank} waits for a result that no step had")
             if run.done is None:

@@ -15,7 +15,7 @@ from samestep.protocol.leader.deadlines import LATE_DEADLINES, start_s
 from samestep.protocol.leader.proofs import Evidence
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.following.fetcher import Fetcher
-from samestep.protocol.member.following.parcels import Item, Parcel
+from samestep.protocol.member.following.parcels import Item, Parcel, lendable
 from samestep.protocol.member.following.supplier import names_in
 from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.worker import Worker
@@ -86,11 +86,8 @@ class Follower:
             context.step, directive.slots, context.view.world_size, proves=known is not None
         )
         parcel = self.fetcher.results.get(context.step)
-        if parcel is not None and not all(
-            deliver(self._port, each, each.run, parcel.sender, parcel.items)
-            for each in workers
-            if each.run
-        ):
+        runs = [(each, each.run) for each in workers if each.run]
+        if parcel is not None and not deliver(self._port, runs, parcel.sender, parcel.items):
             self.fetcher.reject(parcel.sender, parcel.step)
             parcel = None
         if not self.fetcher.want_results():
@@ -147,15 +144,18 @@ def _allowed_s(worker: Worker, deadline_s: float) -> float:
 
 
 def deliver(
-    port: MemberPort, worker: Worker, run: WorkerRun, sender: int, results: list[Item]
+    port: MemberPort, runs: list[tuple[Worker, WorkerRun]], sender: int, results: list[Item]
 ) -> bool:
-    """Returns False if the run waits for a result that is not among these."""
-    if run.parcel_from != sender:
+    """Returns False if a run waits for a result that is not among these."""
+    unserved = [(worker, run) for worker, run in runs if run.parcel_from != sender]
+    lent = lendable(port, results) if unserved else []
+    for worker, run in unserved:
         run.parcel_from = sender
-        for result in results:
+        for result in lent:
             assert result.spec is not None
             run.note_delivery(set(names_in(result)))
-            message = Result(result.spec, result is not results[-1], result.listing)
+            message = Result(result.spec, result is not lent[-1], result.listing)
             port.workers.send(worker.local_rank, message, result.data)
-    run.end_wait_if_delivered()
-    return run.waiting is None
+    for _, run in runs:
+        run.end_wait_if_delivered()
+    return all(run.waiting is None for _, run in runs)

@@ -3,6 +3,8 @@
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+import numpy as np
+
 from samestep.core.entries import Machine
 from samestep.core.messages.agents import Findings
 from samestep.core.messages.following import Label, Piece
@@ -12,6 +14,7 @@ from samestep.core.reduce.spec import Spec
 from samestep.protocol.ports import MemberPort, Value
 
 PIECE_BYTES = 1 << 20
+_LARGE_BYTES = 64 << 20  # So few results of this size are ever kept that they need no copy.
 
 
 class Item(NamedTuple):
@@ -20,6 +23,7 @@ class Item(NamedTuple):
     spec: Spec | None
     data: Bytes
     listing: bytes = b""  # For a pack, the keys that it holds.
+    aside: bool = False  # Whether it is in the agent's private memory. See `set_aside`.
 
 
 class Parcel(NamedTuple):
@@ -27,6 +31,31 @@ class Parcel(NamedTuple):
     step: int
     items: list[Item]
     voted: Findings  # With results, what a machine that voted on the step did in the pass before.
+
+
+def set_aside(results: list[Item]) -> list[Item]:
+    """Copies results that are to outlast their step.
+
+    What can be lent to workers takes a descriptor and a mapping for each result, and many steps'
+    worth of those would run out.
+    """
+    return [
+        each
+        if each.aside or len(each.data) >= _LARGE_BYTES
+        else each._replace(data=each.data.copy(), aside=True)
+        for each in results
+    ]
+
+
+def lendable(port: MemberPort, results: list[Item]) -> list[Item]:
+    """Undoes `set_aside`, for the step that workers are to apply now."""
+
+    def fetched(result: Item) -> Item:
+        data = port.data.allocate(len(result.data))
+        data[:] = result.data
+        return result._replace(data=data, aside=False)
+
+    return [fetched(each) if each.aside else each for each in results]
 
 
 def send(port: MemberPort, parcel: Parcel, machine: Machine) -> None:
@@ -99,7 +128,9 @@ class _Unfinished:
     def unpack(self, port: MemberPort) -> list[Item] | None:
         items = []
         for index, label in sorted(self.labels.items()):
-            data = (port.allocate if label.spec is None else port.data.allocate)(label.size)
+            allocate = port.allocate if label.spec is None else port.data.allocate
+            aside = label.spec is not None and label.size < _LARGE_BYTES
+            data = np.empty(label.size, np.uint8) if aside else allocate(label.size)
             for offset in _offsets(label):
                 payload, room = self._payloads.pop((index, offset)), data[offset:][:PIECE_BYTES]
                 if len(payload) != len(room):
@@ -107,7 +138,7 @@ class _Unfinished:
                 room[:] = payload
             if checksum(data) != label.checksum:
                 return None
-            items.append(Item(label.spec, data, label.listing))
+            items.append(Item(label.spec, data, label.listing, aside))
         return items
 
 

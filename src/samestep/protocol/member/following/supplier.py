@@ -44,7 +44,7 @@ class Supplier:
     def keep(self, step: int, results: list[Item], voted: Findings) -> None:
         """Call when this machine applies a committed step."""
         of_pass = Findings(names=voted.names, layers=voted.layers)
-        self._kept[step] = Parcel(self._context.me.id, step, results, of_pass)
+        self._kept[step] = Parcel(self._context.me.id, step, parcels.set_aside(results), of_pass)
         for machine in self._askers.pop(step, ()):
             self._send_results(step, machine)
         while self._kept and (oldest := next(iter(self._kept))) < self._context.directive.keep_from:
