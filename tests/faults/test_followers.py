@@ -386,3 +386,33 @@ def test_under_train_one_machine_goes_on_while_a_worker_starts(make, trained, po
     start.release()
     assert job.result() == trained
     assert restarted(job) == {0}
+
+
+class ShortOfDescriptors(Cluster):
+    """The manual's formulas give each process about a hundred."""
+
+    hook = "import resource; resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128))"
+
+
+@slow
+def test_the_results_that_wait_for_a_paused_machine_take_no_descriptors(make, fault_free):
+    job = make(ShortOfDescriptors, program=PROGRAM | {"steps": 180, "slot_ms": 0}, **PATIENT)
+    trap = job.hold("committed", STRUCK, 0)
+    job.pause(agent := job.parent_of(trap.pid))
+    trap.release()
+    job.until(lambda: job.passed("committed", 170) or len(job.agents) < 3)
+    job.resume(agent)
+    assert job.result() == fault_free(job)
+
+
+@slow
+def test_nor_do_those_that_wait_for_a_worker_that_follows_alone(make):
+    program = PROGRAM | {"steps": 100_000, "slot_ms": 0}
+    job = make(ShortOfDescriptors, machines=1, program=program, **PATIENT)
+    trap, proving = job.hold("committed", STRUCK, 1), job.trap("proving", 0, 1)
+    job.kill(trap.pid)
+    successor = job.caught(proving)
+    goal = job.status().committed_steps + 150
+    goes_on_to(job, goal)
+    proving.release()
+    job.until(lambda: job.passed("committed", goal, 1) == [successor])

@@ -35,10 +35,15 @@ if sys.orig_argv[1].endswith("trapped_agent.py"):
             note("repeated vote", 1)
         to_leader(network, message)
 
+    def end_turn():
+        note("turn", len(turn))
+        turn.clear()
+
     def counted(exchange, *arguments):
-        if not turn and exchange._attempt[0] > 1:
-            asyncio.get_running_loop().call_soon(lambda: (note("turn", len(turn)), turn.clear()))
-        turn.extend([None] * (exchange._attempt[0] > 1))
+        if os.path.exists(os.environ["FAULT_FOLDER"] + "/counting"):
+            if not turn:
+                asyncio.get_running_loop().call_soon(end_turn)
+            turn.append(None)
         contribute(exchange, *arguments)
 
     TcpNetwork.to_leader, Exchange.contribute = sized, counted
@@ -59,12 +64,13 @@ def test_a_retry_takes_many_turns_and_votes_stay_small(make):
     trap = job.hold("returning", 0, 0)
     job.until(lambda: job.most("repeated vote"))
     view = job.status().view
+    (job.folder / "counting").touch()
     job.kill(job.leader())
     job.status(lambda status: status.view > view)
     job.until(lambda: job.most("turn"))
     trap.release()
     assert job.ends(Exit.FINISHED).committed_steps == 1
-    assert job.most("turn") < 1500
+    assert job.most("turn") < 500
     assert job.most("Heartbeat", "Vote") < 8000
 
 

@@ -83,3 +83,16 @@ def test_hundreds_of_arrays_fit_the_manuals_descriptors_without_roots_rights(she
         program=(*plain, *shell.program),
         preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (700, 700)),
     )
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("size", [20_000, 530_000], ids=["packed", "alone"])
+def test_kept_buffers_use_no_descriptors(shell, size):
+    run(
+        shell,
+        size=size,
+        steps=100,
+        loop="        kept.append(arrays['buffer'])",
+        after="assert all((each == n).all() for n, each in enumerate(kept))",
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (80, 80)),
+    )

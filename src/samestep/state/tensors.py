@@ -179,12 +179,17 @@ def tensor_copy(array: NDArray[Any], *, device: bool = False) -> Any:
     return tensor
 
 
-def read_only_copy(array: NDArray[Any]) -> NDArray[Any]:
+def aligned_empty(shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[Any]:
     """It is aligned alike in every process, so that it gives the same bits in each."""
-    block = np.empty(array.nbytes + ALIGNMENT, np.uint8)
-    copy = np.ndarray(array.shape, array.dtype, block, -block.ctypes.data % ALIGNMENT)
+    block = np.empty(math.prod(shape) * dtype.itemsize + ALIGNMENT, np.uint8)
+    return np.ndarray(shape, dtype, block, -block.ctypes.data % ALIGNMENT)
+
+
+def read_only_copy(array: NDArray[Any]) -> NDArray[Any]:
+    copy = aligned_empty(array.shape, array.dtype)
     copy[...] = array
-    copy.flags.writeable = block.flags.writeable = False
+    assert copy.base is not None
+    copy.flags.writeable = copy.base.flags.writeable = False
     return copy
 
 

@@ -34,6 +34,7 @@ from samestep.core.reduce.spec import Name, Op, Spec, TensorKind, label
 from samestep.core.reduce.tree import Span
 from samestep.core.reduce.work import Work
 from samestep.state.tensors import (
+    aligned_empty,
     as_array,
     is_masked,
     read_only_copy,
@@ -56,7 +57,6 @@ MAX_BYTES = 64 << 30
 MAX_KEY_LENGTH = 1000
 # The limit for one step. The leader must merge all the keys between two heartbeats.
 MAX_KEYS = 100_000
-_POOLED_BYTES = 64 << 10  # A smaller buffer is a plain array.
 _LOOK_S = 0.01  # How often a thread that waits sends what other threads have contributed.
 _DTYPE_NAMES = {dtype: name for name, dtype in DTYPES.items()}
 
@@ -99,6 +99,7 @@ class BodyRun:
         self._unmatched: set[Name] = set()
         # For each key, the slots that have contributed to it.
         self._given: defaultdict[Name, set[int]] = defaultdict(set)
+        self._agreements = 0  # How many of those keys are the library's own, for broadcasts.
         self._buffers: dict[tuple[int, int], Bytes] = {}  # By address and size.
         # Each result, and whether the program gets it as a tensor.
         self._results: dict[Name, tuple[NDArray[Any], TensorKind]] = {}
@@ -123,15 +124,10 @@ class BodyRun:
                 raise UsageError(
                     f"a buffer holds 0 to {MAX_BYTES} bytes, so shape {shape} is refused"
                 )
-            if size < _POOLED_BYTES:
-                return np.empty(shape, dtype)
-            if size < SMALL_BYTES:
-                # It will be copied into a pack. Rounding its size up lets the next buffer of about
-                # this size reuse the memory.
-                raw = self._session.pool.allocate(1 << (size - 1).bit_length())[:size]
-            else:
-                raw = self._session.pool.allocate(size)
-                self._buffers[raw.ctypes.data, size] = raw
+            if size < SMALL_BYTES:  # It will be copied into a pack.
+                return aligned_empty(shape, dtype)
+            raw = self._session.pool.allocate(size, exposed=True)
+            self._buffers[raw.ctypes.data, size] = raw
             return raw.view(dtype).reshape(shape)
 
     def contribute(
@@ -152,7 +148,8 @@ class BodyRun:
             self._check_open()
             self._threads.note_call()
             given = self._given[name]
-            if len(self._given) > MAX_KEYS:
+            self._agreements += op == "agree" and not given
+            if len(self._given) - min(self._agreements, MAX_KEYS) > MAX_KEYS:
                 raise UsageError(
                     f"a step may have at most {MAX_KEYS:,} keys; join small ones into arrays"
                 )
