@@ -28,11 +28,6 @@ pytestmark = [
 CERTAIN = []
 # These race, or depend on timing or on the machine, so one pass does not show a fix.
 UNCERTAIN = [
-    "progress/changing-sizes-hoard-memory",
-    "progress/descriptors-in-flight",
-    "progress/follower-backlog-ends-job",
-    "progress/retry-of-many-keys-never-ends",
-    "progress/vote-over-frame-limit",
 ]
 
 
