@@ -27,8 +27,7 @@ pytestmark = [
 
 CERTAIN = []
 # These race, or depend on timing or on the machine, so one pass does not show a fix.
-UNCERTAIN = [
-]
+UNCERTAIN = []
 
 
 class BugShown(Exception):

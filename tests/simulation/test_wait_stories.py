@@ -3,6 +3,7 @@
 import pytest
 
 from samestep.core.messages.agents import ResultList
+from samestep.protocol.member import attempt
 
 from .test_long_pass_stories import slow_passes
 from .test_pass_stories import agent_at, job_at, leader_of
@@ -67,7 +68,8 @@ def test_a_follower_has_as_long_to_start_as_a_rank_that_is_awaited(monkeypatch):
     assert evictions_until_the_end(job) == 0
 
 
-def test_a_list_of_results_that_is_lost_is_asked_for_again():
+def test_a_list_of_results_that_is_lost_is_asked_for_again(monkeypatch):
+    monkeypatch.setattr(attempt, "SHORT_LIST", 0)
     job = job_at(5)
     world, history, lost = job.world, job.referee.history, []
     view, send = history.view.number, world.send

@@ -29,7 +29,7 @@ class Tally:
         self.machines: set[int] = set()
         self.batches: dict[int, Batch] = {}
         self.listers: set[int] = set()
-        self.lists: dict[int, ResultList] = {}  # By place. Only the leader gets them.
+        self.lists: dict[int, ResultList] = {}  # By place. Only the leader gets the long ones.
         self.findings = self._last_merged = Findings()  # Most ranks repeat the one before.
         self.checked = True  # Whether every rank so far has digested its state.
         self.dispute = ""
@@ -56,6 +56,7 @@ class Tally:
                 )
         self.machines.update(vote.machines)
         self.listers.update(vote.listers)
+        self.lists.update((each.place, each) for each in vote.lists)
         self.arrivals.update(vote.arrivals)
         self.busy_s.update(vote.busy_s)
         self.held.update(vote.held)
@@ -101,6 +102,7 @@ class Tally:
             self.step,
             tuple(self.machines),
             dict(self.batches),
+            tuple(self.lists.values()),
             tuple(self.listers),
             self.findings,
             self._ranks,

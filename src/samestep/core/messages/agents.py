@@ -194,7 +194,8 @@ class Vote(Record, frozen=True, tag=True):
     step: int
     machines: tuple[int, ...]  # Places among the view's contributors.
     batches: dict[int, Batch]  # By a digest of their keys.
-    listers: tuple[int, ...]  # Those of the places that have sent the leader a `ResultList`.
+    lists: tuple[ResultList, ...]  # Only short ones.
+    listers: tuple[int, ...]  # The places that have sent the leader a long one by itself.
     findings: Findings  # Of all those workers together.
     ranks: dict[str, int]  # For each field of `findings` that is filled, a rank that filled it.
     timing: Timing

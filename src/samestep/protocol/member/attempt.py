@@ -33,6 +33,8 @@ from samestep.protocol.member.worker_run import specs_of
 from samestep.protocol.ports import MemberPort
 from samestep.protocol.tally import Tally
 
+SHORT_LIST = 64  # So many results ride in the vote, which saves the leader a message.
+
 
 class _Result(NamedTuple):
     spec: Spec
@@ -64,7 +66,7 @@ class Attempt:
         self._earlier, self._fail, self._backlog = earlier, fail, backlog
         self._complete: set[Name] = set()
         self._held = HeldResults(layout.own_slots)
-        self._list: ResultList | None = None
+        self._list: ResultList | None = None  # If it is too long for the vote.
         self._undelivered: list[list[_Result]] = [[] for _ in layout.ranks]
         self._pending: set[Spec] = set()
         self._recomputed: list[Worker] = []
@@ -166,8 +168,11 @@ class Attempt:
         except MustHalt as halt:
             self._fail(halt)
             return
-        self._list = self._held.listed(own.view, self.step, self.layout.place)
-        own.listers = {self.layout.place} if self._list else set()
+        listed = self._held.listed(own.view, self.step, self.layout.place)
+        if listed and len(listed.results) > SHORT_LIST:
+            self._list, own.listers = listed, {listed.place}
+        elif listed:
+            own.add_list(listed)
         self.vote = own.vote()
         self.send_list()
         if self.layout.place == self._team[0]:
