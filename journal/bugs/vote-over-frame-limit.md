@@ -8,20 +8,20 @@
 and the leader closed the link on a frame over 64 MiB. A report of a stall grew in the same way.
 
 **Fix.** A vote has one digest for each set of contributing slots. One machine lists each result for
-the leader, once and in a message of its own, and again only if asked. A report of a stall names a
-few keys, and then answers for those that the leader picks. A message may take 1 GiB, since a commit
-still names all its keys, and a group's name is now limited like a key so that this is enough. A
-broadcast counts as one key. See also `sound-leaders-are-deposed.md`.
+the leader. A list of over 64 is a message of its own, and is repeated only if asked for. A report
+of a stall names a few keys, and then answers for those that the leader picks. A message may take 1
+GiB, since a commit still names all its keys, and a group's name is now limited like a key so that
+this is enough. A broadcast counts as one key. See also `sound-leaders-are-deposed.md`.
 
 **Test.** `tests/faults/test_thousands_of_keys.py`, `tests/protocol/test_large_steps.py`, and
 `test_a_list_of_results_that_is_lost_is_asked_for_again` in `tests/simulation/test_wait_stories.py`.
 
-**Cost.** The leader gets one more message a step from each machine that holds a group's first slot
-or a broadcast's root. Naming a stall takes one more round trip. Two machines that hold different
-results are told one key of the set, which need not be the one that differs. A vote still grows with
-the number of distinct groups and roots. A heartbeat waits behind its own machine's list on the
-link, which is 3 MB for 100,000 short keys.
+**Cost.** The leader gets one more message a step from each machine whose list is long. Naming a
+stall takes one more round trip. Two machines that hold different results are told one key of the
+set, which need not be the one that differs. A vote still grows with the number of distinct groups
+and roots. A heartbeat waits behind its own machine's list on the link, which is 3 MB for 100,000
+short keys.
 
 **Other ways.** The larger frame alone failed: the coordinators took each other for dead while they
-handled the commit, and fetched it again five times a second. Shorter names in the ledger would have
-changed what it stores.
+handled the commit, and fetched it again five times a second. Sending short lists by themselves too
+cost every step a message. Shorter names in the ledger would have changed what it stores.
