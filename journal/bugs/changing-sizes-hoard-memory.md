@@ -10,7 +10,7 @@
 have idled for a whole step, or else the one nearest in size. That job now takes 129 MiB, against 121.
 
 **Test.** `test_sizes_that_change_hoard_nothing_and_spare_those_that_do_not` in
-`tests/system/test_shared_memory.py`.
+`tests/system/test_regions.py`.
 
 **Cost.** Sizes that take turns from step to step get fresh memory each time, which is slower to fill.
 

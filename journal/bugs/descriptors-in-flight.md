@@ -10,7 +10,7 @@ the sender's limit. Senders did not wait, and a refused message later left witho
 **Fix.** A link has only a few unread descriptors: a thousandth of the limit, and from 2 to 250.
 One that Linux still refuses, since the user's other programs count too, is sent again with its message.
 
-**Test.** `tests/system/test_shared_memory.py`, and
+**Test.** `tests/system/test_regions.py`, and
 `test_hundreds_of_arrays_fit_the_manuals_descriptors_without_roots_rights` in `tests/interface/test_own_memory.py`.
 
 **Cost.** Under a limit of 1,024, up to a millisecond for every two new regions, so in the first step.
