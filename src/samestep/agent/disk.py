@@ -132,7 +132,17 @@ class BackgroundDisk:
 
     def close(self) -> None:
         self._timer.cancel()
+        self._thread.submit(self._share_at_exit)
         self._thread.shutdown()
+
+    def _share_at_exit(self) -> None:
+        """A stop puts the history in a new shared folder, even if the run took no step."""
+        if self._shared is None or self._has_shared or not self.job:
+            return
+        with suppress(DataError, OSError):
+            if Checkpoints([self._own]).paths() and FolderClaim(self._shared).owner() == self.job:
+                self._shares = True
+                self._share_own()
 
     def _make_claims(self) -> None:
         if isinstance(self._shared, Path) and not (self._is_given or os.path.isdir(self._shared)):

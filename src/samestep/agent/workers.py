@@ -25,7 +25,7 @@ from samestep.transport.memory import Bytes
 log = logging.getLogger(__name__)
 _FRAME = re.compile(r'File ".*", line \d+')
 _RETRY_S = 1.0  # The least time between two templates, in case each one dies at once.
-_GRACE_S = 5.0  # How long workers get to run their `finally` blocks when the job ends early.
+_GRACE_S = 5.0  # How long a worker gets to exit, unless it may be saving the program's own files.
 
 
 class _Worker(NamedTuple):
@@ -50,6 +50,7 @@ class WorkerProcesses:
         self._template = self._new_template()
         self._children: list[Process] = [self._template]
         self._workers: dict[int, _Worker] = {}
+        self._released: list[_Worker] = []
         self._spawned_at = time.monotonic()
         self._closing = False
         self._crash_sites: set[tuple[str, ...]] = set()
@@ -64,7 +65,7 @@ class WorkerProcesses:
 
     def start(self, local_rank: int, rank: int, world_size: int) -> None:
         process = self._fork()
-        link = WorkerLink(self._loop, process.socket, partial(self._receive, local_rank))
+        link = WorkerLink(self._loop, process.socket, partial(self._receive, local_rank, process))
         self._workers[local_rank] = _Worker(process, link)
         process.label = lambda: f"rank {self._rank(local_rank, process, rank)}"
         process.on_exit = partial(self._exited, local_rank)
@@ -76,7 +77,9 @@ class WorkerProcesses:
         )
 
     def kill(self, local_rank: int, *, show_stack: bool = False) -> None:
-        worker = self._workers.pop(local_rank)
+        worker, context = self._workers.pop(local_rank), self._member.context
+        if context.place is None and context.local_workers.all[local_rank].finished:
+            return self._release(worker)
         worker.process.kill(show_stack=show_stack)
         if show_stack and not worker.link.link.closed:
             # It runs on for a moment, in which a closed link would look like a crash.
@@ -98,17 +101,41 @@ class WorkerProcesses:
 
     async def close(self, exit_order: ExitOrder) -> None:
         self._closing = True
-        running = [worker.process for worker in self._workers.values()]
-        for local_rank in self._workers:
+        context, stops = self._member.context, exit_order.code is Exit.STOPPED
+        waits_s = {each.process: self._saving_s for each in self._released}
+        for local_rank, worker in self._workers.items():
             self.send(local_rank, exit_order)
-        if running and exit_order.code is not Exit.INTERRUPTED:
-            await asyncio.wait([process.exited for process in running], timeout=_GRACE_S)
+            known = context.local_workers.all[local_rank : local_rank + 1]
+            may_save = any(each.finished or (stops and each.step is not None) for each in known)
+            waits_s[worker.process] = self._saving_s if may_save else _GRACE_S
+        if exit_order.code is not Exit.INTERRUPTED:
+            await asyncio.gather(*map(_await_exit, waits_s, waits_s.values()))
         for child in self._children:
             child.kill()
         for child in self._children:
             await child.exited
             for relay in child.relays:
                 relay.join(1.0)
+
+    @property
+    def _saving_s(self) -> float:
+        return max(self._member.context.policy.deadline_s, _GRACE_S)
+
+    def _release(self, worker: _Worker) -> None:
+        """Lets a worker that has been replaced after the loop run on, for a deadline.
+
+        It may have begun to write over its successor's export, with the same bytes.
+        """
+
+        def end(_: object) -> None:
+            worker.process.kill()
+            worker.link.close()
+            self._released.remove(worker)
+
+        worker.process.on_exit = lambda code: None
+        worker.link.send(ExitOrder(Exit.FINISHED, "another machine has taken this one's place"))
+        self._released.append(worker)
+        self._loop.create_task(_await_exit(worker.process, self._saving_s)).add_done_callback(end)
 
     def _fork(self) -> WorkerProcess:
         if self._template.exited.done():
@@ -132,7 +159,9 @@ class WorkerProcesses:
                     return
                 os.waitpid(ended.si_pid, 0)
 
-    def _receive(self, local_rank: int, message: FromWorker, data: Bytes) -> None:
+    def _receive(self, local_rank: int, process: Process, message: FromWorker, data: Bytes) -> None:
+        if any(each.process is process for each in self._released):
+            return
         if isinstance(message, Crashing) and message.traceback:
             self._log_crash(self._workers[local_rank].process.label(), message)
         if not self._closing:
@@ -166,3 +195,8 @@ class WorkerProcesses:
         worker, known = self._workers.get(local_rank), self._member.context.local_workers.all
         current = worker is not None and worker.process is process and local_rank < len(known)
         return known[local_rank].rank if current else first_rank
+
+
+async def _await_exit(process: Process, timeout_s: float) -> None:
+    if not (await asyncio.wait([process.exited], timeout=timeout_s))[0]:
+        log.warning("%s did not exit within %g s, and is killed", process.label(), timeout_s)

@@ -19,7 +19,8 @@ from samestep.core.entries import Break, Checkpoint, Commit, Entry, Finish, Halt
 from samestep.core.errors import DataError, Exit, UsageError, trying_to
 from samestep.core.messages.agents import ExitOrder
 from samestep.protocol.history import History
-from samestep.storage.claims import FolderClaim
+from samestep.storage.checkpoints import Checkpoints
+from samestep.storage.claims import FolderClaim, claim_shared
 from samestep.storage.tenancy import RENEW_S, Tenancy
 from samestep.system.event_loop import on_a_thread
 from samestep.system.paths import Location, is_url, locate
@@ -126,6 +127,13 @@ class SharedHistory:
 
         A job that `is_running` has all its entries, so it does not wait for a disk that hangs.
         """
+        await self._take_up_entries(append, is_running)
+        if not is_running():
+            await self._bring_checkpoints()
+
+    async def _take_up_entries(
+        self, append: Callable[[list[bytes]], None], is_running: Callable[[], bool]
+    ) -> None:
         self.trouble = "waiting for the shared folder to answer"
         looking = asyncio.ensure_future(self._look())
         try:
@@ -160,6 +168,33 @@ class SharedHistory:
             log.warning(
                 "taking up the shared folder's history, at step %d%s", self._history.cursor, lack
             )
+
+    async def _bring_checkpoints(self) -> None:
+        """Copies those that the job keeps from its former shared folders. Raises `UsageError`."""
+        history, name = self._history, self.name
+        formers = [each for each in history.shared_folders if each != name]
+        if not formers or not self._archivist:
+            return
+        folder, job = self._archivist.checkpoint_dir, history.job
+        kept = [each.files for each in history.retention.kept.values()]
+
+        def bring() -> None:
+            here = Checkpoints([folder])
+            for former in reversed(formers):
+                present = here.paths().keys()
+                lacking = {file for files in kept if present.isdisjoint(files) for file in files}
+                if lacking and (found := lacking & _files_in(former)):
+                    log.warning("copying the job's checkpoints from %s to %s", former, folder)
+                    claim_shared(folder, job)
+                    here.fetch(found, Checkpoints([locate(former)]), job=job)
+
+        self.trouble = "copying the checkpoints from the job's former shared folder"
+        try:
+            await on_a_thread(bring)
+        except DataError as error:
+            raise UsageError(f"the job's checkpoints cannot follow it: {error}") from None
+        finally:
+            self.trouble = ""
 
     async def stay(self) -> None:
         """Renews the job's hold on the folder, also while a long copy is under way."""
@@ -285,6 +320,15 @@ class SharedHistory:
             return False
         self.trouble = ""
         return True
+
+
+def _files_in(former: str) -> set[tuple[int, int]]:
+    """The job may have left this folder because it is broken."""
+    try:
+        return set(Checkpoints([locate(former)]).paths())
+    except (DataError, UsageError) as error:
+        log.warning("the job's former shared folder is passed over: %s", error)
+        return set()
 
 
 def _is_refused_credential(error: DataError) -> bool:

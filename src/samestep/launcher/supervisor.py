@@ -154,7 +154,9 @@ class Supervisor(ABC):
             # An agent that the halt does not name has no work to finish.
             if halt is None or agent.agent_id not in halt.agents:
                 agent.signal(signal.SIGKILL)
-        await _gone(self.agents.values())
+        # After a stop, the programs' `finally` blocks get a deadline.
+        more_s = self.commands.options.deadline if end.code is Exit.STOPPED else 0.0
+        await _gone(self.agents.values(), more_s)
         for service in self._coordinators:
             service.signal(signal.SIGTERM)
         await _gone(self._coordinators)
@@ -296,8 +298,8 @@ class Supervisor(ABC):
             self.finish(RunResult(Exit.STOPPED, "stopped before any worker started"))
 
 
-async def _gone(services: Collection[Service]) -> None:
+async def _gone(services: Collection[Service], more_s: float = 0.0) -> None:
     with suppress(TimeoutError):
-        async with asyncio.timeout(_EXIT_S):
+        async with asyncio.timeout(_EXIT_S + more_s):
             while any(service.pid for service in services):
                 await asyncio.sleep(0.01)

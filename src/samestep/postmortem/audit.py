@@ -97,14 +97,12 @@ def check_checkpoints(
                 sound.append(step)
     found = f"every file of steps [{spell(sound)}] has the digest that the ledger names"
     found = found if sound else "no file was found"
-    absent = {what: at for at, what in _promised(history) if at not in sound}
+    absent = [(what, at) for at, what in _promised(history) if at not in sound]
     if absent and later:
         kept = later().retention.kept
-        if lost := [f"{what}, of step {at}," for what, at in absent.items() if at in kept]:
+        if lost := [f"{what}, of step {at}," for what, at in absent if at in kept]:
             raise DataError(f"{' and '.join(lost)} is missing; {found}")
-    told = "; ".join(
-        [found, *(f"{what}, of step {at}, is not here" for what, at in absent.items())]
-    )
+    told = "; ".join([found, *(f"{what}, of step {at}, is not here" for what, at in absent)])
     if absent and not sound:
         raise UsageError(told)
     return told
@@ -115,6 +113,11 @@ def _promised(history: History) -> Iterator[tuple[int, str]]:
     if history.checkpoints:
         yield max(history.checkpoints), "the newest"
     yield from ((step, f"the one named {name!r}") for name, step in history.named.items())
+    for step, each in history.retention.kept.items():
+        if step == history.origin:
+            yield step, "the first"
+        elif each.lasting and step > history.origin:
+            yield step, "one that is kept for good"
 
 
 def check_coverage(ledger: LedgerReader, order: Order) -> str:

@@ -15,6 +15,7 @@ from samestep.postmortem.copies import Copies
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.protocol.history import History
 from samestep.storage.checkpoints import Checkpoints
+from samestep.storage.ledger import DATABASE
 from samestep.storage.run_files import RunFiles
 from samestep.system.paths import Location
 
@@ -111,6 +112,9 @@ def _holds_whole_job(home: RunFiles) -> bool:
 
 def _ledgers(home: RunFiles) -> list[Path]:
     """The coordinators' folders, including those that should exist and do not."""
+    if home.shared() == home.path and not home.folders_of("agent"):
+        # A fork's first run makes its ledgers before it starts an agent, and may end in between.
+        return [each for each in home.ledgers() if (each / DATABASE).exists()]
     expected = len(home.note().coordinators) if _holds_whole_job(home) else 0
     return sorted({*home.ledgers(), *(home.path / f"coordinator-{n}" for n in range(expected))})
 

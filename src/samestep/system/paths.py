@@ -21,6 +21,8 @@ def locate(given: str | os.PathLike[str] | Url) -> Location:
     text = str(given) if isinstance(given, Url) else os.fspath(given)
     if not (scheme := _SCHEME.match(text)):
         return Path(text).absolute()
+    if scheme[0] == "file:/":  # This is what `Path` has left of file:///.
+        return Path(text.removeprefix("file:"))
     file_system(scheme[1])
     return Url(split_off(f"{scheme[1]}://{text[scheme.end() :].rstrip('/')}"))
 

@@ -34,6 +34,7 @@ class CheckpointSchedule:
         self._asked: View | None = None  # The view of that step, with only its contributors.
         self._written: Checkpoint | None = None  # The entry, until the history has it.
         self._carried = False  # Whether that view has ended, so that its writers may be gone.
+        self._recorded: set[int] = set()  # The steps that were saved under this leader.
         self._tried_at = 0.0
         # By agent and file, the length of the ledger when the agent began to list it.
         self._listed_at: dict[int, dict[File, int]] = {}
@@ -63,12 +64,15 @@ class CheckpointSchedule:
         """Makes sure that the job does not pass this step without a checkpoint of it.
 
         No new one is written if the ledger keeps one as asked, and a live machine has its file.
+        But nobody has read the file of an earlier run that a replay comes to, so it may be damaged.
         """
-        known = self._history.retention.kept.get(step)
+        known, view = self._history.retention.kept.get(step), self._history.view
+        is_unread = view is not None and view.start < step and step not in self._recorded
         if self.step == step and not self._carried:
             self.essential = True
         elif (
             known is None
+            or is_unread
             or step == self._history.old_end
             or not set(names) <= set(known.names)
             or (lasting and not known.lasting)
@@ -98,6 +102,7 @@ class CheckpointSchedule:
     def learned(self, entry: Entry) -> None:
         if isinstance(entry, Checkpoint):
             self._written = None
+            self._recorded.add(entry.step)
 
     def unwanted(self, heartbeat: Heartbeat, step: int, entries: int) -> tuple[File, ...]:
         """The files that may be deleted, now that the job has come to `step`.
