@@ -186,11 +186,11 @@ class Supervisor(ABC):
         first = None if self._fresh else await self._status()
         earlier = first.last_halt if first else None
         self.commands = replace(self.commands, after_halt=earlier.time if earlier else 0.0)
-        self.client.forget_end(earlier)
         self.meet_leader(first)
         self.ensure_agents(self.commands.machines)
         while True:
             exited = [agent for agent in self.agents.values() if agent.unexplained is not None]
+            self.client.forget_end(earlier)
             status = await self._status()
             self._note(status)
             if (halt := status.last_halt) is not None and halt != earlier:
