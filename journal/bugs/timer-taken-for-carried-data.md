@@ -1,18 +1,20 @@
-# A timer on an object is taken for carried data
+# A timer on an object was taken for carried data
 
-This bug is open. It was noted as a limit of a fix, and then reproduced on real processes.
+**Found by** a review of the fix that stops a job which has lost such data, and then reproduced on real processes.
 
-## How it showed
+**How it showed.** Each pass printed the time since `timer.last`, and set it again. A fork of the job exited 2,
+naming `timer.last`, and so would the resume of a long job.
 
-Each pass printed the time since `timer.last`, and set it again. A fork of the job exited 2, naming
-`timer.last`, though training does not depend on it. The same check guards the resume of a job too
-long to replay, which the test does not run. `--recover lossy` is the way past it.
+**Cause.** The proof that a value is only a clock's reading covered a function's variables, and no attributes.
 
-## The cause
+**Fix.** `state/outside/timers.py`. An attribute is harmless if every assignment to that name, in all of the program's
+own modules, gives it a reading, or a sum or difference of readings and of other such attributes. `__init__` may begin it at 0.
 
-The proof that a value is only a clock's reading, or only printed, covers a function's variables and
-no attributes.
+**Test.** `test_an_attribute_is_needed_unless_it_only_holds_times` in `tests/state/test_carried.py`, and
+`test_a_timer_on_an_object_is_not_taken_for_carried_data`.
 
-## The test
+**Cost.** The program's modules are parsed once, when an attribute is first seen to change. A write through `setattr` or `vars` is not
+seen. An attribute that is only printed, such as a meter's count, still needs `samestep_scratch`, and so does a timer
+whose name another class uses for other data.
 
-`test_a_timer_on_an_object_is_not_taken_for_carried_data` in `tests/open/test_gaps.py`.
+**Other ways.** Comparing the value with the clock needs no source, but is a guess: a monotonic clock reads like any running sum.

@@ -32,6 +32,7 @@ from samestep.core.messages.status import (
     Status,
     StatusRequest,
 )
+from samestep.core.os_text import as_given
 from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
 from samestep.system.lock import is_locked
@@ -282,7 +283,9 @@ class Target:
         path = self.folder.path
         jobs = {FolderClaim(agent).owner() for agent in path.glob("agent-*/")} - {0}
         # Until its agent has entered a view, only the coordinator that runs here shows the job.
-        homes = {Path(each.dir).parent.resolve() for each in status.coordinators if each.dir}
+        homes = {
+            Path(as_given(each.dir)).parent.resolve() for each in status.coordinators if each.dir
+        }
         return status if int(status.job or "0", 16) in jobs or path.resolve() in homes else None
 
     def _is_gone(self, error: BaseException | None) -> bool:

@@ -4,6 +4,8 @@ import shutil
 
 import pytest
 
+from samestep.storage.run_files import RunFiles
+
 from .small_jobs import result, run, status, write
 
 pytestmark = pytest.mark.slow
@@ -141,3 +143,22 @@ def test_data_that_no_search_sees_is_kept_or_refused_by_default(shell, place):
     run(shell, "--until", 6, workers=1, code=75)
     job = shell.start("run", "--dir", "run", "train.py")
     assert job.process.wait() in (2, 4) or result(job) == 112
+
+
+def test_a_timer_on_an_object_is_not_taken_for_carried_data(shell):
+    before = """
+        class Timer: pass
+        timer = Timer()
+        timer.last = time.time()
+    """
+    write(shell, before=before, loop="print(time.time() - timer.last); timer.last = time.time()")
+    run(shell, workers=1)
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    assert result(run(shell, workers=1, folder="fork")) == 12
+
+
+def test_join_records_which_of_the_loops_variables_are_harmless(shell):
+    loop = f"{COUNT}print(time.time() - began); began = time.time()"
+    write(shell, before="count, began = 0, time.time()", loop=loop)
+    run(shell, workers=1)
+    assert RunFiles(shell.folder / "run").history().start.harmless == ("began", "n")

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from tests.interface.small_jobs import result, run, write
+from tests.interface.small_jobs import result, write
 
 pytestmark = pytest.mark.slow
 RUN = "run", "--coordinators", 1, "--dir"
@@ -54,16 +54,3 @@ def test_plain_python_has_a_workers_hash_seed_however_it_is_started(shell, how):
     job = shell.start(*STARTS[how], program=(sys.executable,), stdin=stdin)
     job.process.communicate(timeout=120)
     assert "RANDOM 0" in job.ends_with(0).out
-
-
-@pytest.mark.xfail(reason="timer-taken-for-carried-data", strict=False)  # It reads a clock.
-def test_a_timer_on_an_object_is_not_taken_for_carried_data(shell):
-    before = """
-        class Timer: pass
-        timer = Timer()
-        timer.last = time.time()
-    """
-    write(shell, before=before, loop="print(time.time() - timer.last); timer.last = time.time()")
-    run(shell, workers=1)
-    shell.run("fork", "run", "--at", 6, "--dir", "fork")
-    assert result(run(shell, workers=1, folder="fork")) == 12

@@ -7,6 +7,7 @@ import textwrap
 import pytest
 
 from samestep.core.carried import is_needed, unmarked
+from samestep.state.outside import timers
 from samestep.state.outside.carried import Carried
 
 HEAD = """
@@ -307,6 +308,36 @@ NEEDED = {
 def test_a_timer_and_what_is_only_printed_are_not_needed(tmp_path, case, in_function):
     found = marked_names(tmp_path, *HARMLESS[case], in_function=in_function)
     assert found and not any(map(is_needed, found))
+
+
+TIMER = """
+class Timer:
+    def __init__(self):
+        self.last, self.ticks = time.time(), 0
+        self.total = 0.0
+    def tick(self):
+        self.total += time.time() - self.last
+        self.last = time.time()
+        self.ticks += 1
+timer = Timer()
+"""
+
+
+@pytest.mark.parametrize(
+    ("also", "needed"),
+    [
+        ("pass", "ticks"),
+        ("timer.total += 1", "ticks total"),
+        ("if n == 99: timer.total = 0", "ticks total"),
+        ("if n == 99: timer.last, _ = n, 0", "last ticks total"),
+    ],
+)
+def test_an_attribute_is_needed_unless_it_only_holds_times(tmp_path, monkeypatch, also, needed):
+    # The tests' own modules would count as the program's.
+    monkeypatch.setattr(timers, "is_own_file", lambda file: file.startswith(str(tmp_path)))
+    found = marked_names(tmp_path, TIMER, f"timer.tick()\n{also}", in_function=False)
+    assert len(found) == 3
+    assert list(filter(is_needed, found)) == [f"timer.{name}" for name in needed.split()]
 
 
 @places

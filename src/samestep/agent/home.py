@@ -11,6 +11,7 @@ from itertools import count
 from pathlib import Path
 
 from samestep.core.entries import digest_of
+from samestep.core.os_text import storable
 
 
 def take_home(host: str, folder: Path) -> str:
@@ -25,4 +26,4 @@ def take_home(host: str, folder: Path) -> str:
             home = f"{host}#{next(numbers)}:{folder}"
         else:
             mark.detach()
-            return home
+            return storable(home)

@@ -14,6 +14,7 @@ import msgspec
 
 from samestep.coordinator.status import live
 from samestep.core.messages.status import AT_THE_END, Report, Status, StatusRequest
+from samestep.core.os_text import storable
 from samestep.protocol.leader.leader import Leader
 from samestep.transport.frames import encode_compactly
 from samestep.transport.link import Link
@@ -67,7 +68,7 @@ class Watchers:
         @cache
         def status(with_workers: bool) -> Status:
             made = live(leader, with_workers=with_workers)
-            made.checkpoint_dir = self._shared()
+            made.checkpoint_dir = storable(self._shared())
             if made.over and self._resuming():
                 made.state, made.waiting_for = "waiting", "agents"
             encoded = msgspec.msgpack.encode(made)

@@ -61,6 +61,8 @@ class Start(Record, frozen=True, tag=1):
     # Those of both that have changed since the worker's machine was launched, each with the digest
     # that it had when that machine first read it. It is not recorded.
     altered: dict[str, int] = {}
+    # Variables that cannot change the state. None up to 0.3, which named those as carried too.
+    harmless: tuple[str, ...] | None = None
 
     @property
     def phases(self) -> tuple[DataPhase, ...]:

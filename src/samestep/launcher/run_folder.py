@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 
 from samestep.core.errors import DataError, UsageError
+from samestep.core.os_text import storable
 from samestep.storage.ledger import read_log
 from samestep.storage.run_files import Note, RunFiles
 from samestep.storage.tenancy import require_own_shared
@@ -113,7 +114,7 @@ class RunFolder(RunFiles):
 
     def _write(self, note: Note) -> None:
         if note != self.note():
-            _write_file(self._note, msgspec.json.encode(note), 0o644)
+            _write_file(self._note, msgspec.json.encode(note.with_paths(storable)), 0o644)
 
 
 def _write_file(path: Path, content: bytes, mode: int) -> None:

@@ -9,6 +9,7 @@ from samestep.core import entries
 from samestep.core.entries import Commit, DataPhase, Entry, Start, StateCheck, View
 from samestep.core.errors import DataError, UsageError
 from samestep.core.order.order import ORDER_VERSION, Order
+from samestep.core.os_text import as_given
 from samestep.data.manifest import Manifest, Source
 from samestep.data.phases import Phases
 from samestep.protocol.history import History
@@ -114,7 +115,8 @@ class LedgerReader:
                 [
                     (
                         each.step,
-                        found.get(each.manifest) or _load(each.manifest_path, [each.manifest]),
+                        found.get(each.manifest)
+                        or _load(as_given(each.manifest_path), [each.manifest]),
                     )
                     for each in phases
                 ]

@@ -31,6 +31,7 @@ from samestep.core.entries import (
     View,
 )
 from samestep.core.errors import Exit, UsageError
+from samestep.core.os_text import as_given
 from samestep.launcher.local import run_job
 from samestep.launcher.options import AgentOptions
 from samestep.launcher.supervisor import RunResult
@@ -141,9 +142,10 @@ def _run(
     """Runs a job in `scratch` that saves the state of `stop`, and goes on as far as `end`."""
     step = max(stop - 1, 0)
     start, view = ledger.in_force(Start, step), ledger.in_force(View, step)
-    if not script and not Path(start.directory, start.command[0]).is_file():
+    command, directory = list(map(as_given, start.command)), as_given(start.directory)
+    if not script and not Path(directory, command[0]).is_file():
         raise UsageError(
-            f"the job ran {start.command[0]} in {start.directory}, where it no longer is: "
+            f"the job ran {command[0]} in {directory}, where it no longer is: "
             "name the script and its arguments at the end of this command"
         )
     # The commit and a checkpoint of `end` both tell whether the updates came out right.
@@ -156,9 +158,9 @@ def _run(
     threads = start.environment.get("threads", "")
     store = files.checkpoints()
     write_history(scratch, shared_entries(kept), added, "cut for a rerun")
-    with chdir("." if script else start.directory):
+    with chdir("." if script else directory):
         options = AgentOptions(
-            script or list(start.command),
+            script or command,
             workers=workers or min(view.world_size, _cores(), _DEFAULT_WORKERS),
             threads=int(threads) if threads.isdecimal() else 1,
             deadline=_PATIENCE_S,

@@ -368,4 +368,5 @@ class History:
 
     def _note_state(self, step: int, state: StateCheck | None) -> None:
         if state is not None and step >= self.cursor - 1:  # A checkpoint may be recorded later.
-            self.checks.note(step, state, self.last_run)
+            is_judged = self.start is not None and self.start.harmless is not None
+            self.checks.note(step, state, self.last_run, is_judged=is_judged)

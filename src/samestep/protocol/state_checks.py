@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from samestep.core.carried import is_needed
+from samestep.core.carried import as_harmless, is_needed
 from samestep.core.entries import StateCheck
 
 
@@ -23,6 +23,7 @@ class StateChecks:
         self.provable = 0
         self.tidy_from = 0  # The step after the last one whose recorded state is not `tidy`.
         self.unsaved: list[str] = []  # The data that the program carries outside `state`, by name.
+        self.unjudged: set[str] = set()  # Those that only a release up to 0.3 has named.
         self.bare = 0  # The last step at which a search found nothing that is `needed`.
         self.left_behind: list[str] = []  # What was `needed` by the job of which this is a fork.
         self._outdated = False  # Whether `unsaved` is that of a program that has been edited since.
@@ -41,10 +42,17 @@ class StateChecks:
     def note_fork(self, carried: tuple[str, ...]) -> None:
         self.left_behind, self.unsaved, self.nans = sorted({*self.needed, *carried}), [], []
 
-    def note(self, step: int, state: StateCheck, last_run: int) -> None:
-        """`last_run` is the last step that was committed and not skipped."""
+    def note(self, step: int, state: StateCheck, last_run: int, *, is_judged: bool) -> None:
+        """`last_run` is the last step that was committed and not skipped.
+
+        `is_judged` says that the workers mark what is harmless.
+        """
         if self._outdated:
             self.unsaved, self._outdated = [], False
+        named = set(state.unsaved)
+        self.unjudged = self.unjudged - named if is_judged else self.unjudged | named
+        cleared = {name for name in self.unjudged if as_harmless(name) in named}
+        self.unsaved = [name for name in self.unsaved if name not in cleared]
         self.unsaved += (name for name in state.unsaved if name not in self.unsaved)
         if state.searched and not self.needed:
             self.bare = max(self.bare, step)

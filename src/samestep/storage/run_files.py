@@ -13,7 +13,7 @@ both a run's folder and its shared checkpoint folder.
 
 import os
 import re
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,6 +21,7 @@ import msgspec
 
 from samestep.core import entries
 from samestep.core.errors import DataError, UsageError
+from samestep.core.os_text import as_given
 from samestep.protocol.consensus.lineage import digests_of
 from samestep.protocol.history import History
 from samestep.storage.archive import Archive
@@ -45,6 +46,10 @@ class Note(msgspec.Struct):
     inode: int | None = None  # Of the folder in which `coordinators` were noted.
     successors: list[str] = []  # The coordinators with which the job has left the ledgers here.
 
+    def with_paths(self, convert: Callable[[str], str]) -> "Note":
+        paths = {key: getattr(self, key) for key in ("secret_file", "checkpoint_dir", "home")}
+        return msgspec.structs.replace(self, **{k: x and convert(x) for k, x in paths.items()})
+
 
 class RunFiles:
     def __init__(self, path: Path) -> None:
@@ -65,7 +70,7 @@ class RunFiles:
 
     def note(self) -> Note:
         try:
-            return msgspec.json.decode(self._note.read_bytes(), type=Note)
+            return msgspec.json.decode(self._note.read_bytes(), type=Note).with_paths(as_given)
         except (FileNotFoundError, NotADirectoryError):
             return Note()
         except msgspec.DecodeError as error:

@@ -11,11 +11,13 @@ from samestep.core.errors import UsageError
 from samestep.core.messages.workers import Admit, Joined, Unhurried
 from samestep.core.order.order import ORDER_VERSION, Order
 from samestep.core.order.steps import GlobalBatch, whole_number
+from samestep.core.os_text import storable
 from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
 from samestep.data.phases import PhaseList, Phases, as_manifest, as_phases
 from samestep.device import cuda
 from samestep.state.digest import plain_values
+from samestep.state.outside.carried import harmless_variables
 from samestep.state.state import State
 from samestep.transport.memory import check_mappings
 from samestep.worker.body.run import BodyRun
@@ -75,12 +77,13 @@ def join(
     check_mappings()
     cuda.make_deterministic()
     link, kept = session(), State(state)
-    files = own_files()
+    files, (command, directory) = own_files(), started_as()
     start = Start(
         settings,
         limit,
         first.manifest_path,
-        *started_as(),
+        tuple(map(storable, command)),
+        storable(directory),
         describe(),
         first.sources,
         files.code,
@@ -89,6 +92,7 @@ def join(
         later_phases=tuple(later),
         inputs=files.inputs,
         altered=files.altered,
+        harmless=harmless_variables(),
     )
     return Job(link, start, corpus, kept)
 
@@ -96,7 +100,8 @@ def join(
 def _described(corpus: Phases) -> Iterator[DataPhase]:
     for step, each in corpus.manifests.items():
         sources = tuple((sum(s.counts), s.weight, bool(s.blocks)) for s in each.sources)
-        yield DataPhase(step, each.fingerprint, each.path, sources, tuple(corpus.weights[step]))
+        path = storable(each.path)
+        yield DataPhase(step, each.fingerprint, path, sources, tuple(corpus.weights[step]))
 
 
 class Job:

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from samestep.core.entries import Record
 from samestep.core.errors import Exit
+from samestep.core.os_text import storable
 
 State = Literal["waiting", "running", "replaying", "finished", "stopped", "failed", "interrupted"]
 
@@ -20,6 +21,9 @@ class CoordinatorStatus(Struct):
     leader: bool = False
     waiting_for: str = ""
     refuses: bool = False  # No wait will end that: a folder that it was given is the wrong one.
+
+    def __post_init__(self) -> None:
+        self.dir = self.dir and storable(self.dir)
 
 
 class AgentStatus(Struct):

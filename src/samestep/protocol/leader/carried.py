@@ -6,7 +6,7 @@ the job replays from its first step where that is cheap, and otherwise halts unt
 
 from collections.abc import Iterable
 
-from samestep.core.entries import Policy, Recover
+from samestep.core.entries import Policy, Recover, Start
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat
 from samestep.protocol.halt import MustHalt
@@ -25,10 +25,30 @@ def is_lost(history: History, policy: Policy, start: int, kept: Iterable[Heartbe
 
     A rerun, as for `samestep replay`, commits nothing and is compared with the ledger.
     """
-    if not history.checks.needed or policy.recover is Recover.LOSSY:
-        return False
     starts = [start, *(each.loop.since for each in kept if each.loop.since is not None)]
-    return policy.replay_from is None and min(starts) > max(history.checks.bare, history.origin)
+    return bool(_needed(history, history.start)) and _begins_late(history, policy, min(starts))
+
+
+def check_program(history: History, policy: Policy, start: int, program: Start) -> None:
+    """Raises `MustHalt` at the first resume of a run of 0.3, if its data proves to be needed.
+
+    That release named timers too, and only the workers, which begin in a view, can tell them apart.
+    """
+    is_first = history.start is not None and history.start.harmless is None
+    if is_first and _needed(history, program) and _begins_late(history, policy, start):
+        raise refusal(history, "an earlier version named it", program)
+
+
+def _needed(history: History, program: Start | None) -> list[str]:
+    unjudged = history.checks.unjudged
+    if program is not None and program.harmless is not None:
+        unjudged = unjudged.intersection(program.harmless)
+    return [name for name in history.checks.needed if name not in unjudged]
+
+
+def _begins_late(history: History, policy: Policy, start: int) -> bool:
+    is_guarded = policy.recover is not Recover.LOSSY and policy.replay_from is None
+    return is_guarded and start > max(history.checks.bare, history.origin)
 
 
 def check_fork(history: History, policy: Policy) -> None:
@@ -43,14 +63,15 @@ def check_fork(history: History, policy: Policy) -> None:
         )
 
 
-def refusal(history: History, reason: str) -> MustHalt:
+def refusal(history: History, reason: str, program: Start | None = None) -> MustHalt:
+    names = listed(_needed(history, program or history.start))
     risk, user = "the job could end in another model", "training"
     if history.finished:
         risk = "the code after the loop could write over the results of this finished job"
         user = "that code"
     return MustHalt(
         Exit.USAGE,
-        f"no worker is left that has {listed(history.checks.needed)}, which the program carries "
+        f"no worker is left that has {names}, which the program carries "
         f"from pass to pass outside `state` ({reason}). Without it {risk}. "
         "Resume with --recover origin to rebuild it, which replays "
         f"{history.cursor - history.origin:,} steps that took {history.run_s:,.0f} s. If {user} "

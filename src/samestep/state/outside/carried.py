@@ -3,7 +3,7 @@
 A *scope* is a set of named values: a running function's variables, a module's globals, or the
 attributes of an object or a class. The scopes that the program's own code can reach are sampled now
 and then, and a name whose data has changed is reported. A job does not go on without such
-data, unless `harmless.py` shows that it cannot change the state.
+data, unless `harmless.py` or `timers.py` shows that it cannot change the state.
 """
 
 import gc
@@ -19,10 +19,11 @@ from samestep.state.outside.harmless import Source
 from samestep.state.outside.hooks import global_hooks, hooks_on
 from samestep.state.outside.samples import HOOKS, Sample, Sampler, Scope
 from samestep.state.outside.saved import Saved
+from samestep.state.outside.timers import is_timer
 from samestep.state.tensors import is_tensor
 from samestep.system.own_code import is_own
 
-_MOST_NAMED, _MOST_HARMLESS = 8, 4
+_MOST_NAMED, _MOST_HARMLESS, _MOST_LISTED = 8, 4, 32
 _MOST_NAMES_IN_A_SCOPE = 1000
 _MOST_WRAPPED = 200  # The objects between a counter and the loop, with all that they hold.
 _MOST_VALUES = 20_000  # A look begins no further scope once it has sampled so many.
@@ -92,7 +93,17 @@ class Carried:
                 self._names.append(name)
 
 
+def harmless_variables() -> tuple[str, ...]:
+    """Those of the running code that a loop changes, and that cannot change the state."""
+    sources = [Source(frame, {}) for frame in _own_frames()]  # No rank's settings may count.
+    named = [(name, source) for source in sources for name in source.names_in_loops()]
+    needed = {name for name, source in named if not source.is_harmless(name)}
+    return tuple(sorted({name for name, _ in named} - needed)[:_MOST_LISTED])
+
+
 def _is_harmless(scope: Scope, variable: str) -> bool:
+    if scope.is_object:
+        return is_timer(variable)
     sources = [_source(frame) for frame in _own_frames() if _scope_id(frame) == scope.id]
     return bool(sources) and all(source.is_harmless(variable) for source in sources)
 

@@ -25,13 +25,13 @@ import numpy as np
 
 from samestep.state.outside.kinds import is_a
 
-_CLOCKS = (
+CLOCKS = (
     *(time.time, time.perf_counter, time.monotonic, time.process_time),
     *(time.time_ns, time.perf_counter_ns, time.monotonic_ns, vars(datetime)["now"]),
 )
 _MAKE_NUMBERS = (
     *(len, sum, abs, round, float, int, str, format, math.exp, math.log, math.sqrt),
-    *(np.mean, np.median, np.std, statistics.mean, statistics.median, *_CLOCKS),
+    *(np.mean, np.median, np.std, statistics.mean, statistics.median, *CLOCKS),
 )
 _PURE = (*_MAKE_NUMBERS, min, max, sorted)
 _LOG_METHODS = {"debug", "info", "warning", "error"}
@@ -58,9 +58,19 @@ class Source:
 
     def is_harmless(self, name: str) -> bool:
         bindings = list(self._bindings(name))
-        is_timer = bindings and all(self._calls(value, _CLOCKS) for value in bindings)
+        is_timer = bindings and all(self._calls(value, CLOCKS) for value in bindings)
         is_timer = is_timer and name not in self._shared
         return bool(self._nodes) and bool(is_timer or self._only_shown(name, set()))
+
+    def names_in_loops(self) -> set[str]:
+        """The variables that any loop sets or appends to."""
+        found = set()
+        for loop in (x for x in self._nodes if isinstance(x, ast.For | ast.While)):
+            for node in ast.walk(loop):
+                match node:
+                    case ast.Name(name, ast.Store()) | ast.Attribute(ast.Name(name), "append"):
+                        found.add(name)
+        return found
 
     def count_is_harmless(self) -> bool:
         """Of the `enumerate` in the header of the `for` that waits."""
@@ -225,15 +235,18 @@ class Source:
         return any(called is each for each in functions)
 
     def _value(self, node: ast.AST) -> Any:
-        if isinstance(node, ast.Name):
-            # A builtin's name that the code also binds may mean something else later.
-            is_hidden = node.id in vars(builtins) and any(self._bindings(node.id))
-            return None if is_hidden else self._values.get(node.id)
-        if isinstance(node, ast.Attribute) and is_a(
-            owner := self._value(node.value), ModuleType | type
-        ):
-            return getattr_static(owner, node.attr, None)
-        return None
+        # A builtin's name that the code also binds may mean something else later.
+        name = node.id if isinstance(node, ast.Name) else ""
+        is_hidden = name in vars(builtins) and any(self._bindings(name))
+        return None if is_hidden else value_of(node, self._values)
+
+
+def value_of(node: ast.AST, values: dict[str, Any]) -> Any:
+    """What a name stands for, or a dotted one in a module or a class. None if that is unknown."""
+    if isinstance(node, ast.Attribute):
+        owner = value_of(node.value, values)
+        return getattr_static(owner, node.attr, None) if is_a(owner, ModuleType | type) else None
+    return values.get(node.id) if isinstance(node, ast.Name) else None
 
 
 @cache

@@ -60,6 +60,7 @@ class Scope(NamedTuple):
     prefix: str
     read: Callable[[], dict[str, Any]]
     temporary: frozenset[str] = frozenset()
+    is_object: bool = False
 
 
 @dataclass
@@ -198,7 +199,8 @@ class Sampler:
             self._enter(value, name)
 
     def _enter(self, value: Any, name: str) -> None:
-        self._scopes.append(Scope(id(value), f"{name}.", partial(self._attributes, value, name)))
+        read = partial(self._attributes, value, name)
+        self._scopes.append(Scope(id(value), f"{name}.", read, is_object=True))
 
     def _attributes(self, value: Any, name: str) -> dict[str, Any]:
         """What the object holds, less what its `state_dict` saves. The guard watches that."""
