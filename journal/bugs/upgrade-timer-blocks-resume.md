@@ -16,5 +16,7 @@ the first resume of an old run is judged then, before any worker is admitted. A 
 **Cost.** `Start` has one more field, and `join` parses the running functions. Attributes, the count of `enumerate`,
 and the variables of a function that is called only after `join` are not in the list. They need `--recover lossy` once.
 
+Where that first resume is refused, the log has by then said that the job goes on without the data.
+
 **Other ways.** Ignoring all old names would let a schedule that is counted outside `state` end in another model.
 Letting any later mark clear a name would also clear one that another rank needs.

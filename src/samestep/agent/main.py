@@ -24,6 +24,7 @@ from samestep.agent.workers import WorkerProcesses
 from samestep.core.entries import Machine, Policy
 from samestep.core.errors import Exit, without_traceback
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Process
+from samestep.core.os_text import as_given
 from samestep.protocol.member.member import Member
 from samestep.protocol.ports import Value
 from samestep.system.cores import CORES
@@ -159,7 +160,7 @@ class Agent:
     @property
     def jobs_folder(self) -> str:
         view = self._member.context.view
-        return view.shared if view else ""
+        return as_given(view.shared) if view else ""
 
     def step_began(self) -> None:
         self._busy_poll.step_passed()

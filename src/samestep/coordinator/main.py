@@ -39,6 +39,7 @@ from samestep.core.messages.status import (
     Presence,
     StatusRequest,
 )
+from samestep.core.os_text import storable
 from samestep.protocol.consensus import Message
 from samestep.protocol.consensus.log import fill_block
 from samestep.protocol.history import History
@@ -296,7 +297,7 @@ class Coordinator:
 
     def append(self, entry: Entry) -> None:
         if isinstance(entry, View):
-            entry = replace(entry, shared=self._shared_name)
+            entry = replace(entry, shared=storable(self._shared_name))
         if isinstance(entry, Halt) and entry.code is Exit.USAGE and not self._learned:
             self.replica.confirm(partial(self._refuse_unrecorded, entry))
         elif isinstance(entry, Halt) and entry.code in GOOD and self._copy:

@@ -34,6 +34,7 @@ from samestep.core.entries import (
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder, Reading
 from samestep.core.order.order import ORDER_VERSION
+from samestep.core.os_text import as_given
 from samestep.protocol.commit_index import CommitIndex
 from samestep.protocol.data_plan import PLAN_SETTINGS, moves_the_past, plan_of, refusal
 from samestep.protocol.retention import Retention
@@ -235,9 +236,9 @@ class History:
                 self.recent_views.append(entry)
                 if self.resize and entry.policy and entry.policy.machines != self.resize.base:
                     self.resize = None  # Another `--machines` has replaced it.
-                if entry.shared:
-                    earlier = (each for each in self.shared_folders if each != entry.shared)
-                    self.shared_folders = [*earlier, entry.shared]
+                if shared := as_given(entry.shared):
+                    earlier = (each for each in self.shared_folders if each != shared)
+                    self.shared_folders = [*earlier, shared]
                 self.trial_begun = True
                 self.finished &= entry.start == self.cursor  # A replay is checked to its end.
                 self._served.update(machine.id for machine in entry.machines)

@@ -17,6 +17,7 @@ from typing import Any
 import msgspec
 from xxhash import xxh3_64_intdigest
 
+from samestep.core.os_text import storable
 from samestep.system.zstd import zstd
 from samestep.transport.seal import CODE_BYTES, Seal
 
@@ -36,6 +37,7 @@ _HEADER = struct.Struct("<IIQ")
 _LENGTHS_BYTES = 8
 _COMPRESSED = 1 << 31
 _SMALL_BYTES = 4096
+_BINARY = bytes, bytearray, memoryview
 _encode = msgspec.msgpack.Encoder().encode
 _decoder = cache(msgspec.msgpack.Decoder)
 
@@ -45,8 +47,19 @@ class BadFrame(Exception):
 
 
 def encode(message: object, payload_bytes: int = 0) -> bytes:
-    body = _encode(message)
+    try:
+        body = _encode(message)
+    except UnicodeEncodeError:  # Any error's text may name a file.
+        body = _encode(_storable(msgspec.to_builtins(message, builtin_types=_BINARY)))
     return _HEADER.pack(len(body), payload_bytes, xxh3_64_intdigest(body, payload_bytes)) + body
+
+
+def _storable(value: object) -> object:
+    if isinstance(value, dict):
+        return {_storable(key): _storable(item) for key, item in value.items()}
+    if isinstance(value, list | tuple):
+        return list(map(_storable, value))
+    return storable(value) if isinstance(value, str) else value
 
 
 def encode_compactly(message: object) -> bytes:

@@ -15,7 +15,7 @@ from samestep.core.messages.agents import (
 )
 from samestep.protocol.agreement import Agreement
 from samestep.protocol.layout import among_contributors, vote_heads
-from samestep.protocol.leader import proofs
+from samestep.protocol.leader import carried, proofs
 from samestep.protocol.leader.closing import REPLAYED, close_step
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.cover_review import CoverReview
@@ -75,6 +75,8 @@ class Running:
             if self._cover.hear(message):
                 self._term.tell_all(replace(self._term.directive, held_back=self._cover.held_back))
             if message.start is not None:
+                history, policy = self._term.history, self._term.roster.policy
+                carried.check_program(history, policy, self._view.start, message.start)
                 self._agreement.hear(message.machine, message.start)
         if vote is not None:
             self._tally.add(vote)
