@@ -23,6 +23,7 @@ from samestep.client import Client, NoLeader
 from samestep.core.errors import Exit, without_traceback
 from samestep.core.messages.agents import StopRequest
 from samestep.core.messages.status import Status
+from samestep.core.os_text import as_given
 from samestep.launcher.commands import Commands
 from samestep.launcher.processes import Processes
 from samestep.launcher.progress import Progress
@@ -137,7 +138,7 @@ class Supervisor(ABC):
 
     def meet_leader(self, first: Status | None) -> None:
         """Called before any agent starts. A fresh job does not wait for a status."""
-        self._settle_shared(first.checkpoint_dir if first else "")
+        self._settle_shared(as_given(first.checkpoint_dir) if first else "")
 
     def start_agent(self, number: int) -> None:
         self.agents[number] = Service("agent", number)
