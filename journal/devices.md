@@ -79,6 +79,27 @@ program's own queued `manual_seed` after it, so a new worker would have drawn ot
 | Rotate `CUDA_VISIBLE_DEVICES`, so that all stay visible | `cuda:{LOCAL_RANK}` then puts two workers on one GPU, in silence |
 | Narrow `CUDA_VISIBLE_DEVICES` | Chosen. `cuda:{LOCAL_RANK}` fails at once, and `"cuda"` is right |
 
+## A reading in place of a run
+
+Still no GPU could be had. So `device/`, `crossing.py`, and their callers in `state/`, `worker/` and `torch/` were read again, most of all
+what changed after d97963f. The sources were the Python of torch 2.13 and NVIDIA's page on `cudaHostRegister`. The CPU's wheel has no
+CUDA kernels to read, so what is said of kernels and streams rests on their known behaviour, and was not checked.
+
+| What | Verdict |
+| --- | --- |
+| The alignment of restored weights | Wrong: [kept only on the CPU](bugs/device-weights-lose-alignment.md). Fixed |
+| NaN in complex128 and 8-bit floats | Wrong: [looked for only on the CPU](bugs/device-nan-unseen.md). Fixed |
+| Seeds before CUDA starts, and after a late import of torch | Sound. torch queues only the latest `manual_seed_all`, and runs it after the other queued calls |
+| Going back to a part's stream, if CUDA started meanwhile | Sound. The new generator gets that part's seed |
+| The choice of kernels under the lock of CUDA's start | Sound. `is_initialized` is still false there, so the compiler is not imported |
+| Seeding in a forked preparer | Sound. `is_initialized` is false after a fork, so the seed is only queued |
+| Pinning | Sound. It is a whole shared mapping, and is unregistered by the same address before it is unmapped |
+| Copies on side streams | Sound. Each source is kept until its event, and each target is recorded on the program's stream |
+| The new code for restores, settings, buffers and mapped files | No NumPy read of a device's address was found. Each goes through a digest, a copy or torch |
+| The mean of the gradients | CUDA may divide by a number through its reciprocal, so a mean can differ from the CPU's in its last bit. It is the same on every worker, and only sums are promised the CPU's bits |
+
+Both bugs are fixes for the CPU that left the device out, and neither had a test on the stand-in.
+
 ## What has been run
 
 Everything above `device/cuda.py` has run on the stand-in, where it gives the bits of the CPU's own

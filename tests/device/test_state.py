@@ -8,7 +8,7 @@ from torch import nn
 from samestep.device import arrays, cuda, scan
 from samestep.state import safetensors_file
 from samestep.state.bulk import scan_all
-from samestep.state.digest import digests
+from samestep.state.digest import digests, survey
 from samestep.state.state import State, decode
 from samestep.state.tensors import as_array
 from tests.device.conftest import needs_gpu
@@ -103,3 +103,24 @@ def test_a_generator_on_the_gpu_is_saved():
     torch.rand(5, device="cuda", generator=old["own"])
     State(new).restore(snapshot(State(old)))
     assert torch.equal(*(torch.rand(5, device="cuda", generator=x["own"]) for x in (old, new)))
+
+
+def test_weights_that_view_one_vector_are_restored_at_their_alignment(place):
+    """cuBLAS chooses its kernel by the alignment of each operand, up to 256 bytes."""
+
+    def skews(model):
+        return [x.storage_offset() * x.itemsize % 256 for x in model.parameters()]
+
+    trained, new = (nn.Linear(7, 3, device=place) for _ in range(2))
+    kept = State({"model": trained})
+    nn.utils.vector_to_parameters(torch.arange(24.0, device=place), trained.parameters())
+    State({"model": new}).restore(snapshot(kept))
+    assert skews(new) == skews(trained) == [0, 84]
+    assert all(map(torch.equal, new.parameters(), trained.parameters()))
+
+
+@pytest.mark.parametrize("dtype", [torch.complex128, torch.float8_e5m2], ids=str)
+def test_a_nan_is_found_in_a_type_that_the_scan_does_not_know(place, dtype):
+    values = {"sound": 1.0, "spoilt": float("nan")}
+    state = {key: torch.full((3,), x).to(place, dtype) for key, x in values.items()}
+    assert survey(state).nans == ("spoilt",)

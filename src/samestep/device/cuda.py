@@ -16,6 +16,9 @@ from samestep.device import visible
 PLACE = "cuda"
 """What torch calls this worker's device."""
 
+ALIGNMENT = 256
+"""cuBLAS chooses a kernel by the alignment of its operands, up to so many bytes."""
+
 _FOR_ALL_DEVICES = 1  # cudaHostRegisterPortable
 
 

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest as _digest
 
 from samestep.state.bulk import scan_all
-from samestep.state.tensors import is_module
+from samestep.state.tensors import as_array, is_module
 from samestep.state.tree import Flattener, child_name, is_array, is_stateful
 
 LONGEST_PERIOD = 64
@@ -58,7 +58,7 @@ def survey(values: dict[Any, Any]) -> StateDigests:
         large = {label for label, array in flattener.arrays.items() if array.size > 1}
         arrays |= large - flattener.opaque
         with_nans = [label for label, (_, has_nan) in scans.items() if has_nan]
-        with_nans += [label for label, x in flattener.odd_floats.items() if np.isnan(x).any()]
+        with_nans += [label for label, x in flattener.odd_floats.items() if _has_nan(x)]
         nans += ([name] * flattener.has_plain_nan + with_nans)[:_MAX_NANS_PER_KEY]
         characters += len(outline)
         nbytes += sum(array.nbytes for array in flattener.arrays.values())
@@ -66,6 +66,10 @@ def survey(values: dict[Any, Any]) -> StateDigests:
     period = min(1 << (cost // _BYTES_A_STEP).bit_length(), LONGEST_PERIOD)
     size = nbytes + characters * _HEADER_BYTES_A_CHARACTER + 4096
     return StateDigests(found, arrays, tuple(nans), period, size)
+
+
+def _has_nan(array: NDArray[Any]) -> bool:
+    return bool(np.isnan(as_array(array)).any())
 
 
 def digests(values: dict[Any, Any]) -> dict[str, int]:

@@ -140,7 +140,7 @@ def tensor_view(array: NDArray[Any]) -> Any:
 
 def tensor_on_storage(array: NDArray[Any]) -> Any:
     """Like `tensor_view`. But if the array views a tensor, the result has that tensor's storage."""
-    if (owner := storage_of(array)) is not None:
+    if not arrays.on_device(array) and (owner := storage_of(array)) is not None:
         places = [array.ctypes.data - owner.data_ptr(), *array.strides]
         if not any(each % array.itemsize or each < 0 for each in places):
             offset, *strides = (each // array.itemsize for each in places)
@@ -149,14 +149,15 @@ def tensor_on_storage(array: NDArray[Any]) -> Any:
 
 
 def skew_of(array: NDArray[Any]) -> int:
-    """How many bytes a tensor on the CPU lies past an aligned place in its storage."""
+    """How many bytes a tensor lies past an aligned place in its storage."""
     storage = storage_of(array) if array.size else None
-    return 0 if storage is None else int(array.ctypes.data - storage.data_ptr()) % ALIGNMENT
+    alignment = cuda.ALIGNMENT if arrays.on_device(array) else ALIGNMENT
+    return 0 if storage is None else int(array.ctypes.data - storage.data_ptr()) % alignment
 
 
 def storage_of(array: NDArray[Any]) -> Any:
-    """That of the tensor on the CPU which the array views, or None."""
-    if (torch := imported_torch()) is None or arrays.on_device(array):
+    """That of the tensor which the array views, or None."""
+    if (torch := imported_torch()) is None:
         return None
     owner: Any = array
     while isinstance(owner, np.ndarray):

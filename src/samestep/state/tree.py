@@ -232,7 +232,7 @@ class Flattener:
             unique, count = f"{name}#{count}", count + 1
         native = array.dtype in safetensors_file.DTYPE_NAMES
         self.arrays[unique] = array if native else raw_bytes(array)
-        if array.dtype not in NANS_SCANNED and _is_float(array.dtype) and not on_device(array):
+        if array.dtype not in NANS_SCANNED and _is_float(array.dtype):
             self.odd_floats[unique] = array
         return [unique, _dtype_name(array.dtype), list(array.shape)]
 
