@@ -137,3 +137,14 @@ Each failed once in a whole run, with a right result, because the job ended befo
 finished. It was right to: it had saved four checkpoints before the disks were filled, and pruning one of them
 made room for the last. The test now holds those files open, so that pruning frees nothing. Its job, its fault
 and its assertions are the same, and it passed 120 runs of 120.
+
+## Tests that had been eased
+
+| Test or allowance | Verdict |
+| --- | --- |
+| The power loss that waits for the spare's claim | Restored. The wait hid `11-wiped-spare-changes-world-size`, which is fixed. The test now also runs with the claim deleted, which is the worse side of the old race every time |
+| The checker's lone survivor | Narrowed from 64 passes to the very pass of the fault. The rest stands, as does the case of `balance`, since `07-lone-survivor-drift` is open |
+| The simulator's time for a replay from the origin | Stands. Under `--recover origin`, growing back must run every step again. Only those steps get more time, and only once |
+| The bound on bfloat16 compression, 0.44 for 0.38 | Stands. The old bound was Zstandard's. The coder that replaced it gives 0.421 on the wire, and the test of every bit is separate |
+| The checker's proof by slot 0 | Stands. It is the documented proof of a new worker, allowed only to one that also begins that step as another rank. Its inputs and results are still compared |
+| The checker's wiped checkpoints | Stands. A kept checkpoint may be missing only where the test itself destroyed the last copy, and one that loads must be right |

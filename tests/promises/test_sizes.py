@@ -28,8 +28,11 @@ def test_a_run_that_has_moved_resumes_with_other_workers(shell):
     assert "slots 3" in shell.run("run", "--dir", "moved", "--workers", 3, "train.py").out
 
 
+@pytest.mark.parametrize("claimed", [True, False])
 @pytest.mark.parametrize("homes", ["a", "ab"])
-def test_a_spare_of_another_size_that_is_back_first_after_a_power_loss_stays_a_spare(shell, homes):
+def test_a_spare_of_another_size_that_is_back_first_after_a_power_loss_stays_a_spare(
+    shell, homes, claimed
+):
     (shell.folder / "train.py").write_text(PROGRAM)
     (shell.folder / "secret").write_text(shell.secret)
     address = shell.address()
@@ -57,6 +60,8 @@ def test_a_spare_of_another_size_that_is_back_first_after_a_power_loss_stays_a_s
     for each in processes:
         each.signal(signal.SIGKILL)
     shell.until(lambda: not shell.processes())
+    if not claimed:  # As if the power had gone before the spare named the job in its folder.
+        (shell.folder / "spare/samestep.job").unlink()
     (shell.folder / "go on").touch()
 
     processes = [coordinator(), agent("spare", 1), *(agent(home, 2) for home in homes[:-1])]
