@@ -14,6 +14,8 @@ allow 50 ms more for each 64 KiB, up to 30 s, and ask for no block again meanwhi
 
 **Test.** `test_a_peer_has_more_time_while_a_large_message_is_handled` in
 `tests/protocol/test_large_steps.py`, and the step of 68 MB in `tests/faults/test_thousands_of_keys.py`.
+By hand, 32 machines on four cores ran five steps of 25,000 keys in one view, and one machine
+committed 100,000 keys of 1,000 characters. 500 machines were not tried again.
 
 **Cost.** In a job of 25,000 short keys, a paused leader is replaced about half a second later. A
 dead one is seen at once, as before.
