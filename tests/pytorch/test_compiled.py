@@ -25,6 +25,8 @@ def mean_loss(part):
     values = torch.zeros(2 + part.slot)
     if sys.argv[1] == "marks":
         torch._dynamo.mark_dynamic(values, 0), mark_dynamic(values, 0)
+    if sys.argv[1] == "may mark":
+        torch._dynamo.maybe_mark_dynamic(values, 0)
     assert total(values) == 1
     return model(torch.ones(1)).sum()
 
@@ -38,7 +40,9 @@ with samestep.join(data, seed=0, global_batch=12, slots=12, state=state) as job:
 """
 
 
-@pytest.mark.parametrize("first", ["trains", "evaluates", "warms up", "is dynamic", "marks"])
+@pytest.mark.parametrize(
+    "first", ["trains", "evaluates", "warms up", "is dynamic", "marks", "may mark"]
+)
 def test_every_shape_gets_a_kernel_of_its_own(shell, first):
     """There are more shapes than torch compiles by default."""
     (shell.folder / "train.py").write_text(PROGRAM)

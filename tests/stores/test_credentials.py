@@ -44,7 +44,12 @@ def _forget(monkeypatch):
 )
 def test_only_credentials_are_taken_out_and_all_are_put_back(given, plain):
     assert split_off(given) == plain
-    assert split_off(plain) == plain and put_back(plain) == given
+    assert put_back(plain) == given and split_off(plain) == plain
+
+
+def test_a_url_without_a_query_does_not_get_an_earlier_ones():
+    split_off("https://host/c.json?split=val")
+    assert put_back(split_off("https://host/c.json")) == "https://host/c.json"
 
 
 def test_each_corpus_of_a_server_keeps_its_own_login():

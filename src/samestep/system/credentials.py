@@ -21,7 +21,7 @@ def split_off(url: str) -> str:
     plain = f"{scheme}://{host}{path}{'' if is_web else query}"
     if login:
         _logins.setdefault(f"{scheme}://{host}", {})[path] = login
-    if query and is_web:
+    if is_web:  # A query may also choose the content, so none is kept for a URL without it.
         _queries[plain] = query
     return plain
 

@@ -18,7 +18,9 @@ def is_url(path: str | os.PathLike[str]) -> bool:
 
 def locate(given: str | os.PathLike[str] | Url) -> Location:
     """An absolute path, or a URL of a kind that can be reached, without its credentials."""
-    text = str(given) if isinstance(given, Url) else os.fspath(given)
+    if isinstance(given, Url):
+        return given
+    text = os.fspath(given)
     if not (scheme := _SCHEME.match(text)):
         return Path(text).absolute()
     if scheme[0] == "file:/":  # This is what `Path` has left of file:///.

@@ -9,6 +9,9 @@ from functools import partial
 from types import ModuleType
 from typing import Any
 
+# The functions that ask for a general kernel, and the modules that still may.
+_MARKS = {"mark_dynamic": "torch.export", "maybe_mark_dynamic": "torch."}
+
 
 def forget_history() -> None:
     dynamo: Any = sys.modules.get("torch._dynamo")
@@ -34,13 +37,14 @@ def _drop_general_kernels(dynamo: Any) -> None:
     handler.start_callbacks += [*starts, _keep_shapes]
     handler.end_callbacks += ends
     for module in list(sys.modules.values()):
-        mark: Any = vars(module).get("mark_dynamic") if type(module) is ModuleType else None
-        if getattr(mark, "__module__", None) == "torch._dynamo.decorators":
-            vars(module)["mark_dynamic"] = partial(_mark_only_for_export, mark)
+        for name, callers in _MARKS.items() if type(module) is ModuleType else ():
+            mark: Any = vars(module).get(name)
+            if getattr(mark, "__module__", None) == "torch._dynamo.decorators":
+                vars(module)[name] = partial(_only_for, callers, mark)
 
 
-def _mark_only_for_export(mark: Callable[..., None], *arguments: Any, **keywords: Any) -> None:
-    if sys._getframe(1).f_globals.get("__name__", "").startswith("torch.export"):
+def _only_for(callers: str, mark: Callable[..., None], *arguments: Any, **keywords: Any) -> None:
+    if sys._getframe(1).f_globals.get("__name__", "").startswith(callers):
         mark(*arguments, **keywords)
 
 
