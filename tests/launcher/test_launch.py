@@ -66,6 +66,26 @@ def test_a_job_is_not_begun_again_by_hosts_that_are_put_in_front(shell, written_
     assert f"total {shell.total}," in out
 
 
+STUCK_AGENT = """
+import sys, time
+if any(each.endswith("/agent-1") for each in sys.orig_argv):
+    open("stuck", "w").close()
+    time.sleep(1000)
+"""
+
+
+@pytest.mark.slow
+def test_a_host_says_why_the_job_failed_if_its_agent_could_not(shell):
+    (shell.folder / "hook").mkdir()
+    (shell.folder / "hook/sitecustomize.py").write_text(STUCK_AGENT)
+    shell.environment["PYTHONPATH"] = str(shell.folder / "hook")
+    wait = "import os, time\nwhile not os.path.exists('stuck'): time.sleep(0.02)\n"
+    (shell.folder / "job.py").write_text(f"{wait}raise ValueError('planted')")
+    job = Launch(shell, 2, "--coordinators", 1, "job.py")
+    job.ends_with(1)
+    assert "planted" in job.machines[1].err
+
+
 @pytest.mark.slow
 def test_a_spare_does_not_run_a_module_that_was_edited_before_it_was_called(shell):
     (shell.folder / "settings.py").write_text("RATE = 1")

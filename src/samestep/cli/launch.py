@@ -46,7 +46,7 @@ def launch(
         port=port,
         secret_file=secret_file,
     )
-    # The first machine reports how the job ended. Any other reports only an end of its own.
-    if place == 0 or end.status is None:
+    # The first machine reports how the job ended. Any other reports only what its agent has not.
+    if place == 0 or end.status is None or end.is_untold:
         end.report()
     raise SystemExit(end.code)

@@ -84,7 +84,8 @@ def run_one_machine(
         end = supervisor.supervise()
         if commands.coordinators and end.status is not None:
             home.publish(Note(commands.addresses))
-    return end
+    is_told = any(agent.has_spoken for agent in supervisor.agents.values())
+    return end._replace(is_untold=not is_told and end.code not in (Exit.FINISHED, Exit.STOPPED))
 
 
 class _OneMachine(Supervisor):

@@ -52,6 +52,7 @@ class RunResult(NamedTuple):
     code: Exit
     reason: str
     status: Status | None = None  # None unless a halt in the ledger ended the run.
+    is_untold: bool = False  # Whether it is a failure that no agent here has printed.
 
     def report(self) -> None:
         if self.reason != "finished":
@@ -81,6 +82,7 @@ class Service:
     # the job has halted, the agent was dismissed, or it must be restarted.
     unexplained: int | None = None
     has_stopped: bool = False  # Whether it has ever left on a request to stop, as a spare does.
+    has_spoken: bool = False  # Whether it last exited by itself, and so has printed why.
 
     def __str__(self) -> str:
         return f"{self.role}-{self.number}"
@@ -266,7 +268,7 @@ class Supervisor(ABC):
             service.started, service.agent_id = time.monotonic(), None
 
     def _exited(self, service: Service, code: int) -> None:
-        service.pid = None
+        service.pid, service.has_spoken = None, code >= 0
         if service.role == "agent" and code >= 0 and code != Exit.BUG:
             service.unexplained = code
             service.has_stopped |= code == Exit.STOPPED
