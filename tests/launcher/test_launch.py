@@ -81,7 +81,7 @@ def test_a_host_says_why_the_job_failed_if_its_agent_could_not(shell):
     shell.environment["PYTHONPATH"] = str(shell.folder / "hook")
     wait = "import os, time\nwhile not os.path.exists('stuck'): time.sleep(0.02)\n"
     (shell.folder / "job.py").write_text(f"{wait}raise ValueError('planted')")
-    job = Launch(shell, 2, "--coordinators", 1, "job.py")
+    job = Launch(shell, 2, "--coordinators", 1, "--spares", 1, "job.py")
     job.ends_with(1)
     assert "planted" in job.machines[1].err
 
