@@ -130,6 +130,16 @@ def test_hosts_that_have_each_others_addresses_keep_their_ledgers(shell, disks):
     assert all(each[: len(best)] == best for each in ledgers(shell, "ABC"))
 
 
+def test_hosts_that_began_with_a_copy_of_a_run_may_swap_their_addresses(shell):
+    shell.run("run", "--dir", "run", "--until", 5, *shell.endless, code=75)
+    for letter in "ABC":
+        shutil.copytree(shell.folder / "run", shell.folder / letter)
+    Hosts(shell, "ABC", "--until", 20, *shell.endless).ends_with(75)
+    before = entries_in(shell.folder / "A")[:-1]
+    Hosts(shell, "ABC", "--until", 25, *shell.endless, disks="BCA").ends_with(75)
+    assert entries_in(shell.folder / "A")[: len(before)] == before
+
+
 def test_a_first_launch_leaves_a_neighbours_new_folder_alone(tmp_path):
     (tmp_path / "coordinator-0").mkdir()
     note_new_name(RunFiles(tmp_path), ["a", "b", "c"], 1)

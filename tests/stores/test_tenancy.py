@@ -32,3 +32,11 @@ def test_a_credential_that_is_refused_in_a_running_job_stops_it(shell, store):
         assert f"{store.url}/job" in job.ends_with(1).err and "PermissionError" in job.err
     finally:
         store.relay.spoils_signatures = False
+
+
+def test_a_replay_fetches_only_the_checkpoint_that_it_begins_from(shell, store):
+    options = "--coordinators", 1, "--keep-every", 2, "--checkpoint-dir", f"{store.url}/job"
+    shell.run("run", "--dir", "run", *options, shell.script)
+    assert (
+        "copying the job's checkpoints" not in shell.run("replay", "--dir", "run", "--step", 15).err
+    )

@@ -29,10 +29,13 @@ def note_new_name(home: RunFiles, hosts: list[str], place: int) -> None:
     list, it may instead have been joined by others that share its --dir.
     """
     folders = [*home.folders_of("coordinator"), *home.folders_of("agent")]
-    names = {host_of(each, []) for each in folders}
+    if len({split_address(address)[0] for address in home.note().elected}) > 1:
+        # Had those hosts shared this --dir, each would have marked a ledger. The rest were copied.
+        folders = [each for each in folders if host_of(each, []) is not None]
+    names, ledgers = {host_of(each, []) for each in folders}, set(folders) & set(home.ledgers())
     if len(names) != 1 or (name := names.pop()) in (None, hosts[place]):
         return
-    may_be_shared = name in hosts and 0 < len(home.note().coordinators) <= len(home.ledgers())
+    may_be_shared = name in hosts and 0 < len(home.note().coordinators) <= len(ledgers)
     if not (may_be_shared or any(map(is_locked, folders))) and any(map(_job_of, folders)):
         for folder in folders:
             write_durably(folder / _HOST_FILE, hosts[place].encode())

@@ -18,6 +18,8 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from samestep.core import entries
 from samestep.core.entries import (
     Break,
@@ -157,7 +159,9 @@ def _run(
     added += (each for each in later if isinstance(each, Break) and stop < each.step == end)
     threads = start.environment.get("threads", "")
     store = files.checkpoints()
-    write_history(scratch, shared_entries(kept), added, "cut for a rerun")
+    # The job's shared folder is not the rerun's former one, whose checkpoints would all follow it.
+    own = (replace(x, shared="") if isinstance(x, View) else x for x in shared_entries(kept))
+    write_history(scratch, own, added, "cut for a rerun")
     with chdir("." if script else directory):
         options = AgentOptions(
             script or command,
