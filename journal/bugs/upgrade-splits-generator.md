@@ -12,7 +12,7 @@ and dicts were split in the same way. Objects were not, since they stay where `j
 
 **Test.** The two tests of two names in `tests/state/test_older_snapshots.py`.
 
-**Cost.** One digest of each such value when an old checkpoint is restored. Two that had parted under
-0.3.0 and were still equal become one, as they did there.
+**Cost.** One digest of each such value when an old checkpoint is restored. This joined too much: see
+`upgrade-joins-parted-containers.md`.
 
 **Other ways.** A new version number would have changed the bytes of every snapshot.

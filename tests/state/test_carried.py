@@ -340,6 +340,13 @@ def test_an_attribute_is_needed_unless_it_only_holds_times(tmp_path, monkeypatch
     assert list(filter(is_needed, found)) == [f"timer.{name}" for name in needed.split()]
 
 
+def test_an_array_is_no_timer_though_it_has_a_timers_name(tmp_path, monkeypatch):
+    monkeypatch.setattr(timers, "is_own_file", lambda file: file.startswith(str(tmp_path)))
+    before = f"{TIMER}import numpy, types\nmean = types.SimpleNamespace(total=numpy.zeros(2))"
+    found = marked_names(tmp_path, before, "mean.total[0] += 1", in_function=False)
+    assert list(filter(is_needed, found)) == ["mean.total"]
+
+
 @places
 @pytest.mark.parametrize("case", NEEDED)
 def test_a_count_with_any_way_to_the_state_is_needed(tmp_path, case, in_function):

@@ -63,7 +63,7 @@ def test_an_older_checkpoint_leaves_modes_and_tied_weights_as_the_program_set_th
 
 def test_two_names_in_an_older_checkpoint_stay_one_unless_their_values_differ():
     def made(copy, parted):
-        rng, log = np.random.default_rng(0), [np.zeros(1), [1]]
+        rng, log = np.random.default_rng(0), [0.0, [1]]
         values = {"rng": rng, "again": copy(rng), "log": log, "inside": Holder(copy(log))}
         return values | {"parted": copy(rng) if parted is None else np.random.default_rng(parted)}
 
@@ -71,6 +71,26 @@ def test_two_names_in_an_older_checkpoint_stay_one_unless_their_values_differ():
     State(values := made(lambda each: each, None)).restore(saved)
     assert values["rng"] is values["again"] is not values["parted"]
     assert values["log"] is values["inside"].held
+
+
+@pytest.mark.parametrize("place", [lambda each: each, Holder])
+def test_equal_copies_in_an_older_checkpoint_stay_apart_if_it_shows_that(place):
+    def made(copy):
+        weights, log = {"w": np.zeros(2)}, [1]
+        return {"now": weights, "best": place(copy(weights)), "log": log, "again": copy(log)}
+
+    State(values := made(lambda each: each)).restore(snapshot(State(made(deepcopy))))
+    assert values["now"] is not getattr(values["best"], "held", values["best"])
+    assert values["log"] is not values["again"]
+
+
+def test_an_older_checkpoint_that_records_a_lists_two_names_keeps_a_generators_too():
+    def made(copy):
+        rng, log = np.random.default_rng(0), [1]
+        return {"rng": rng, "again": copy(rng), "log": log, "same": log}
+
+    State(values := made(lambda each: each)).restore(snapshot(State(made(deepcopy))))
+    assert values["rng"] is values["again"] and values["log"] is values["same"]
 
 
 def test_two_names_that_have_parted_with_equal_values_stay_apart():

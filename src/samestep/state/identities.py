@@ -9,8 +9,8 @@ variables may refer to it. The record is empty while nothing has moved, and has 
                 referred to it has then moved on with the state, and so must get the saved values.
     unheld      Those of the last kind to which no variable referred at `join` either. A rank that
                 does have such a variable has kept it for itself, and a restore leaves it alone.
-    parted      True if some had two names at `join`, and none has now. Without this or
-                `containers`, the snapshot of such a state is from before they were recorded.
+    parted      True if two places that shared at `join` no longer do. A snapshot that has neither
+                this nor such a place in `containers` is from before all were recorded.
 """
 
 import sys
@@ -45,12 +45,14 @@ class Identities:
             "containers": same,
             "moved": {label: place for label, place in sorted(moved.items()) if place != label},
             "unheld": sorted(self._gone & self._unheld),
-            "parted": bool(self._twins) and not same,
+            "parted": any(same.get(x, x) != same.get(y, y) for x, y in self._twins.items()),
         }
 
     def undescribed(self, record: Record) -> dict[str, str]:
         """The places that shared at `join`, each with the first, if the record leaves them open."""
-        return {} if record.keys() & {"containers", "parted"} else self._twins
+        same = record.get("containers", {})
+        apart = {x: y for x, y in self._twins.items() if same.get(x, x) != same.get(y, y)}
+        return {} if "parted" in record else apart
 
     def as_seen_here(self, record: Record) -> Record:
         """The record as a rank with this one's variables would have written it."""

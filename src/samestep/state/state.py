@@ -157,7 +157,8 @@ class State:
                 )
         record = self._identities.as_seen_here(record)
         if twins := self._identities.undescribed(record):
-            record["containers"] = still_shared(twins, tree, arrays)
+            shared = still_shared(twins, tree, arrays, self._flatten()[1].mutable_owners)
+            record["containers"] = shared | record.get("containers", {})
         self.memory.follow(record.get("held", []), self._flatten()[1].sources)
         # These keep the arrays and objects that began in the state from being freed meanwhile.
         kept = self.memory.live_homes(), [part.get() for part in parts(self.values)]

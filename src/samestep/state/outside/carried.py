@@ -9,6 +9,7 @@ data, unless `harmless.py` or `timers.py` shows that it cannot change the state.
 import gc
 from collections import deque
 from contextlib import suppress
+from datetime import datetime, timedelta
 from itertools import islice
 from types import FrameType, GeneratorType
 from typing import Any
@@ -74,7 +75,8 @@ class Carried:
 
     def _compare(self, scope: Scope, sampler: Sampler) -> None:
         now: dict[str, Sample | None] = dict.fromkeys(scope.temporary)
-        for key, value in list(islice(scope.read().items(), _MOST_NAMES_IN_A_SCOPE)):
+        values = dict(islice(scope.read().items(), _MOST_NAMES_IN_A_SCOPE))
+        for key, value in values.items():
             name = scope.prefix + key
             is_named = name in self._names or (scope.id, key) in self._harmless
             if not (key in now or key.startswith("__") or is_named):
@@ -87,7 +89,7 @@ class Carried:
                 first[key] = sample
             elif sample and sample.differs_from(old):
                 name = scope.prefix + key
-                if _is_harmless(scope, key):
+                if _is_harmless(scope, key, values[key]):
                     self._harmless.add((scope.id, key))
                     name = as_harmless(name)
                 self._names.append(name)
@@ -101,9 +103,9 @@ def harmless_variables() -> tuple[str, ...]:
     return tuple(sorted({name for name, _ in named} - needed)[:_MOST_LISTED])
 
 
-def _is_harmless(scope: Scope, variable: str) -> bool:
+def _is_harmless(scope: Scope, variable: str, value: object) -> bool:
     if scope.is_object:
-        return is_timer(variable)
+        return isinstance(value, int | float | datetime | timedelta) and is_timer(variable)
     sources = [_source(frame) for frame in _own_frames() if _scope_id(frame) == scope.id]
     return bool(sources) and all(source.is_harmless(variable) for source in sources)
 
