@@ -9,6 +9,6 @@
 **Fix.** The rule of `swapped-disks-restart-job` takes only folders that name a host and hold a job.
 
 **Test.** `test_a_first_launch_leaves_a_neighbours_new_folder_alone`, in `tests/launcher/test_histories.py`. It was
-written after the fix, and the tester's own script had shown the failure.
+written after the fix, and that independent test had shown the failure.
 
 **Cost.** None.
