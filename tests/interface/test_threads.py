@@ -69,3 +69,37 @@ def test_the_slot_that_left_a_key_out_is_named(shell, length):
     (shell.folder / "train.py").write_text(PROGRAM)
     job = run(shell, "--deadline", 1, workers=1, arguments=("forgetful", length), code=3)
     assert "not from every slot of rank 0 (it lacks slot 5)" in job.err
+
+
+SERVER = """
+import os, threading, time
+import numpy as np
+import samestep
+
+def serve():
+    while True:
+        threading.Thread(target=time.sleep, args=[0.03], daemon=True).start()
+        time.sleep(0.1)
+
+def body(step):
+    if step.rank == 1 and step.number == 2 and not os.path.exists("hung"):
+        open("hung", "w").close()
+        threading.Event().wait()
+    for part in step.parts:
+        part.contribute("count", np.ones(1))
+    return step.result("count")[0]
+
+threading.Thread(target=serve, daemon=True).start()
+state = {"total": 0.0}
+data = samestep.Manifest.from_counts([32])
+with samestep.join(data, seed=1, global_batch=8, slots=8, state=state) as job:
+    for _, total in job.steps(body):
+        state["total"] += float(total)
+print("TOTAL", state["total"])
+"""
+
+
+def test_threads_that_come_and_go_on_a_waiting_rank_do_not_hide_a_hung_one(shell):
+    (shell.folder / "train.py").write_text(SERVER)
+    assert run(shell, "--deadline", 1).out.count("TOTAL 32.0") == 2
+    assert (shell.folder / "hung").exists()

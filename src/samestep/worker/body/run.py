@@ -295,10 +295,11 @@ class BodyRun:
         try:
             self._send_all(name, *self._awaited)
             told = self._announced
-            named = name if told is None or told.name in self._results else told.name
-            self._announced = Waiting(self._number, named, True, self._threads.may_contribute())
-            if self._announced != told:
-                session.queue(self._announced)
+            if told is None or told.name in self._results:
+                self._announce(Waiting(self._number, name, True, self._threads.may_contribute()))
+            elif not told.may_contribute and self._threads.may_contribute():
+                # Only once in a wait, since the agent takes every message for progress.
+                self._announce(Waiting(self._number, told.name, True, True))
             session.flush()
             if name not in self._results and not session.has_message():
                 self._lock.release()
@@ -311,6 +312,10 @@ class BodyRun:
         finally:
             self._listening = False
             self._news.notify_all()
+
+    def _announce(self, waiting: Waiting) -> None:
+        self._announced = waiting
+        self._session.queue(waiting)
 
     def _cross(self) -> None:
         """Waits for one vector to come from the device, and takes the results that have arrived."""
