@@ -1,5 +1,8 @@
 """Faults whose outcome is sound either way, so that only a story can ask for the better one."""
 
+from functools import partial
+from itertools import product
+
 import pytest
 
 from samestep.core.entries import Policy, StateSource
@@ -7,13 +10,14 @@ from samestep.core.errors import Exit
 from samestep.core.messages.following import Fetch
 from samestep.protocol import layout
 
+from .forks import inherit, unbroken
 from .job import Job
 from .world import World
 
 TIMEOUT_S = 1.0
 
 
-def job_at_step_three(*, machines, spares):
+def job_at_step_three(*, machines, spares, unseeded=True):
     policy = Policy(machines, deadline_s=0.6, machine_timeout_s=TIMEOUT_S, self_test=False)
     workers = [1] * (machines + spares)
     job = Job(
@@ -25,7 +29,7 @@ def job_at_step_three(*, machines, spares):
         slots=None,
         compute_s=0.1,
     )
-    job.unseeded = True
+    job.unseeded = unseeded
     assert job.world.run(10, lambda: job.referee.history.cursor == 3)
     return job
 
@@ -164,3 +168,46 @@ def test_a_late_copy_of_an_older_state_does_not_answer_the_request_for_the_last(
     assert world.run(20, job.ended)
     assert job.referee.ending.code is Exit.FINISHED and 5 in job.referee.history.checkpoints
     assert job.referee.history.view.number == 1
+
+
+def cut_off_from_the_checkpoints(job):
+    """Only the two spares reach each other, and neither has a checkpoint."""
+    holders = {each.address for each in job.referee.history.view.machines}
+    for spare in job.homes.keys() - holders:
+        job.homes[spare].files.clear()
+    pairs = product(job.homes, repeat=2)
+    job.world.cuts.update(x for x in pairs if len({*x}) == 2 and not holders.isdisjoint(x))
+    return job
+
+
+def test_a_job_with_no_other_way_back_waits_for_checkpoints_that_are_cut_off():
+    job = cut_off_from_the_checkpoints(job_at_step_three(machines=2, spares=2))
+    history = job.referee.history
+    assert job.world.run(
+        60, lambda: history.view.source is StateSource.FRESH and history.view.number > 1
+    )
+    assert not job.world.run(60, job.ended)
+    job.world.calm()
+    assert job.world.run(60, job.ended) and job.referee.ending.code is Exit.FINISHED
+
+
+def test_a_job_that_can_begin_again_goes_without_checkpoints_that_stay_cut_off():
+    job = cut_off_from_the_checkpoints(job_at_step_three(machines=2, spares=2, unseeded=False))
+    assert job.world.run(120, job.ended) and job.referee.ending.code is Exit.FINISHED
+
+
+def test_a_fork_waits_for_checkpoints_that_are_cut_off():
+    job = Job(
+        World(0),
+        coordinators=1,
+        workers=[1] * 4,
+        policy=Policy(2, deadline_s=0.6, machine_timeout_s=TIMEOUT_S),
+        steps=20,
+        slots=2,
+        compute_s=0.1,
+        prepare=partial(inherit, unbroken(steps=3, slots=2), 3),
+    )
+    assert job.world.run(10, lambda: job.referee.history.cursor == 6)
+    assert not cut_off_from_the_checkpoints(job).world.run(60, job.ended)
+    job.world.calm()
+    assert job.world.run(60, job.ended) and job.referee.ending.code is Exit.FINISHED

@@ -15,6 +15,8 @@ from samestep.protocol.leader import carried
 from samestep.protocol.leader.proofs import least_trust
 from samestep.protocol.old_runs import would_lack_modes
 
+# A member reports this as its trouble. The job halts only if no live machine has a checkpoint.
+OTHER_INITIAL_STATE = "the program's initial state is not the one that this job began with"
 _MAX_DONORS = 16
 # How much may be replayed after a halt for other bits, which shows that something was lost.
 _AFTER_HALT_STEPS, _AFTER_HALT_S = 1000, 600.0
@@ -28,6 +30,19 @@ class Recovery(NamedTuple):
     needy: tuple[int, ...]
     restores: bool
     unproven: bool = False
+
+    @property
+    def is_initial(self) -> bool:
+        """Whether it takes the state that the program makes as it starts."""
+        return self.start == 0 and self.source is not StateSource.CHECKPOINT
+
+
+def no_way_back() -> MustHalt:
+    return MustHalt(
+        Exit.NOT_REPRODUCIBLE,
+        f"no machine has a sound checkpoint, and {OTHER_INITIAL_STATE}, so the committed steps "
+        "cannot be replayed. Bring back a machine or folder that holds a checkpoint.",
+    )
 
 
 def latest_start(history: History, policy: Policy) -> int:

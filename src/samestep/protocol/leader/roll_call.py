@@ -10,6 +10,7 @@ It keeps its place, and follows.
 """
 
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -25,10 +26,15 @@ from samestep.protocol.leader import carried
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.leavers import Leavers, reason_to_stay
 from samestep.protocol.leader.proofs import least_trust, rank_to_restart
-from samestep.protocol.leader.recovery import Recovery, plan_recovery
+from samestep.protocol.leader.recovery import (
+    OTHER_INITIAL_STATE,
+    Recovery,
+    no_way_back,
+    plan_recovery,
+)
 from samestep.protocol.leader.term import Term
 
-# The job goes without the only checkpoints once their links have failed for this many time-outs.
+# The job tries to go without the only checkpoints once links have failed for this many time-outs.
 _CUT_OFF_TIMEOUTS = 10
 
 
@@ -141,13 +147,22 @@ class RollCall:
     def _plan(self, machines: tuple[Machine, ...], *, patient: bool) -> Recovery | None:
         """Spares with bad links are tried only if nothing else is left but the initial state."""
         history, roster, policy = self._history, self._roster, self._roster.policy
+        failed = any(each.trouble == OTHER_INITIAL_STATE for each in self._answers)
+        roster.needs_checkpoint |= failed
         near = roster.within_reach(machines)
-        failing_s = roster.links.failing_s(self._port.now())
-        last = (
-            near if failing_s > _CUT_OFF_TIMEOUTS * policy.machine_timeout_s else roster.heartbeats
-        )
         plan = plan_recovery(history, machines, near, policy, patient=True)
-        return plan or plan_recovery(history, machines, last, policy, patient=patient)
+        failing_s = roster.links.failing_s(self._port.now())
+        if plan is None and failing_s > _CUT_OFF_TIMEOUTS * policy.machine_timeout_s:
+            with suppress(MustHalt):  # A fork cannot begin again.
+                plan = plan_recovery(history, machines, near, policy, patient=patient)
+                if plan is None:
+                    return None
+        if plan is None or (roster.needs_checkpoint and plan.is_initial):
+            patient &= not failed
+            plan = plan_recovery(history, machines, roster.heartbeats, policy, patient=patient)
+        if plan and failed and plan.is_initial:
+            raise no_way_back()
+        return plan
 
     def _view(
         self,

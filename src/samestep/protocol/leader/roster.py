@@ -34,6 +34,7 @@ class Roster:
         self._agent_by_home: dict[str, int] = {}
         self._began_at = self._arrival_at = self._now = now
         self.links = BadLinks()
+        self.needs_checkpoint = False  # Whether a start from the initial state has just failed.
         # True with `balance`, where the survivors take over a lost machine's slots.
         self.may_shrink = False
         self.fixed_slots = False  # If so, the world size cannot change a bit.
@@ -177,6 +178,7 @@ class Roster:
     def step_passed(self, machines: Iterable[Machine], *, replay: bool) -> None:
         agents = (machine.id for machine in machines)
         self.links.passed(agents, self._now, self.policy.machine_timeout_s, replay=replay)
+        self.needs_checkpoint = False
         self.keep_slow()
 
     def failing_links(self) -> str:

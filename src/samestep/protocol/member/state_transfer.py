@@ -7,14 +7,13 @@ to new workers, to other machines and to disk. Each attempt has a `StateTransfer
 from collections.abc import Callable
 
 from samestep.core.entries import Machine, StateSource, View
-from samestep.core.errors import Exit
 from samestep.core.messages.agents import Directive, StateRequest
 from samestep.core.messages.peers import StatePiece
 from samestep.core.messages.workers import Admit, Donate
 from samestep.core.reduce.arithmetic import checksum
 from samestep.core.reduce.combine import Bytes
-from samestep.protocol.halt import MustHalt
 from samestep.protocol.leader.proofs import Evidence
+from samestep.protocol.leader.recovery import OTHER_INITIAL_STATE, no_way_back
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.worker import Worker
 from samestep.protocol.ports import MemberPort
@@ -88,7 +87,7 @@ class StateTransfer:
     def advance(self, *, admit: bool) -> None:
         """Asks for the state if anyone needs it, and with `admit` gives it to joining workers.
 
-        Raises `MustHalt` if it is not the state that the view names.
+        Raises `MustHalt` if a checkpoint does not give the state that the view names.
         """
         newcomers = [
             worker
@@ -100,7 +99,9 @@ class StateTransfer:
             if (newcomers or self._takers or self._will_be_asked) and not self._asked:
                 self._asked = self._ask(admit)
             return
-        self._check(self._digest)
+        if self._step == self._view.start and self._view.state_digest not in (None, self._digest):
+            self._refuse()
+            return
         for worker in newcomers:
             if admit and worker.start is not None and worker.step is None:
                 self._admit(worker, self._state)
@@ -200,15 +201,12 @@ class StateTransfer:
         else:
             self.obtained(state)
 
-    def _check(self, digest: int) -> None:
-        view = self._view
-        if self._step == view.start and view.state_digest not in (None, digest):
-            raise MustHalt(
-                Exit.NOT_REPRODUCIBLE,
-                "no machine has a sound checkpoint, and the program's initial state is not the "
-                "one that this job began with, so the committed steps cannot be replayed. Bring "
-                "back a machine or folder that holds a checkpoint.",
-            )
+    def _refuse(self) -> None:
+        """The state is not the job's. The leader may know of a checkpoint to wait for."""
+        if self._view.source is StateSource.CHECKPOINT:
+            raise no_way_back()
+        self._local_workers.replace_all()
+        self._changed(OTHER_INITIAL_STATE)
 
     def _admit(self, worker: Worker, state: Bytes | None) -> None:
         copied = self._view.source is StateSource.LIVE and self._step > 0

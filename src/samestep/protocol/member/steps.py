@@ -93,6 +93,7 @@ class Steps:
             transfer.advance(admit=directive.admit)
         except MustHalt as halt:
             heartbeats.fail(halt)
+        if heartbeats.trouble or heartbeats.failure:
             return
         # A view that restores its workers may record another program, whose limit or `balance`
         # changes the directive. No attempt is made until that is settled.
