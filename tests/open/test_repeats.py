@@ -1,0 +1,48 @@
+"""Work that is done twice. Each reason names the bug's file in journal/bugs."""
+
+import pytest
+
+from tests.interface.small_jobs import run, write
+
+pytestmark = pytest.mark.slow
+
+OBSERVED = """
+import torch, samestep
+
+observer = torch.ao.quantization.PerChannelMinMaxObserver()
+model = torch.nn.Sequential(torch.nn.Linear(2, 2), observer)
+optimizer = torch.optim.SGD(model.parameters(), lr=1)
+
+def loss(part):
+    print("called", flush=True)
+    return model(torch.ones(2, 2)).sum()
+
+data, state = samestep.Manifest.from_counts([8]), {"model": model, "optimizer": optimizer}
+with samestep.join(data, seed=1, global_batch=4, slots=4, state=state) as job:
+    list(samestep.torch.train(job, model, optimizer, loss))
+"""
+
+
+@pytest.mark.xfail(reason="calls-repeated-without-fault", strict=False)
+def test_an_observer_gets_its_shape_with_one_call_for_each_slot(shell):
+    pytest.importorskip("torch")
+    (shell.folder / "train.py").write_text(OBSERVED)
+    assert run(shell, workers=2).out.count("called") == 8
+
+
+@pytest.mark.xfail(reason="ninth-evaluation-not-stored", strict=False)
+def test_a_replay_computes_none_of_nine_ranks_different_sums(shell):
+    before = """
+        def measure(part):
+            if not once(f"measured-{job.rank}"): once("again")
+            return {"rank": job.rank}
+    """
+    loop = """
+        if n == 1: job.evaluate(data, measure, batch=48)
+        if n == 4: die_once(f"died-{job.rank}")
+    """
+    write(shell, before=before, loop=loop)
+    script = shell.folder / "train.py"
+    script.write_text(script.read_text().replace("batch=4, slots=4", "batch=9, slots=9, steps=6"))
+    run(shell, workers=9)
+    assert not (shell.folder / "again").exists()

@@ -1,0 +1,78 @@
+"""Wrong results with no error. Each reason names the bug's file in journal/bugs."""
+
+from copy import deepcopy
+
+import pytest
+
+from samestep import load_state
+from samestep.state.state import State
+from tests.launcher.hosts import Hosts, entries_in
+from tests.launcher.test_histories import ledgers, run_without
+from tests.state.test_identities import Holder
+from tests.state.test_older_snapshots import snapshot
+
+pytestmark = pytest.mark.slow
+RUN = "run", "--coordinators", 1, "--dir"
+
+
+@pytest.mark.xfail(reason="unlisted-ledgers-are-forgotten", strict=False)
+def test_a_stale_ledger_is_not_adopted_under_new_addresses(shell):
+    confirmed = run_without(shell, "ABC", 2)
+    best = max(ledgers(shell, "AB"), key=len)[:-1]
+    job = Hosts(shell, "CDE", "--until", confirmed + 5, *shell.endless, moved=100)
+    try:
+        refused = job.commands[0].process.wait(120) == 2
+    finally:
+        job.kill()
+    assert refused or entries_in(shell.folder / "C")[: len(best)] == best
+
+
+DETACHED = """
+import torch, samestep
+
+model = torch.nn.Linear(1, 1)
+optimizer = torch.optim.SGD(model.parameters(), lr=1)
+data, state = samestep.Manifest.from_counts([16]), {"model": model, "optimizer": optimizer}
+with samestep.join(data, seed=1, global_batch=4, slots=2, state=state) as job:
+    list(samestep.torch.train(job, model, optimizer, lambda _: model(torch.ones(1)).sum().detach()))
+"""
+
+
+@pytest.mark.xfail(reason="detached-loss-trains-nothing", strict=False)
+def test_a_loss_that_never_has_a_graph_is_refused(shell):
+    pytest.importorskip("torch")
+    (shell.folder / "job.py").write_text(DETACHED)
+    assert shell.start(*RUN, "run", "job.py").process.wait(120) != 0
+
+
+@pytest.mark.xfail(reason="upgrade-joins-equal-lists", strict=True)
+def test_an_objects_equal_list_in_an_older_checkpoint_stays_apart():
+    def made(copy):
+        log = [1]
+        return {"log": log, "inside": Holder(copy(log))}
+
+    State(values := made(lambda each: each)).restore(snapshot(State(made(deepcopy))))
+    assert values["log"] is not values["inside"].held
+
+
+ENDS_IN_EVAL = """
+import sys, numpy as np, torch, samestep
+
+model, steps = torch.nn.Dropout(0.5), int(sys.argv[1])
+data, state = samestep.Manifest.from_counts([8]), {"model": model, "trained": np.zeros(1)}
+with samestep.join(data, seed=1, global_batch=4, slots=1, steps=steps, state=state) as job:
+    for step, total in job.map_reduce(lambda part: {"training": float(model.training)}):
+        state["trained"] += total["training"]
+        if step.number == steps - 1:
+            model.eval()
+"""
+
+
+@pytest.mark.xfail(reason="fork-at-the-end-keeps-eval", strict=False)
+def test_a_fork_at_a_finished_jobs_end_does_not_keep_the_last_passs_modes(shell):
+    pytest.importorskip("torch")
+    (shell.folder / "job.py").write_text(ENDS_IN_EVAL)
+    shell.run(*RUN, "run", "job.py", 4)
+    shell.run("fork", "run", "--at", 4, "--dir", "fork")
+    shell.run(*RUN, "fork", "job.py", 8)
+    assert load_state(shell.folder / "fork")["trained"] == 8
