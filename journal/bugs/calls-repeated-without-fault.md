@@ -10,4 +10,4 @@ shapes that slot 0 gives its observers, which are known only once that slot has 
 
 **Not fixed.** Each repeat is the price of a right answer: without the first, plain `python` gave other bits (`19-plain-python-other-bits`).
 
-**Test.** An expected failure for the first, in `tests/open/test_waits.py`.
+**Tests.** Expected failures in `tests/open/test_waits.py` and `tests/open/test_repeats.py`.

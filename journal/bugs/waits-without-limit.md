@@ -14,4 +14,4 @@ In the third, a stop and the loop's end wait for every rank, and the wedged one 
 **Not fixed.** No fix has been tried. The agent could treat a worker that the kernel lists as stopped like a dead one, which would also
 end a debugger's session. A stop could leave out a machine that is held back, as a checkpoint does since `stuck-newcomer-blocks-resize`.
 
-**Tests.** Expected failures in `tests/open/test_waits.py`.
+**Tests.** Expected failures in `tests/open/test_waits.py`, and for the stop in `tests/open/test_stalls.py`.
