@@ -61,6 +61,7 @@ class Referee:
         self._computed = {}  # By view and step, the ranks for which an agent has voted.
         self._voters = {}  # Likewise their workers, and whether each has digested its state.
         self._followed, self._last_votes = set(), {}
+        self._passless = {}  # By view and follower, the last step that had a vote without a pass.
         self._applied = {}
         self._began = {}  # The last step whose body each worker has begun.
         self._finishers = set()
@@ -176,6 +177,7 @@ class Referee:
     def entered(self, worker):
         step, task = worker.step, worker.go.assignment
         require(step <= self.history.cursor, f"{worker.address} is past the cursor")
+        self._require_no_pass_to_compare(worker.agent, worker.agent.member.context.view.number)
         if task.action is Action.FINISH:
             require(step == self._finished_at == self._job.end, "left the loop early")
             took_break = worker.left or self.history.broke_at is None or self.history.view.unproven
@@ -215,8 +217,13 @@ class Referee:
         if vote.step < self.history.cursor:  # The ledger has the results to compare with.
             self._followed.difference_update(agent.member.context.local_workers.all)
         # Followers compare their passes with this. But no pass leads to a fork's first step.
-        if agent.member.context.attempt.layout.following and vote.step > self.history.origin:
-            require(vote.findings.layers, f"{agent.address} supplies a step, and missed its pass")
+        following = agent.member.context.attempt.layout.following
+        if following and vote.step > self.history.origin and not vote.findings.layers:
+            self._world.events["vote without a pass, beside a follower"] += 1
+            self._passless.update({(vote.view, each): vote.step for each in following})
+            for follower in self._job.agents():
+                if follower.machine.id in following:
+                    self._require_no_pass_to_compare(follower, vote.view)
         is_back = agent.machine.id in agent.member.context.view.behind
         self._world.events["follower taken back"] += is_back
         self.following(x for x in agent.member.context.local_workers.all if x.absent and x.step)
@@ -227,6 +234,14 @@ class Referee:
             for worker in agent.member.context.local_workers.present
             if worker.run and worker.run.done
         )
+
+    def _require_no_pass_to_compare(self, agent, view):
+        """A machine that missed a pass may supply that step only to those that miss it too."""
+        step = self._passless.get((view, agent.machine.id), 0)
+        early = any(
+            x.since is not None and x.since < step for x in agent.member.context.local_workers.all
+        )
+        require(not early, f"{agent.address} runs a pass that a supplier of step {step} missed")
 
     def following(self, workers):
         self._followed.update(workers)

@@ -1,12 +1,16 @@
 """Work that is slow on every rank gets through, and a worker that cannot start holds up nothing."""
 
+from functools import partial
+
 import pytest
 
 from samestep.core.messages.agents import ResultList
+from samestep.core.messages.workers import Joined
 from samestep.protocol.member import attempt
 
+from .roles import Agent
 from .test_long_pass_stories import slow_passes
-from .test_pass_stories import agent_at, job_at, leader_of
+from .test_pass_stories import agent_at, finishes, job_at, known, leader_of
 from .worker import Worker
 
 
@@ -83,3 +87,33 @@ def test_a_list_of_results_that_is_lost_is_asked_for_again(monkeypatch):
     world.send = lossy
     assert world.run(10, lambda: history.cursor == 9)
     assert len(lost) == 3 and history.view.number == view
+
+
+def test_a_newcomer_gets_no_state_during_a_step_that_recalls_another(monkeypatch):
+    """It could get an older one, and then run a pass that the recalled machine has missed."""
+    job = job_at(6, workers=(1, 1, 1), balance=True, deadline_s=0.4, machine_timeout_s=60)
+    world, history, leader = job.world, job.referee.history, leader_of(job).leader
+    donor, recalled, newcomer = (agent_at(job, place) for place in range(3))
+    joins, receive = {}, Agent.from_worker
+
+    def keep_joins(agent, worker, message, *data):
+        if isinstance(message, Joined):
+            joins[agent] = partial(receive, agent, worker, message)
+        else:
+            receive(agent, worker, message, *data)
+
+    monkeypatch.setattr(Agent, "from_worker", keep_joins)
+    for agent in recalled, newcomer:
+        agent.local_workers[0].crash()
+    assert world.run(10, lambda: len(joins) == 2 and history.cursor > 10)
+    recalled.member.from_peer = lambda *_: None  # So it gets no state before it is recalled.
+    joins[recalled]()
+    leader.request_resize(2)
+    assert world.run(10, lambda: leader.term.directive.following == (newcomer.machine.id,))
+    step = history.cursor
+    donor.member.from_leader = lambda _: None  # It still has the state of the step before.
+    joins[newcomer]()
+    world.run(0.1)
+    assert known(newcomer).step is None
+    del donor.member.from_leader, recalled.member.from_peer
+    assert finishes(job) and history.cursor > step

@@ -14,6 +14,9 @@ A periodic checkpoint or a resize waits until no follower owes passes. After a d
 *recalls* those that do. It still goes on without workers that have yet to call `join`, since they
 may never. A follower gets its state from a peer, so the leader can know that it has none only by
 *holding it back* from that until it has said that its workers have joined.
+
+It is not let go during a step that recalls others. One of those may have missed the pass before
+that step, which a follower with an older state would run, and then have nothing to compare with.
 """
 
 from collections.abc import Collection, Sequence
@@ -65,6 +68,7 @@ class Cover:
         stay = [each.id for each in view.machines if each.id in self.following]
         self.following, self.held_back = (), view.behind
         self._stateless &= set(view.behind)
+        self._joined: set[int] = set()  # Those that are let go when the step has ended.
         self.keep_from = min(self.keep_from, step - 1) if view.behind else step - 1
         if needs_all:
             self.need_all(step)
@@ -86,12 +90,14 @@ class Cover:
         agent = heartbeat.machine.id
         if agent not in self.held_back:
             return False
-        has_lost_one = heartbeat.trouble or heartbeat.loop.rewind
-        if not (any(heartbeat.trust) or heartbeat.activity.joining or has_lost_one):
-            self._stateless.add(agent)
-            return False
-        self._stateless.discard(agent)
-        self.held_back = tuple(each for each in self.held_back if each != agent)
+        if not (any(heartbeat.trust) or heartbeat.trouble or heartbeat.loop.rewind):
+            if not heartbeat.activity.joining:
+                self._stateless.add(agent)
+                return False
+            if agent in self.following and self.recalls(self._history.cursor):
+                self._joined.add(agent)
+                return False
+        self._let_go({agent})
         return not any(heartbeat.trust)
 
     @property
@@ -125,6 +131,7 @@ class Cover:
     ) -> None:
         """Chooses who follows at `step`. The step before had results of this size."""
         self._judge_guesses(step)
+        self._let_go(self._joined)
         before, heartbeats = self.following, self._roster.heartbeats
         kept = min(max(KEPT_BYTES // max(result_bytes, 1), LEAST_KEPT_STEPS), MOST_KEPT_STEPS)
         needed = {each: _first_needed(heartbeats.get(each)) for each in before}
@@ -209,6 +216,11 @@ class Cover:
         wrong = any(x and (x.follower.caught_up or x.step > at) for x, at in heartbeats)
         self._late_at = {} if wrong else recent
         self.lateness.step_passed(guessed_wrong=wrong)
+
+    def _let_go(self, agents: set[int]) -> None:
+        self._stateless -= agents
+        self.held_back = tuple(each for each in self.held_back if each not in agents)
+        self._joined = self._joined - agents
 
     def _relieve(self, agents: Sequence[int]) -> None:
         for agent in agents:
