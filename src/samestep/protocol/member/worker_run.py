@@ -73,7 +73,9 @@ class WorkerRun:
     def linger(self) -> None:
         """The result of its last contribution will show that no machine has slots to cover."""
         self.lingering = True
-        self.waiting = next(iter(specs_of(self.contributions[-1][0]))).name
+        last, _ = self.contributions[-1]
+        names = packing.described(last.listing).places if last.listing else (last.spec.name,)
+        self.waiting = next(iter(names))
 
     def stop_lingering(self) -> None:
         self.lingering, self.waiting = False, None
