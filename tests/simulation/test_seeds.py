@@ -1,6 +1,9 @@
 """Random seeds find nothing wrong with the product, and do find each planted bug."""
 
+import subprocess
+import sys
 from collections import Counter
+from pathlib import Path
 
 import pytest
 
@@ -95,6 +98,14 @@ def test_a_seed_replays_exactly(scenario, capsys):
         run_seed(scenario, 5, trace=True)
         traces.append(capsys.readouterr().out)
     assert traces[0] == traces[1] != ""
+
+
+@pytest.mark.slow
+def test_a_seed_replays_in_another_process():
+    """The order of a set may depend on addresses, which one process keeps."""
+    code = "from simulation.runner import run_seed as f; print(sorted(f('followers', 415).items()))"
+    line, folder = [sys.executable, "-c", code], Path(__file__).parents[1]
+    assert len({subprocess.check_output(line, cwd=folder) for _ in range(3)}) == 1
 
 
 @pytest.mark.parametrize(
