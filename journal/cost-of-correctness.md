@@ -22,3 +22,19 @@ The fixes were measured only together, so what follows is by reading.
 - A new worker takes a second longer for the same imports: `bugs/18-template-imports-too-early.md`.
 
 Nothing was tuned. Jobs on several machines were not measured again.
+
+## After the fixes to security, waits, links and keys
+
+d97963f and a958fca, in the same way. The GPT was not measured again.
+
+| Figure | d97963f | a958fca |
+| --- | --- | --- |
+| 8 workers sum 64 MiB, median step in ms | 14.1, 14.6, 14.7 | 35.6, 39.2, 38.3 |
+| Their 99th percentile, ms | 20.1, 20.9, 21.0 | 72.5, 60.4, 63.6 |
+| Their peak memory, MiB | 945, 945, 945 | 1,862, 1,412, 1,413 |
+| 8 workers sum 4 KiB, ms | 3.6, 3.7, 2.9 | 3.9, 4.0, 3.4 |
+| A step of a tiny model on 4 workers, ms | 6, 6, 7 | 9, 9, 8 |
+| The gap after a killed worker, s | 0.12, 0.15, 0.12 | 1.27, 1.27, 1.31 |
+| The gap after a killed leader, s | 0.03, 0.03, 0.04 | 0.05, 0.05, 0.04 |
+
+The large sum is about 4 ms slower than at c825c67. Which fix costs that was not looked for.
