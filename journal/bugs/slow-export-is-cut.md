@@ -10,4 +10,4 @@ The file is cut, and the job exits 0. And after a failure or a resize, a `finall
 **Not fixed.** With no limit, a hung worker would keep its machine for good. A program is safe if it writes under another
 name and renames.
 
-**Tests.** Expected failures in `tests/open/test_cut_exports.py`. None covers the resize.
+**Tests.** Expected failures in `tests/open/test_cut_exports.py`.

@@ -5,17 +5,14 @@ import signal
 
 import pytest
 
-from tests.launcher.hosts import kill_all
 from tests.launcher.test_kept_files import FORMER_GRACE_S, write_program
 
-pytestmark = [pytest.mark.slow, pytest.mark.xfail(reason="slow-export-is-cut", strict=False)]
+pytestmark = [
+    pytest.mark.slow,
+    pytest.mark.usefixtures("leave_nothing"),
+    pytest.mark.xfail(reason="slow-export-is-cut", strict=False),
+]
 RUN = "run", "--coordinators", 1, "--dir", "run"
-
-
-@pytest.fixture(autouse=True)
-def leave_nothing(shell):
-    yield
-    kill_all(shell, *shell.commands)
 
 
 def test_a_failure_waits_for_a_long_finally(shell):
@@ -67,3 +64,26 @@ def test_a_replaced_rank_0_ends_an_export_that_outlasts_a_deadline(shell):
     os.kill(agent, signal.SIGCONT)
     job.ends_with(0)
     assert model.read_text() == "whole"
+
+
+def test_a_resize_waits_for_a_long_finally(shell):
+    write_program(
+        shell,
+        f"""
+        try:
+            for step, total in job.map_reduce(body):
+                Path(f"running-{{job.rank}}").touch()
+                time.sleep(0.05 if Path("begun").exists() else 1)
+        finally:
+            if job.rank == 1:
+                Path("begun").touch()
+                time.sleep({FORMER_GRACE_S + 4})
+                Path("exported").touch()
+        """,
+    )
+    job = shell.start(*RUN, "--machines", 2, "train.py")
+    shell.until((shell.folder / "running-1").exists)
+    shell.run("resize", "--dir", "run", "--machines", 1)
+    job.ends_with(0)
+    assert (shell.folder / "begun").exists()
+    assert (shell.folder / "exported").exists()

@@ -4,7 +4,7 @@ import pytest
 
 from tests.interface.small_jobs import run, write
 
-pytestmark = pytest.mark.slow
+pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("leave_nothing")]
 
 OBSERVED = """
 import torch, samestep

@@ -11,7 +11,7 @@ from tests.launcher.test_histories import ledgers, run_without
 from tests.state.test_identities import Holder
 from tests.state.test_older_snapshots import snapshot
 
-pytestmark = pytest.mark.slow
+pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("leave_nothing")]
 RUN = "run", "--coordinators", 1, "--dir"
 
 

@@ -5,16 +5,8 @@ import signal
 
 import pytest
 
-from tests.launcher.hosts import kill_all
-
-pytestmark = pytest.mark.slow
+pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("leave_nothing")]
 RUN = "run", "--coordinators", 1, "--dir", "run"
-
-
-@pytest.fixture(autouse=True)
-def leave_nothing(shell):
-    yield
-    kill_all(shell, *shell.commands)
 
 
 EVENT_LOOP = """
