@@ -8,3 +8,5 @@ Nothing is copied. The job replays from step 0, and `verify` then misses the che
 **Cause.** The former folders are taken from the ledger's views, in which 0.3.0 did not record them (`coordinator/shared_history.py`).
 
 **Not fixed.** No fix has been tried. The launcher could pass on the folder that `run.json` names before it overwrites that.
+
+**Test.** An expected failure in `tests/open/test_upgrades.py`.
