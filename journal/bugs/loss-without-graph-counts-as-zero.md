@@ -16,5 +16,5 @@ Plain PyTorch raises there too.
 **Cost.** A loop that froze the model by leaving the mode off is stopped. No restore brought that mode back.
 
 **Other ways.** Stopping at every loss with no graph would refuse a masked batch that returns a constant,
-and a phase under `no_grad`. So a function that always returns `loss.detach()` still trains nothing, on any
-number of workers. Turning the mode on for each call would silently train what the loop meant to freeze.
+and a phase under `no_grad`. For a function that always returns `loss.detach()`, see
+`detached-loss-trains-nothing.md`. Turning the mode on for each call would silently train what the loop meant to freeze.

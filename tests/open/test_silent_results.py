@@ -27,24 +27,6 @@ def test_a_stale_ledger_is_not_adopted_under_new_addresses(shell):
     assert refused or entries_in(shell.folder / "C")[: len(best)] == best
 
 
-DETACHED = """
-import torch, samestep
-
-model = torch.nn.Linear(1, 1)
-optimizer = torch.optim.SGD(model.parameters(), lr=1)
-data, state = samestep.Manifest.from_counts([16]), {"model": model, "optimizer": optimizer}
-with samestep.join(data, seed=1, global_batch=4, slots=2, state=state) as job:
-    list(samestep.torch.train(job, model, optimizer, lambda _: model(torch.ones(1)).sum().detach()))
-"""
-
-
-@pytest.mark.xfail(reason="detached-loss-trains-nothing", strict=False)
-def test_a_loss_that_never_has_a_graph_is_refused(shell):
-    pytest.importorskip("torch")
-    (shell.folder / "job.py").write_text(DETACHED)
-    assert shell.start(*RUN, "run", "job.py").process.wait(120) != 0
-
-
 @pytest.mark.xfail(reason="upgrade-joins-equal-lists", strict=True)
 def test_an_objects_equal_list_in_an_older_checkpoint_stays_apart():
     def made(copy):

@@ -144,3 +144,37 @@ def test_a_sparse_buffer_that_the_loss_changes_is_named(shell):
     before = "first.register_buffer('graph', torch.eye(2).to_sparse())"
     message = stop_message(shell, {"before": before, "forward": "first.graph *= 2"})
     assert "changed the sparse buffer 'graph' of 0" in message
+
+
+LOSS = "model(x).square().mean()"
+
+
+@pytest.mark.parametrize(
+    ("forward", "step"),
+    [
+        (f"return {LOSS}.detach()", 0),
+        (f"return torch.tensor({LOSS}.item())", 0),
+        (f"if state['next'] >= 5: return {LOSS}.data", 5),
+        (f"with torch.no_grad(): return {LOSS}", 39),
+    ],
+    ids=["detached", "made anew", "in a later phase", "never recorded"],
+)
+def test_a_loss_that_trains_nothing_is_named(shell, forward, step):
+    update = "optimizer.step(); state['next'] += 1"
+    changes = {"before": "state['next'] = 0", "forward": forward, "update": update}
+    message = stop_message(shell, changes)
+    assert f"at step {step}: the loss has no graph" in message
+
+
+def test_some_losses_may_have_no_graph(shell):
+    forward = f"""at, loss = state['next'], lambda: {LOSS}
+    if at < 3 or at == 39:
+        with torch.no_grad(): return loss()
+    if at == 4: return torch.zeros_like(loss())
+    if at == 5: return loss().detach() * torch.inf
+    if at == 6: return loss().detach().requires_grad_()
+    if at == 7 and part.slot: return loss().detach()"""
+    update = "optimizer.step(); state['next'] += 1"
+    changes = {"before": "state['next'] = 0", "forward": forward, "update": update}
+    (shell.folder / "train.py").write_text(PROGRAM.format(**changes))
+    assert "exported" in shell.run("run", "--workers", 2, "--dir", "run", "train.py").out

@@ -19,6 +19,7 @@ from samestep.torch import sums
 from samestep.torch.buckets import Sender, plan_buckets
 from samestep.torch.buffers import Buffers, Changes, Values
 from samestep.torch.extras import SlotExtras, StepExtras, exchange_extras
+from samestep.torch.graphs import GraphCheck, Graphless, graphless, nodes_made
 from samestep.torch.inventory import Inventory
 from samestep.torch.means import Means
 from samestep.torch.outcome import PendingUpdate
@@ -45,8 +46,12 @@ _HAS_SUMS, _SLOTS_THAT_TELL = 1 << 21, 2047
 class Body:
     """The function that `job.steps` calls for each run of a step."""
 
-    def __init__(self, model: nn.Module, loss: LossFunction, state: dict[Any, Any]) -> None:
+    def __init__(
+        self, model: nn.Module, loss: LossFunction, state: dict[Any, Any], steps: range
+    ) -> None:
+        """`steps` are those that this worker is to run."""
         self.model, self.loss, self.state = model, loss, state
+        self.graphs = GraphCheck(steps)
         self.unshared = UnsharedLeaves()
         self._last_listed: list[weakref.ref[Tensor]] = []
 
@@ -83,6 +88,7 @@ class _Pass:
         self._parameters = [each for bucket in self._buckets for each in bucket.offsets]
         self._extras: dict[int, SlotExtras] = {}
         self._sums: dict[int, bytes] = {}
+        self._graphless = Graphless.NONE
         body.begin(self._inventory)
         self._without_gradients = [each for each in self._inventory.untrained if each.grad is None]
 
@@ -125,11 +131,13 @@ class _Pass:
             new_buffers = buffers.from_vector(self._result(_BUFFERS))
         else:
             new_buffers = buffers.copy()
+        used = extras.used.union(compress(self._parameters, counts))
+        self._body.graphs.after_step(step.number, self._graphless, has_gradients=bool(used))
         return PendingUpdate(
             loss=torch.tensor(mean_loss, dtype=torch.float64, device="cpu"),
             inventory=self._inventory,
             means=means,
-            used=extras.used.union(compress(self._parameters, counts)),
+            used=used,
             touched=extras.touched,
             buffers=buffers,
             new_buffers=self._changes(new_buffers),
@@ -138,6 +146,7 @@ class _Pass:
 
     def _run_slot(self, part: Part) -> None:
         """Runs one slot, and contributes all but its extras."""
+        nodes = nodes_made()
         # Whatever mode the function sets must not reach the slots that this rank runs next.
         with torch.set_grad_enabled(has_grad := torch.is_grad_enabled()):
             mean, weight, further = _weighted_loss(self._body.loss, part)
@@ -146,6 +155,7 @@ class _Pass:
                 "the loss has no graph, because the program has left torch's grad mode off. Turn "
                 "it off only for a block, by `with torch.no_grad():`, or inside the loss function"
             )
+        self._graphless = max(self._graphless, graphless(mean, recorded=nodes_made() > nodes))
         loss = None if mean is None else cuda.read_later(mean.detach())
         if mean is not None:
             self._body.unshared.find(mean, self._inventory.names)

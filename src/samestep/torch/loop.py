@@ -45,7 +45,7 @@ def train(
     The gradients are gone by then, and a loop that uses one is stopped.
     `step.metrics["grad_norm"]` is their norm before clipping.
     """
-    body = _body(model, loss)
+    body = _body(job, model, loss)
     if not isinstance(optimizer, Optimizer):
         raise UsageError(
             f"optimizer must be a torch.optim.Optimizer, not a {type(optimizer).__name__}; "
@@ -91,16 +91,16 @@ def backward(
         outcome.set_gradients()
         return lost_gradients.around_update(step.number, outcome.loss, outcome.trained)
 
-    body = _body(model, loss)
+    body = _body(job, model, loss)
     return _steps(job.steps(body, prepare=prepare, preparers=preparers), hand_over)
 
 
-def _body(model: nn.Module, loss: LossFunction) -> Body:
+def _body(job: Job, model: nn.Module, loss: LossFunction) -> Body:
     if not isinstance(model, nn.Module):
         raise UsageError(f"model must be a torch.nn.Module, not a {type(model).__name__}")
     state = session().state
     assert state is not None
-    return Body(model, loss, state.values)
+    return Body(model, loss, state.values, range(job.first_step, job._limit))
 
 
 def _limit(clip: Any) -> float | None:
