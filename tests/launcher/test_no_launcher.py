@@ -1,10 +1,12 @@
 """`python train.py`: the program starts its own job, and is its only worker."""
 
+import os
 import re
 import shlex
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -26,6 +28,12 @@ with samestep.join(samestep.Manifest.from_counts([80]), seed=1, global_batch=8, 
         if step.number == 4 and sys.argv[1:]:
             IN_LOOP
 print("total", state["total"])
+"""
+SLOW_TO_LEAVE = """
+import sys, threading
+if "agent" in sys.orig_argv:
+    from samestep.agent.caller import Caller
+    Caller.close = lambda *_: threading.Event().wait()
 """
 TORCH = """
 import sys, torch, samestep, samestep.torch
@@ -139,3 +147,41 @@ def test_advice_to_give_an_option_comes_with_a_command_that_takes_it(shell):
     advice = refused.err.rpartition("samestep run")[2].replace("OPTION", "--recover lossy")
     assert shlex.split(advice)[-2:] == ["train.py", "a b"]
     assert small_jobs.result(shell.run("run", *shlex.split(advice))) == 12
+
+
+def test_the_program_hears_of_a_refusal_that_its_agent_had_no_time_to_pass_on(shell):
+    small_jobs.write(shell, before="count = 0", loop="count += 1; state['w'] += count > 9")
+    small_jobs.run(shell, workers=1)
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    (site := shell.folder / "site").mkdir()
+    (site / "sitecustomize.py").write_text(SLOW_TO_LEAVE)
+    env = {"SAMESTEP_DIR": "fork", "PYTHONPATH": str(site)}
+    refused = shell.run("train.py", env=env, code=1, **PYTHON).err
+    assert "JobFailed: this fork begins without `count`" in refused
+    assert refused.endswith("go on with: samestep run --dir fork OPTION train.py\n")
+
+
+def test_the_program_hears_of_a_refusal_that_starts_no_agent(shell):
+    write(shell)
+    other = shell.start("run", "--dir", "run", *shell.endless)
+    shell.status_when(lambda status: status.committed_steps)
+    refused = shell.run("train.py", env={"SAMESTEP_DIR": "run"}, code=1, **PYTHON).err
+    other.signal(signal.SIGTERM)
+    other.ends_with(75)
+    assert "JobFailed: a job is already running" in refused
+
+
+@pytest.mark.parametrize(
+    ("victim", "words"), [("agent", "JobFailed: the job has not finished"), ("run", "is gone")]
+)
+def test_the_program_hears_of_an_end_that_came_in_its_pass(shell, victim, words):
+    write(shell, in_loop="open('held', 'w'); input()")
+    run = shell.start("train.py", "hold", stdin=subprocess.PIPE, **PYTHON)
+    shell.until((shell.folder / "held").exists)
+    for pid in shell.processes():
+        if victim in Path(f"/proc/{pid}/cmdline").read_text().split("\0"):
+            os.kill(pid, signal.SIGKILL)
+    shell.until(lambda: shell.processes() == [run.process.pid])
+    run.process.communicate(b"\n")
+    assert words in run.ends_with(1).err
+    assert "BrokenPipe" not in run.err and "ConnectionReset" not in run.err

@@ -6,8 +6,11 @@ from typing import Annotated
 from typer import Option
 
 from samestep.cli.agent_options import takes_agent_options
+from samestep.core.errors import Exit, SamestepError
+from samestep.launcher.last_word import tell_caller
 from samestep.launcher.local import run_job
 from samestep.launcher.options import MAX_LOCAL_MACHINES, AgentOptions
+from samestep.launcher.supervisor import RunResult
 
 
 @takes_agent_options
@@ -21,4 +24,12 @@ def run(
     ] = None,
 ) -> None:
     """Run a job on this machine, and restart whatever dies."""
-    run_job(options, folder, machines, spares, coordinators).exit()
+    try:
+        end = run_job(options, folder, machines, spares, coordinators)
+    except (SamestepError, OSError) as error:
+        if options.caller is None:
+            raise
+        end = RunResult(Exit.FAILED, str(error))
+    if options.caller is not None:
+        tell_caller(options.caller, end.code, end.reason)
+    end.exit()

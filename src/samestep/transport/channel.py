@@ -1,10 +1,14 @@
-"""A worker's end of the link to its agent. It blocks, since a worker has no event loop."""
+"""A worker's end of the link to its agent. It blocks, since a worker has no event loop.
+
+A send to an agent that is gone is dropped, since the next read may still bring the reason.
+"""
 
 import select
 import socket
 import threading
 import time
 from collections import deque
+from contextlib import suppress
 from typing import Any
 
 from samestep.system.polling import PollingLimit
@@ -33,7 +37,7 @@ class Channel:
 
     def queue(self, message: object, file: File | None = None) -> None:
         """Holds a message until the next `flush` or `receive`."""
-        with self._sending:
+        with self._sending, suppress(ConnectionError):
             frame = encode(message)
             if file is None:
                 self._outbox.append(frame)
@@ -47,7 +51,8 @@ class Channel:
     def flush(self) -> None:
         with self._sending:
             if self._outbox:
-                self._socket.sendall(b"".join(self._outbox))
+                with suppress(ConnectionError):
+                    self._socket.sendall(b"".join(self._outbox))
                 self._outbox.clear()
 
     def receive(self) -> Any:
@@ -74,4 +79,7 @@ class Channel:
         give_up = time.monotonic() + self.spin_s
         while self.spin_s and not self._poll.poll(0) and self._courtesy.may_poll(give_up):
             pass
-        return receive_with_files(self._socket, self.descriptors)
+        try:
+            return receive_with_files(self._socket, self.descriptors)
+        except ConnectionResetError:  # The agent left something unread.
+            return b""
