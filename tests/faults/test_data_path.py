@@ -17,7 +17,6 @@ from samestep.core.reduce import arithmetic, schedule, teams
 from samestep.core.reduce.spec import Spec
 from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.plans import Plans
-from samestep.transport import frames
 from samestep.transport.flow import Flow, flow_of
 from samestep.transport.memory import region_of
 from samestep.transport.tcp import Endpoint
@@ -44,7 +43,7 @@ class Agent:
     def unreachable(self, machine, reason):
         self.troubles.append(reason)
 
-    def damaged(self, view, step, sender):
+    def damaged(self, attempt, sender):
         self.troubles.append("damaged")
         self.blamed = sender
 
@@ -350,7 +349,7 @@ def test_a_chunk_that_fits_no_route_is_reported_and_harms_nobody(job, wrong, ear
     assert (agent.troubles, agent.blamed) == (["damaged"], 77)
 
 
-@pytest.mark.parametrize("size", [frames.MAX_BYTES + 1, 2**64 - 1])
+@pytest.mark.parametrize("size", [(64 << 20) + 1, 2**64 - 1])
 def test_a_header_that_asks_for_more_than_its_chunk_costs_the_connection(job, size):
     """That is known only once the reduction has begun. Until then the chunk takes no memory."""
     job.enter(2, 2)
@@ -363,10 +362,10 @@ def test_a_header_that_asks_for_more_than_its_chunk_costs_the_connection(job, si
 
 
 @pytest.mark.slow
-def test_an_early_chunk_may_be_larger_than_any_frame(job, monkeypatch):
+def test_an_early_chunk_may_be_larger_than_64_mib(job, monkeypatch):
     """A machine that holds many subtrees sends them all in one chunk."""
     monkeypatch.setattr(schedule, "CHUNK_BYTES", 1 << 30)
-    leaves = [np.full((frames.MAX_BYTES + 4096) // 2, leaf + 1, np.float32) for leaf in range(2)]
+    leaves = [np.full(((64 << 20) + 4096) // 2, leaf + 1, np.float32) for leaf in range(2)]
     job.enter(2, 2)
     job.agents[0].path.stripes.compresses = False
     job.start(0, spec_of("sum", leaves), leaves)

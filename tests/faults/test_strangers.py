@@ -4,6 +4,7 @@ import asyncio
 import socket
 from contextlib import suppress
 
+import numpy as np
 import pytest
 
 from samestep.transport import frames, lobby
@@ -128,3 +129,12 @@ def test_a_crowd_that_holds_the_secret_gets_through_a_small_lobby(monkeypatch):
 
         loop.time, loop._selector.select = lambda: now[0], skip
         assert runner.run(main()) == ["hello"] * 5
+
+
+def test_a_payload_may_hold_a_subtree_from_each_of_hundreds_of_machines():
+    """Machines whose zones alternate can add up nothing before it leaves their zone."""
+    (ours, _), (_, theirs) = shake_hands()
+    reader = frames.Parser(str, lambda _, size: np.empty(size, np.uint8).data)
+    reader.seal = theirs
+    assert reader.feed(frames.sealed(frames.encode("chunk", 127 << 20), ours)) == []
+    assert len(reader.hole) == 127 << 20

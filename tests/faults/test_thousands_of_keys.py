@@ -18,16 +18,22 @@ class Measured(Cluster):
     hook = """
 import sys
 if sys.orig_argv[1].endswith("trapped_agent.py"):
-    import asyncio, json, os
+    import asyncio, gc, json, os
     from samestep.agent.network import TcpNetwork
     from samestep.core.entries import encode
     from samestep.protocol.member.exchange import Exchange
+    from samestep.protocol.member.reduction import Reduction
 
+    close = Exchange.close
     to_leader, contribute, turn = TcpNetwork.to_leader, Exchange.contribute, []
 
     def note(what, size):
         with open(os.environ["FAULT_FOLDER"] + "/measured", "a") as file:
             file.write(json.dumps([what, size]) + "\\n")
+
+    def closed(exchange):
+        note("reductions", sum(type(each) is Reduction for each in gc.get_objects()))
+        close(exchange)
 
     def sized(network, message):
         note(type(message).__name__, len(encode(message)))
@@ -46,7 +52,7 @@ if sys.orig_argv[1].endswith("trapped_agent.py"):
             turn.append(None)
         contribute(exchange, *arguments)
 
-    TcpNetwork.to_leader, Exchange.contribute = sized, counted
+    TcpNetwork.to_leader, Exchange.contribute, Exchange.close = sized, counted, closed
 """
 
     def __init__(self, folder, **options):
@@ -72,6 +78,14 @@ def test_a_retry_takes_many_turns_and_votes_stay_small(make):
     assert job.ends(Exit.FINISHED).committed_steps == 1
     assert job.most("turn") < 500
     assert job.most("Heartbeat", "Vote") < 8000
+
+
+def test_a_finished_reduction_leaves_no_work_for_the_collector_or_the_steps_end(make):
+    job = make(Measured, machines=2, coordinators=1)
+    job.start().ends(Exit.FINISHED)
+    job.close()
+    assert "reductions" in (job.folder / "measured").read_text()
+    assert job.most("reductions") == 0
 
 
 @pytest.mark.parametrize(

@@ -120,3 +120,21 @@ def test_a_machine_that_was_slow_is_used_again_but_last():
     assert roster.choose_machines((A, EQUAL), 2, resize=False) == (B, EQUAL)
     hear(roster, fresh)
     assert roster.choose_machines((A, EQUAL), 2, resize=False) == (fresh, EQUAL)
+
+
+def test_a_machine_that_was_only_busy_gets_twice_as_long_until_a_step_passes():
+    roster = Roster(0.0, Policy(2))
+
+    def silence_s(since):
+        """Hears both machines, and returns how long B may then be silent."""
+        hear(roster, A, B, now=since)
+        now = since
+        while not roster.lost(B):
+            now = roster.next_expiry
+            hear(roster, A, now=now + 1e-9)
+        return round(now - since)
+
+    assert [silence_s(since) for since in (100, 200, 300)] == [10, 20, 40]
+    hear(roster, A, B, now=400)
+    roster.step_passed([A, B], replay=False)
+    assert silence_s(400) == 10

@@ -171,7 +171,7 @@ def test_a_late_copy_of_an_older_state_does_not_answer_the_request_for_the_last(
 
 
 def cut_off_from_the_checkpoints(job):
-    """Only the two spares reach each other, and neither has a checkpoint."""
+    """Only the spares reach each other, and none has a checkpoint."""
     holders = {each.address for each in job.referee.history.view.machines}
     for spare in job.homes.keys() - holders:
         job.homes[spare].files.clear()
@@ -189,6 +189,19 @@ def test_a_job_with_no_other_way_back_waits_for_checkpoints_that_are_cut_off():
     assert not job.world.run(60, job.ended)
     job.world.calm()
     assert job.world.run(60, job.ended) and job.referee.ending.code is Exit.FINISHED
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("member", "holder"), list(product(range(3), repeat=2)))
+def test_one_link_to_a_checkpoint_that_is_cut_off_is_enough(member, holder):
+    job = job_at_step_three(machines=3, spares=3)
+    history = job.referee.history
+    holder = history.view.machines[holder].address
+    assert not cut_off_from_the_checkpoints(job).world.run(60, job.ended)
+    member = history.view.machines[member].address
+    assert job.homes[holder].files and not job.homes[member].files
+    del job.world.cuts[member, holder], job.world.cuts[holder, member]
+    assert job.world.run(120, job.ended) and job.referee.ending.code is Exit.FINISHED
 
 
 def test_a_job_that_can_begin_again_goes_without_checkpoints_that_stay_cut_off():

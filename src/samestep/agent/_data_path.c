@@ -111,8 +111,8 @@ static PyObject *py_close_sender(PyObject *module, PyObject *args) {
 static PyObject *py_add_receiver(PyObject *module, PyObject *args) {
     struct engine *engine;
     int index, socket;
-    unsigned long long peer;
-    if (!PyArg_ParseTuple(args, "O&iiK", as_engine, &engine, &index, &socket, &peer)) return NULL;
+    unsigned long long peer = 0;
+    if (!PyArg_ParseTuple(args, "O&ii|K", as_engine, &engine, &index, &socket, &peer)) return NULL;
     struct receiver *receiver = must(calloc(1, sizeof *receiver));
     struct thread *thread = &engine->threads[index];
     LOCK(engine);

@@ -23,7 +23,7 @@ def connect_sender(sender: Sender, socket: int, /) -> None:
 def close_sender(sender: Sender, /) -> None:
     """Drops all that it has yet to send, and all that it is given later."""
 
-def add_receiver(engine: Engine, thread: int, socket: int, peer: int, /) -> None:
+def add_receiver(engine: Engine, thread: int, socket: int, peer: int = 0, /) -> None:
     """Takes over the descriptor, until the agent whose id is `peer` closes the connection."""
 
 def start(

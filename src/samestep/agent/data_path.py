@@ -45,7 +45,7 @@ class News(IntEnum):
 class DataListener(Protocol):
     def unreachable(self, machine: Machine, reason: str) -> None: ...
 
-    def damaged(self, view: int, step: int, sender: int) -> None: ...
+    def damaged(self, attempt: tuple[int, int], sender: int) -> None: ...
 
 
 class _Running:
@@ -161,7 +161,7 @@ class ThreadedDataPath:
             if kind == News.LOST:
                 self.stripes.lost(first, second)
             elif kind == News.DAMAGED:
-                self._listener.damaged(first, second, peer)
+                self._listener.damaged((first, second), peer)
             elif running.done is not None and running.result is not None:
                 running.done(running.result, first)
 

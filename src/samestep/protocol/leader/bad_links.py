@@ -77,6 +77,15 @@ class BadLinks:
         near = (self._peers[agent] for agent in members if agent in self._peers)
         return set[int]().union(*near).difference(members)
 
+    def in_turn(self, spares: Iterable[int], members: Collection[int]) -> list[tuple[int, int]]:
+        """Each spare and the member whose link to it failed longest ago, in that order too."""
+
+        def failed_in(ends: tuple[int, int]) -> int:
+            return self._failed_in.get(frozenset(ends), 0)
+
+        best = (min(((spare, member) for member in members), key=failed_in) for spare in spares)
+        return sorted(best, key=failed_in)
+
     def unusable(self, members: Collection[int], live: Set[int]) -> set[int]:
         """The spares that must stay out if all the members stay."""
         out = self.cut_off(members)

@@ -160,9 +160,25 @@ class RollCall:
         if plan is None or (roster.needs_checkpoint and plan.is_initial):
             patient &= not failed
             plan = plan_recovery(history, machines, roster.heartbeats, policy, patient=patient)
+            if plan and plan.source is StateSource.CHECKPOINT:
+                plan = self._over_one_link(machines, near, patient=patient) or plan
         if plan and failed and plan.is_initial:
             raise no_way_back()
         return plan
+
+    def _over_one_link(
+        self, machines: tuple[Machine, ...], near: dict[int, Heartbeat], *, patient: bool
+    ) -> Recovery | None:
+        """One member fetches a cut-off checkpoint for all. Each link that could serve has a turn."""
+        heard, policy = self._roster.heartbeats, self._roster.policy
+        spares = (agent for agent, each in heard.items() if each.files != near[agent].files)
+        for spare, member in self._roster.links.in_turn(spares, [each.id for each in machines]):
+            with suppress(MustHalt):
+                reached = near | {spare: heard[spare]}
+                plan = plan_recovery(self._history, machines, reached, policy, patient=patient)
+                if plan and heard[spare].machine in plan.donors:
+                    return plan._replace(needy=tuple(sorted(plan.needy, key=member.__ne__)))
+        return None
 
     def _view(
         self,

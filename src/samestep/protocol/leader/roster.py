@@ -2,7 +2,8 @@
 
 An agent counts as lost only if the leader misses its heartbeats, or a new agent has locked its
 folder. A wrong guess costs time and nothing else, since the next view's members ignore all that an
-evicted agent sends.
+evicted agent sends. An agent that proves the guess wrong gets twice as long, until a step passes.
+So no work that keeps it silent can fail every attempt.
 
 Unless a job fixes its slots, it has one for each worker, and so its bits depend on the world size.
 A lost machine's place then goes only to a machine with as many workers. That holds at a resume too,
@@ -12,7 +13,7 @@ unless the agents' options ask for another size.
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from itertools import product
-from math import inf
+from math import inf, ldexp
 
 from msgspec.structs import replace
 
@@ -31,6 +32,7 @@ class Roster:
         self.heartbeats: dict[int, Heartbeat] = {}  # The latest of each live agent, by its id.
         self.policy = policy or Policy(machines=1)
         self._heard_at: dict[int, float] = {}
+        self._silences: Counter[int] = Counter()  # By agent, since a step last passed.
         self._agent_by_home: dict[str, int] = {}
         self._began_at = self._arrival_at = self._now = now
         self.links = BadLinks()
@@ -86,15 +88,18 @@ class Roster:
 
     def expire(self, now: float) -> None:
         self._now = now
-        oldest = now - self.policy.machine_timeout_s
-        for agent in [agent for agent, heard in self._heard_at.items() if heard < oldest]:
+        for agent in [agent for agent in self._heard_at if self._expiry(agent) < now]:
+            self._silences[agent] += 1
             self.forget(agent)
+
+    def _expiry(self, agent: int) -> float:
+        timeout_s = self.policy.machine_timeout_s
+        return self._heard_at[agent] + ldexp(timeout_s, self._silences.get(agent, 0))
 
     @property
     def next_expiry(self) -> float:
         """The next time at which a machine will count as lost, unless it is heard before then."""
-        timeout_s = self.policy.machine_timeout_s
-        ends = (heard + timeout_s for heard in (self._began_at, *self._heard_at.values()))
+        ends = self._began_at + self.policy.machine_timeout_s, *map(self._expiry, self._heard_at)
         return min((end for end in ends if end >= self._now), default=inf)
 
     def lost(self, machine: Machine) -> bool:
@@ -179,6 +184,7 @@ class Roster:
         agents = (machine.id for machine in machines)
         self.links.passed(agents, self._now, self.policy.machine_timeout_s, replay=replay)
         self.needs_checkpoint = False
+        self._silences.clear()
         self.keep_slow()
 
     def failing_links(self) -> str:

@@ -39,6 +39,8 @@ class Exchange:
         self._own_leaves: Counter[Spec] = Counter()
         self._small: dict[Spec, Reduction] = {}
         self._running: dict[Spec, RunningReduction] = {}
+        # Only the result is kept. To collect or free more would hold up heartbeats.
+        self._finished: dict[Spec, Bytes] = {}
         self._balanced: list[tuple[Plan, RunningReduction]] = []
         self._began_at = port.data.now()
 
@@ -69,7 +71,7 @@ class Exchange:
         self._on_result = None
         for running in self._running.values():
             running.cancel()
-        for held in (self._own, self._small, self._running, self._balanced):
+        for held in (self._own, self._small, self._running, self._finished, self._balanced):
             held.clear()
 
     def contribute(self, spec: Spec, span: Span, data: Bytes) -> None:
@@ -88,6 +90,8 @@ class Exchange:
 
     def receive(self, message: Chunk | Started, payload: Bytes) -> None:
         """Raises `Garbled` if the payload is damaged."""
+        if message.spec in self._finished:
+            return
         plan = self._plans.plan(message.spec)
         if not plan.own_leaves and plan.spec not in self._running:
             self._start(plan)
@@ -119,5 +123,8 @@ class Exchange:
         return self._small[plan.spec]
 
     def _done(self, spec: Spec, result: Bytes, checksum: int) -> None:
+        if self._small.pop(spec, None):
+            self._finished[spec] = result
+            del self._running[spec]
         if self._on_result is not None:
             self._on_result(spec, result, checksum)

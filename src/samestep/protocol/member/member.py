@@ -60,9 +60,9 @@ class Member:
         """A connection to another agent has failed, so messages to it may have been lost."""
         self.heartbeats.unreachable(machine, reason)
 
-    def damaged(self, view: int, step: int, sender: int) -> None:
+    def damaged(self, attempt: tuple[int, int], sender: int) -> None:
         """A chunk of that attempt, from the agent with that id, did not match its checksum."""
-        self._peers.damaged(view, step, sender)
+        self._peers.damaged(*attempt, sender)
 
     def request_stop(self) -> None:
         self.heartbeats.request_stop()
