@@ -15,5 +15,5 @@ Otherwise it goes on trying those that are cut off. A fork never gives them up.
 
 **Test.** The three tests of checkpoints that are cut off, in `tests/simulation/test_job_stories.py`.
 
-**Cost.** The halt, where it is right, comes one roll call later. A job that waits in this way keeps its members while they reach each other, so each
-that asks a donor needs its link to that donor back.
+**Cost.** The halt, where it is right, comes one roll call later. A job that waits in this way keeps its members while they reach each other, and needs
+[one link](one-healed-link-is-not-enough.md) from them to a donor.

@@ -8,6 +8,6 @@
 
 **Fix.** The limit is gone. It guarded nothing: a header has its own checksum, and an early chunk that finds no room stays in its socket until its route says whether its size is right.
 
-**Test.** `test_an_early_chunk_may_be_larger_than_any_frame`, on two machines' data threads. The job of 32 machines was not run again. The test of the old limit now expects the same refusal once the reduction has begun.
+**Test.** `test_an_early_chunk_may_be_larger_than_64_mib`, on two machines' data threads. The job of 32 machines was not run again. The test of the old limit now expects the same refusal once the reduction has begun.
 
 **Cost.** None.
