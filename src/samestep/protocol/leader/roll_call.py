@@ -169,7 +169,7 @@ class RollCall:
     def _over_one_link(
         self, machines: tuple[Machine, ...], near: dict[int, Heartbeat], *, patient: bool
     ) -> Recovery | None:
-        """One member fetches a cut-off checkpoint for all. Each link that could serve has a turn."""
+        """One member fetches a cut-off checkpoint for all. Each link to one has its turn."""
         heard, policy = self._roster.heartbeats, self._roster.policy
         spares = (agent for agent, each in heard.items() if each.files != near[agent].files)
         for spare, member in self._roster.links.in_turn(spares, [each.id for each in machines]):
