@@ -10,7 +10,7 @@ order C, D, E, A, B, and went on from C's ledger with no word.
 **Fix.** The hosts that hold the ledgers can. One that has more steps than the leader exits 2 before its agent starts, if
 most of the former coordinators are gone and no shared folder has the history.
 
-**Test.** `test_readdressed_hosts_with_the_newest_ledgers_cannot_be_put_last`, in `tests/launcher/test_former_hosts.py`.
+**Test.** `test_a_later_host_does_not_give_up_a_ledger_that_is_ahead`, in `tests/launcher/test_former_hosts.py`.
 
-**Cost.** A lost leader's one uncommitted step can cause the refusal too. If the job has enough machines without those
-hosts, or they are not listed, it is not held back.
+**Cost.** A lost leader's one uncommitted step can cause the refusal too. This check alone did not hold back a job that had
+enough machines without those hosts, or did not list them: see `unlisted-ledgers-are-forgotten.md`.

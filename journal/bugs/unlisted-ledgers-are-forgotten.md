@@ -1,14 +1,29 @@
-# A stale ledger is adopted if the hosts with newer ones are left out (open)
+# A stale ledger was adopted if the hosts with newer ones were left out
 
-It is what the fix of `newest-ledgers-put-last.md` has left.
+It is what the fix of `newest-ledgers-put-last.md` had left.
 
-**How it shows.** A job with no shared folder is killed while C's ledger is 40 steps behind A's and B's. It is launched again
-with new addresses on C, D and E, and goes on from C's ledger with no word. The 40 confirmed steps run again.
-By reading, the same holds if A and B are listed, but the job has enough machines without them.
+**How it showed.** A job with no shared folder was killed while C's ledger was 40 steps behind A's and B's. Launched again
+with new addresses on C, D and E, it went on from C's ledger with no word. So it did with A and B listed as spares. And so
+did a C that had seen a stop, after which the job had gone on with A, B and D.
 
-**Cause.** Under new names, a host cannot tell whether the other former coordinators are there. Only the hosts with the newer
-ledgers can object, and nothing waits for them.
+**Cause.** All coordinators may elect though none is a voter, since at most a minority is damaged. Another host list breaks that
+assumption. The launcher looked for a lost majority by the hosts' names, which say nothing once they change.
 
-**Not fixed.** No further fix has been tried.
+**Fix.** The coordinators count the ledgers themselves, before they elect (rule 9, `consensus/heritage.py`). That replaces the
+check by names. Each launcher marks its ledgers with the addresses among which they have a leader, and at the next start tells its
+coordinators the mark, and the ids of the ledgers on that host which have the same mark and no more entries. The best ledger needs a
+majority with its mark, or with its last term, which covers a kill before the marking. Otherwise `launch` exits 2, and no ledger changes.
 
-**Test.** An expected failure for the first case, in `tests/open/test_silent_results.py`.
+| Not chosen | Why |
+| --- | --- |
+| Refuse after the election | By then the stale ledger has been copied and has a higher term. It would outvote the last commit of the others |
+| Wait for every listed host | It does nothing for hosts that are left out, and a dead spare would hold up the job |
+| Count the ledgers that are not empty | One host may have had all three. And a ledger from earlier coordinators would count |
+| Need a majority after every stop | Tried. It refused a stopped job that shrinks from three hosts to one. See `stopped-host-cannot-know.md` |
+| An option that accepts the loss | It would stay in the command line. Deleting `run.json` acts once |
+
+**Tests.** `test_readdressed_hosts_with_the_newest_ledgers_are_needed` and the three after it, in `tests/launcher/test_former_hosts.py`.
+
+**Cost.** A stopped job with no shared folder that keeps one of three first hosts and adds new ones is refused until its
+`run.json` is deleted. So is a job with two of three disks lost. Ledgers of 0.3.0 have no marks, so at the first start all count. Coordinators
+that are started by hand are not checked. Each `launch` writes one small file for each ledger when the list has changed.

@@ -29,17 +29,57 @@ def test_a_former_coordinators_host_does_not_speak_for_the_job(shell):
     assert steps_in(shell.folder / "C") == until
 
 
-def test_readdressed_hosts_with_the_newest_ledgers_cannot_be_put_last(shell):
-    confirmed = run_without(shell, "ABC", 2)
-    best = max(ledgers(shell, "AB"), key=len)[:-1]
-    job = Hosts(shell, "CDEAB", "--until", confirmed + 20, *shell.endless, moved=100)
-    for last in job.commands[3:]:
-        assert "lack commits" in last.ends_with(2).err
+def is_refused(shell, job):
+    """Whether the first host to exit found too few of the job's ledgers. It kills the others."""
+    shell.until(lambda: any(each.process.poll() is not None for each in job.commands))
+    first = next(each for each in job.commands if each.process.poll() is not None)
     job.kill()
-    for letter in "CDE":
-        shutil.rmtree(shell.folder / letter)
-    Hosts(shell, "ABC", "--until", confirmed + 20, *shell.endless, moved=100).ends_with(75)
-    assert entries_in(shell.folder / "C")[: len(best)] == best
+    return "may lack commits" in first.ends_with(2).err
+
+
+@pytest.mark.parametrize("hosts", ["CDE", "CDEAB"], ids=["left out", "only spares"])
+def test_readdressed_hosts_with_the_newest_ledgers_are_needed(shell, hosts):
+    confirmed = run_without(shell, "ABC", 2)
+    best, stale = max(ledgers(shell, "AB"), key=len)[:-1], ledgers(shell, "C")
+    options = "--until", confirmed + 5, *shell.endless
+    assert is_refused(shell, Hosts(shell, hosts, "--spares", len(hosts) - 3, *options, moved=100))
+    assert ledgers(shell, "CDE") == [*stale, [], []]
+    Hosts(shell, "DCA", *options, moved=100).ends_with(75)
+    assert entries_in(shell.folder / "D")[: len(best)] == best
+
+
+def test_a_ledger_that_saw_a_stop_may_be_stale_too(shell):
+    Hosts(shell, "ABC", "--until", 3, *shell.endless).ends_with(75)
+    Hosts(shell, "ABD", "--until", 9, *shell.endless).ends_with(75)
+    options = "--until", 6, *shell.endless
+    assert is_refused(shell, Hosts(shell, "CEF", *options))
+    (shell.folder / "C/run.json").unlink()  # As the message says.
+    Hosts(shell, "CEF", *options).ends_with(75)
+    assert steps_in(shell.folder / "E") == 6
+
+
+def test_a_ledger_of_earlier_coordinators_makes_no_majority(shell):
+    Hosts(shell, "ABC", "--until", 3, *shell.endless).ends_with(75)
+    confirmed = run_without(shell, "ABD", 2)
+    options = "--until", confirmed + 5, *shell.endless
+    assert is_refused(shell, Hosts(shell, "CDE", *options, moved=100))
+
+
+def test_ledgers_that_a_host_gave_up_earlier_make_no_majority(shell):
+    Hosts(shell, "A", "--until", 3, *shell.endless).ends_with(75)
+    confirmed = run_without(shell, "ABC", 0)
+    options = "--until", confirmed + 5, *shell.endless
+    assert is_refused(shell, Hosts(shell, "ADE", *options, moved=100))
+
+
+def test_a_later_host_does_not_give_up_a_ledger_that_is_ahead(shell):
+    Hosts(shell, "ABC", "--until", 3, *shell.endless).ends_with(75)
+    Hosts(shell, "ABD", "--until", 9, *shell.endless).ends_with(75)
+    (shell.folder / "C/run.json").unlink()
+    job = Hosts(shell, "CEFA", *shell.endless)
+    assert "so they lack commits" in job.commands[3].ends_with(2).err
+    job.kill()
+    assert steps_in(shell.folder / "A") == 9
 
 
 def test_a_new_shared_folder_does_not_stand_in_for_most_ledgers(shell):

@@ -97,7 +97,7 @@ def test_a_fork_holds_no_election_with_its_parent(shell):
 def run_without(shell, letters, number):
     """Pauses one coordinator, goes on, and is killed. Returns how many steps were confirmed."""
     job = Hosts(shell, letters, *shell.endless)
-    job.reach(3)
+    job.reach(job.reach(0).committed_steps + 3)
     status = shell.status_when(lambda now: now.coordinators[number].pid, job.target)
     os.kill(status.coordinators[number].pid, signal.SIGSTOP)
     confirmed = job.reach(status.committed_steps + 40).committed_steps

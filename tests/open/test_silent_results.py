@@ -6,8 +6,7 @@ import pytest
 
 from samestep import load_state
 from samestep.state.state import State
-from tests.launcher.hosts import Hosts, entries_in
-from tests.launcher.test_histories import ledgers, run_without
+from tests.launcher.hosts import Hosts
 from tests.state.test_identities import Holder
 from tests.state.test_older_snapshots import snapshot
 
@@ -15,16 +14,11 @@ pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("leave_nothing")]
 RUN = "run", "--coordinators", 1, "--dir"
 
 
-@pytest.mark.xfail(reason="unlisted-ledgers-are-forgotten", strict=False)
-def test_a_stale_ledger_is_not_adopted_under_new_addresses(shell):
-    confirmed = run_without(shell, "ABC", 2)
-    best = max(ledgers(shell, "AB"), key=len)[:-1]
-    job = Hosts(shell, "CDE", "--until", confirmed + 5, *shell.endless, moved=100)
-    try:
-        refused = job.commands[0].process.wait(120) == 2
-    finally:
-        job.kill()
-    assert refused or entries_in(shell.folder / "C")[: len(best)] == best
+@pytest.mark.xfail(reason="stopped-host-cannot-know", strict=False)
+def test_a_host_that_was_dropped_after_a_stop_does_not_go_on_alone(shell):
+    Hosts(shell, "AB", "--until", 3, shell.script).ends_with(75)
+    Hosts(shell, "A", "--until", 9, shell.script).ends_with(75)
+    Hosts(shell, "B", "--until", 6, shell.script).ends_with(2)
 
 
 @pytest.mark.xfail(reason="upgrade-joins-equal-lists", strict=True)

@@ -7,6 +7,7 @@ import os
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 from typer import Exit, Option
 
 from samestep.cli import BEGAN_AT
@@ -35,6 +36,9 @@ def coordinator(
     launched: Annotated[
         bool, Option("--launched", hidden=True, help="A launcher is about to start agents.")
     ] = False,
+    heritage: Annotated[
+        str, Option(hidden=True, help="What the launcher found of earlier runs, in JSON.")
+    ] = "null",
     verbose: Verbose = False,
 ) -> None:
     """Hold one copy of a job's ledger, and lead the job when elected."""
@@ -46,6 +50,7 @@ def coordinator(
     log_as(_name("coordinator", folder), verbose=verbose)
     # Each role is imported only when it is run, so that neither waits for the other's imports.
     from samestep.coordinator.main import serve
+    from samestep.protocol.consensus.messages import Heritage
 
     serve(
         listen=listen,
@@ -55,6 +60,7 @@ def coordinator(
         checkpoint_dir=checkpoint_dir and locate(checkpoint_dir),
         remembered=remembered,
         launched=launched,
+        heritage=msgspec.json.decode(heritage, type=Heritage | None),
     )
 
 

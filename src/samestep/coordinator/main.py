@@ -42,6 +42,7 @@ from samestep.core.messages.status import (
 from samestep.core.os_text import storable
 from samestep.protocol.consensus import Message
 from samestep.protocol.consensus.log import fill_block
+from samestep.protocol.consensus.messages import Heritage
 from samestep.protocol.history import History
 from samestep.protocol.leader.arrivals import HaltWatch
 from samestep.protocol.leader.evaluations import EvaluationScheduler
@@ -75,6 +76,7 @@ def serve(
     checkpoint_dir: Location | None,
     remembered: bool,
     launched: bool,
+    heritage: Heritage | None,
 ) -> None:
     """Runs until SIGINT, or after SIGTERM until the last agent has left."""
 
@@ -82,7 +84,7 @@ def serve(
         loop = asyncio.get_running_loop()
         shared = SharedFolder(checkpoint_dir, coordinators, folder, remembered=remembered)
         coordinator = Coordinator(
-            loop, listen, coordinators, folder, secret, shared, launched=launched
+            loop, listen, coordinators, folder, secret, shared, launched=launched, heritage=heritage
         )
         leave_at = float("inf")
 
@@ -119,6 +121,7 @@ class Coordinator:
         shared: SharedFolder | None = None,
         *,
         launched: bool = False,
+        heritage: Heritage | None = None,
     ) -> None:
         self.agents: dict[int, Link] = {}
         self.now = SteadyClock()
@@ -140,7 +143,13 @@ class Coordinator:
         )
         self._last_sent: tuple[FromLeader | None, bytes] = None, b""
         self.replica = Replica(
-            loop, me=address, coordinators=coordinators, folder=folder, secret=secret, listener=self
+            loop,
+            me=address,
+            coordinators=coordinators,
+            folder=folder,
+            secret=secret,
+            listener=self,
+            heritage=heritage,
         )
         self._learned = 0
         self._halted_at = 0.0
@@ -392,7 +401,7 @@ class Coordinator:
             os.getpid(),
             str(self._folder),
             waiting_for=self._refusal or self.replica.waiting_for or trouble,
-            refuses=bool(self._refusal) or self.replica.diverged,
+            refuses=bool(self._refusal) or self.replica.refuses,
         )
 
     def _payloads_from(self, start: int) -> Iterator[bytes]:

@@ -14,6 +14,7 @@ from random import SystemRandom
 
 from samestep.core.errors import DataError, UsageError
 from samestep.protocol.consensus import TICK_S, Lead, Listener, Message, Node, Write
+from samestep.protocol.consensus.messages import Heritage
 from samestep.storage.ledger import CorruptLedger, Ledger
 from samestep.storage.rollback_guard import RollbackGuard
 from samestep.system.polling import BusyPoll
@@ -36,6 +37,7 @@ class Replica:
         folder: Path,
         secret: bytes,
         listener: Listener,
+        heritage: Heritage | None = None,
     ) -> None:
         if me not in coordinators or len(set(coordinators)) != len(coordinators):
             raise UsageError(
@@ -47,7 +49,7 @@ class Replica:
         self._heard_at = loop.time()
         self._waited: tuple[str | None, int] = (None, 0)
         self._busy_poll = BusyPoll(loop)
-        self._start(learned=[0])
+        self._start(learned=[0], heritage=heritage)
         self._peer_links = {
             address: self._dial(address) for address in coordinators if address != me
         }
@@ -113,9 +115,9 @@ class Replica:
         return self._node.waiting_for
 
     @property
-    def diverged(self) -> bool:
-        """Whether it has no leader, and hears a peer whose ledger is of another history."""
-        return self.waiting_for is not None and self.waiting_for == self._node.lineage.conflict
+    def refuses(self) -> bool:
+        """Whether it has no leader, and the ledgers in reach may not elect one."""
+        return self.waiting_for is not None and self.waiting_for == self._node.refusal
 
     def receive(self, message: Message) -> None:
         peer = self._peer_links.get(message.sender)
@@ -148,7 +150,7 @@ class Replica:
     def soon(self, callback: Callable[[], None]) -> None:
         self._post(self._node, callback)
 
-    def _start(self, learned: Sequence[int]) -> None:
+    def _start(self, learned: Sequence[int], heritage: Heritage | None) -> None:
         """`learned` has the digests of the first 0, 1, 2, ... entries that the listener has had."""
 
         def report(count: int, error: DataError | None) -> None:
@@ -170,6 +172,7 @@ class Replica:
             random=SystemRandom(),
             settled=max(learned, self._disk.settled, key=len),
             learned=len(learned) - 1,
+            heritage=heritage,
         )
 
     def _synced(self, count: int) -> None:
@@ -185,7 +188,7 @@ class Replica:
         if node is self._node and not self._closed:
             node.disk_stuck(str(error))
             self._disk.close()
-            self._start(node.lineage.digests[: node.learned + 1])
+            self._start(node.lineage.digests[: node.learned + 1], node.heritage)
 
     def _post(self, node: Node, callback: Callable[[], None]) -> None:
         """Runs the callback on the loop, unless its node is replaced first.

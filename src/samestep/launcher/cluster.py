@@ -12,7 +12,7 @@ from pathlib import Path
 from samestep.core.errors import Exit, UsageError
 from samestep.core.messages.status import Status
 from samestep.launcher.commands import Commands
-from samestep.launcher.handover import hand_over, leave_former_coordinators
+from samestep.launcher.handover import hand_over, heritages, leave_former_coordinators, note_company
 from samestep.launcher.hosts import await_own_name
 from samestep.launcher.logs import log_as
 from samestep.launcher.occupancy import occupy
@@ -79,6 +79,8 @@ def run_one_machine(
         leave_former_coordinators(home, names[place], commands.addresses, shared)
         renumber(home, names, place=place, coordinators=commands.coordinators)
         if commands.coordinators:
+            found = heritages(home, commands.coordinators, commands.addresses, shared)
+            supervisor.commands = replace(commands, heritages=found)
             home.attend()
             home.publish(note)
         end = supervisor.supervise()
@@ -98,9 +100,10 @@ class _OneMachine(Supervisor):
         self._connected_at = time.monotonic()
 
     def meet_leader(self, first: Status | None) -> None:
-        commands = self.commands
+        self.commands = commands = replace(self.commands, heritages={})
+        home = RunFolder(commands.folder)
+        note_company(home, commands.coordinators, commands.addresses)
         if first is not None and not commands.coordinators:
-            home = RunFolder(commands.folder)
             hand_over(home, commands.addresses, first, commands.options.checkpoint_dir)
         super().meet_leader(first)
 

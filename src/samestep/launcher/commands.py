@@ -1,10 +1,13 @@
 """The command lines of the coordinators and agents that `run` or `launch` starts."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 
+import msgspec
+
 from samestep.launcher.options import AgentOptions
+from samestep.protocol.consensus.messages import Heritage
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -21,11 +24,14 @@ class Commands:
     host_number: int = 0  # This machine's index in `--hosts`.
     remembered: bool = False  # The --checkpoint-dir in `options` is from an earlier run.
     locks: Sequence[int] = ()  # Descriptors of folder locks, which every child holds open.
+    heritages: Mapping[int, Heritage] = field(default_factory=dict)  # By index in `addresses`.
 
     def coordinator(self, place: int) -> list[str]:
         own = [f"--listen={self.addresses[place]}", *self._common(f"coordinator-{place}")]
         own += ["--launched"]
         own += ["--remembered"] if self.remembered else []
+        if heritage := self.heritages.get(place):
+            own += [f"--heritage={msgspec.json.encode(heritage).decode()}"]
         return ["coordinator", *own, *self.options.flags("checkpoint_dir", "verbose")]
 
     def agent(self, number: int) -> list[str]:

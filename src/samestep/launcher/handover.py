@@ -5,21 +5,28 @@ A shared folder that holds the job's history stands in for the former coordinato
 
 from collections.abc import Sequence
 from contextlib import suppress
+from pathlib import Path
 
 from samestep.core.errors import DataError, UsageError
 from samestep.core.messages.status import Status
 from samestep.launcher.renumber import history_of, host_of
 from samestep.launcher.run_folder import RunFolder
+from samestep.protocol.consensus.messages import Heritage
 from samestep.storage.archive import Archive
+from samestep.storage.ledger import read_log
 from samestep.storage.rollback_guard import remove_note
+from samestep.storage.run_files import RunFiles
+from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
 from samestep.transport.tcp import split_address
+
+_COMPANY_FILE = "samestep.coordinators"
 
 
 def leave_former_coordinators(
     home: RunFolder, host: str, now: list[str], shared: Location | None
 ) -> None:
-    """Raises `UsageError` if the coordinators `now` may lack a commit that the former ones had."""
+    """Raises `UsageError` if this host knows that the job has gone on without all of `now`."""
     note = home.note()
     former = note.elected or note.coordinators
     new_hosts, old_hosts = _hosts(now), _hosts(former)
@@ -27,22 +34,48 @@ def leave_former_coordinators(
         refuse_ledgers_left_behind(home, shared)
     if former == now:
         return
-    # Any majority has every commit, and so has a host that saw the job end.
-    if host in old_hosts and host in new_hosts and note.launched:
-        gone = _lost_majority(former, now)
-        history = history_of(home) if gone and not _has_history(shared) else None
-        if history and history.cursor and not history.halt:
-            raise UsageError(
-                f"most of this job's ledgers were on {gone}, and it did "
-                f"not stop, so this host's ledger of {history.cursor} steps may lack commits. Put "
-                "those hosts among the first of --hosts again. If other hosts have a later ledger, "
-                "give this one an empty --dir. To go on from this ledger, delete run.json in "
-                f"{home.path}"
-            )
     # The job may go on without a ledger that is left here, which must then not vote at its return.
     for address, old_host in zip(former, old_hosts, strict=True):
         if old_host == host:
             remove_note(address)
+
+
+def heritages(
+    home: RunFolder, places: Sequence[int], now: list[str], shared: Location | None
+) -> dict[int, Heritage]:
+    """What the coordinators here are to tell the others. Call once the folders have their names.
+
+    A ledger stands for those beside it that have no more, as when their host has given them up.
+    """
+    note, logs = home.note(), {}
+    former = note.elected or note.coordinators
+    for folder in home.folders_of("coordinator"):
+        with suppress(DataError, OSError):  # It counts as damaged.
+            if (log := read_log(folder)).position.term:
+                logs[folder] = _company_of(folder), log.position, log.database_id.hex()
+    is_exempt = not former  # Deleting the note is how a user accepts the ledgers as they are.
+    with suppress(DataError):
+        is_exempt = is_exempt or (bool(logs) and _has_history(shared))
+    # A stopped job may shrink to any of its hosts, and may lose one that had several ledgers.
+    old_hosts = set(_hosts(former))
+    is_stop_enough = set(_hosts(now)) < old_hosts or len(old_hosts) < len(former)
+    found = dict.fromkeys(places, Heritage("", (), is_exempt))
+    for place in places:
+        if (folder := home.path / f"coordinator-{place}") in logs:
+            company, position, _ = logs[folder]
+            ids = tuple(x for its, at, x in logs.values() if its == company and at <= position)
+            is_most = 2 * len(ids) > len(now)
+            suffices = is_exempt or is_most or (is_stop_enough and _has_halted(folder))
+            found[place] = Heritage(company, ids, suffices)
+    return found
+
+
+def note_company(home: RunFolder, places: Sequence[int], now: list[str]) -> None:
+    """Marks the ledgers here, once the coordinators `now` have a leader."""
+    for folder in (home.path / f"coordinator-{place}" for place in places):
+        with suppress(OSError):  # An unmarked ledger counts for less, so a full disk is no harm.
+            if _company_of(folder) != ",".join(now):
+                write_durably(folder / _COMPANY_FILE, ",".join(now).encode())
 
 
 def refuse_ledgers_left_behind(home: RunFolder, shared: Location | None) -> None:
@@ -76,14 +109,24 @@ def hand_over(home: RunFolder, now: list[str], leaders: Status, shared: Location
     home.leave_behind(now)
 
 
+def _company_of(folder: Path) -> str:
+    with suppress(FileNotFoundError):
+        return (folder / _COMPANY_FILE).read_text(errors="replace")
+    return ""
+
+
+def _has_halted(ledger: Path) -> bool:
+    with suppress(DataError):
+        return RunFiles(ledger).history().halt is not None
+    return False
+
+
 def _hosts(addresses: Sequence[str]) -> list[str]:
     return [split_address(address)[0] for address in addresses]
 
 
-def _lost_majority(former: Sequence[str], now: Sequence[str]) -> str:
-    """The hosts that no longer run a coordinator, if they ran most."""
-    gone = [each for each in _hosts(former) if each not in _hosts(now)]
-    return ", ".join(dict.fromkeys(gone)) if 2 * len(gone) > len(former) else ""
+def _lost_majority(former: Sequence[str], now: Sequence[str]) -> bool:
+    return 2 * sum(each not in _hosts(now) for each in _hosts(former)) > len(former)
 
 
 def _has_history(shared: Location | None) -> bool:

@@ -248,19 +248,20 @@ class StoredLog:
     folder: Path
     position: Position
     payloads: Iterator[bytes]
+    database_id: bytes = b""
 
 
 def read_log(folder: Path) -> StoredLog:
     """Read without changing the ledger, even while its coordinator runs. A missing one is empty."""
     path = folder / DATABASE
 
-    def snapshot() -> Iterator[Outline | bytes]:
+    def snapshot() -> Iterator[tuple[bytes, Outline] | bytes]:
         try:
             with _explained(path), _for_reading(path) as database:
                 database.execute("BEGIN")
                 found = _read_head(database, path)
                 outline = found[1] if found else Outline()
-                yield outline
+                yield found[0].database_id if found else b"", outline
                 yield from _read_all(database, path, outline)
         except CorruptLedger as error:
             raise _verdict(path, error) from None
@@ -268,7 +269,8 @@ def read_log(folder: Path) -> StoredLog:
     if not path.exists():
         return StoredLog(folder, Position(0, 0), iter(()))
     items = snapshot()
-    return StoredLog(folder, cast(Outline, next(items)).position, cast(Iterator[bytes], items))
+    database_id, outline = cast(tuple[bytes, Outline], next(items))
+    return StoredLog(folder, outline.position, cast(Iterator[bytes], items), database_id)
 
 
 def most_advanced_log(folders: Iterable[Path], *, spare: int = 0) -> StoredLog:

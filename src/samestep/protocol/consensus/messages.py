@@ -92,6 +92,14 @@ class Ending(Struct, frozen=True, array_like=True):
     digest: int | None  # Of the whole log, unless more than its last entry is unsettled.
 
 
+class Heritage(Struct, frozen=True, array_like=True):
+    """What a coordinator's launcher found of the job's earlier runs (rule 9)."""
+
+    company: str  # The coordinators among which its ledger last had a leader, if that is known.
+    ledgers: tuple[str, ...]  # The ids of those of their ledgers that have no more than it.
+    suffices: bool  # Whether the job may go on from its ledger without a majority.
+
+
 class _Message(Struct, array_like=True, tag=lambda name: f"ledger.{name.lower()}"):
     sender: str
 
@@ -101,7 +109,8 @@ class PeerStatus(_Message):
 
     It never waits for the disk.
 
-    But for its claim, it only decides who campaigns and when, so a stale one costs only time.
+    But for its claim and its heritage, it only decides who campaigns and when, so a stale one
+    costs only time.
     """
 
     coordinators: tuple[str, ...]
@@ -114,6 +123,7 @@ class PeerStatus(_Message):
     claim: Claim
     lacks_machines: bool = False  # What that leader says of itself. See `Lead`.
     slack: int = 0  # See `Peers.slack`.
+    heritage: Heritage | None = None
 
 
 class Prepare(_Message):

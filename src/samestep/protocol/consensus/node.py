@@ -12,6 +12,7 @@ from random import Random
 from typing import NamedTuple, Protocol
 
 from samestep.protocol.consensus.election import Candidate, promise_of
+from samestep.protocol.consensus.heritage import shortfall
 from samestep.protocol.consensus.lineage import Lineage
 from samestep.protocol.consensus.log import Log, LogDisk, Write
 from samestep.protocol.consensus.messages import (
@@ -21,6 +22,7 @@ from samestep.protocol.consensus.messages import (
     Confirmed,
     Fetch,
     Fetched,
+    Heritage,
     Message,
     PeerStatus,
     Prepare,
@@ -76,6 +78,7 @@ class Node:
         random: Random,
         settled: Sequence[int],
         learned: int = 0,
+        heritage: Heritage | None = None,
     ) -> None:
         """`settled` has the digests of the first 0, 1, 2, ... entries that rule 8 is to compare."""
         self.lineage = Lineage(me, settled)
@@ -87,6 +90,7 @@ class Node:
         self.leading = False  # As far as the listener knows.
         self.lacks_machines = False  # The listener sets this, for the followers to know.
         self._me, self._host, self._listener, self._random = me, host, listener, random
+        self.heritage = heritage  # Only until the present coordinators have had a leader.
         self._reported = 0
         self._promise: Promise | None = None
         self._held_back: list[bytes] = []
@@ -173,7 +177,12 @@ class Node:
             return None
         if leader:
             return f"cannot vote until it has copied the ledger from {leader}"
-        return self.lineage.conflict or self.peers.obstacle(self.log.voter)
+        return self.refusal or self.peers.obstacle(self.log.voter)
+
+    @property
+    def refusal(self) -> str | None:
+        """Why the ledgers in reach may not elect together. No wait mends that."""
+        return self.lineage.conflict or self._shortfall()
 
     # Events.
 
@@ -324,7 +333,15 @@ class Node:
         self._announce()
 
     def _could_win(self) -> bool:
-        return self.peers.can_elect([self.log.voter, *(s.voter for s in self.peers.free())])
+        votes = [self.log.voter, *(status.voter for status in self.peers.free())]
+        return self.peers.can_elect(votes) and not self._shortfall()
+
+    def _shortfall(self) -> str | None:
+        peers, others = self.peers, self.peers.reachable.values()
+        voters = self.log.voter + sum(status.voter for status in others)
+        if voters >= peers.majority or len(others) < len(peers.others):
+            return None
+        return shortfall([self._status(None), *others])
 
     def _rank(self) -> int:
         """How many peers should stand first. A longer log has less to copy, and ties go by name."""
@@ -365,17 +382,23 @@ class Node:
 
     def _announce(self) -> None:
         """Send a status if its news could start or stop an election, and once a tick."""
-        log, peers = self.log, self.peers
+        peers = self.peers
         leader = self._me if isinstance(self.role, LogLeader | Candidate) else peers.leader()
         news = (leader, tuple(peers.heard), self.lineage.claim)
         if news != self._announced:
-            self._announced = news
-            state = (self.boot, log.promised, log.voter, log.outline.position)
-            its = peers.reachable.get(leader or "")
-            lacks = its.lacks_machines if its else self.leading and self.lacks_machines
-            status = PeerStatus(self._me, peers.coordinators, *state, *news, lacks, peers.slack)
+            self._announced, status = news, self._status(leader)
             for address in peers.others:
                 self._host.send(address, status)
+
+    def _status(self, leader: str | None) -> PeerStatus:
+        log, peers = self.log, self.peers
+        state = (self.boot, log.promised, log.voter, log.outline.position)
+        news = (leader, tuple(peers.heard), self.lineage.claim)
+        its = peers.reachable.get(leader or "")
+        lacks = its.lacks_machines if its else self.leading and self.lacks_machines
+        return PeerStatus(
+            self._me, peers.coordinators, *state, *news, lacks, peers.slack, self.heritage
+        )
 
     # Telling the listener.
 
@@ -384,6 +407,7 @@ class Node:
         role = self.role
         if isinstance(role, LogLeader | LogFollower):
             self._reported = max(self._reported, role.reported or 0)
+            self.heritage = self.heritage if role.reported is None else None
         if self._delivering:
             return
         if self.learned < self._reported:

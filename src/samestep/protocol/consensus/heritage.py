@@ -1,0 +1,46 @@
+"""Rule 9: coordinators that start anew elect only with a majority of the job's last ledgers.
+
+Rule 3 lets all coordinators elect though none can vote, on the assumption that at most a minority
+is damaged. A list of other hosts breaks that assumption, and their addresses need not show it. So
+the ledgers themselves are counted, before an election changes any.
+"""
+
+from collections.abc import Collection
+
+from samestep.protocol.consensus.messages import PeerStatus
+
+
+def shortfall(everyone: Collection[PeerStatus]) -> str | None:
+    """Why the log that all these coordinators would adopt may lack commits, if it may."""
+    longest = max(each.position.length for each in everyone)
+    # Only a log's last entry can be outvoted, and terms order the logs that come that near.
+    position = max(each.position for each in everyone if each.position.length >= longest - 1)
+    best = [each for each in everyone if each.position == position]
+    if position.length <= 1 or any(not each.heritage or each.heritage.suffices for each in best):
+        return None
+    found = max(len(_fellows(each, everyone)) for each in best)
+    if 2 * found > len(everyone):
+        return None
+    return (
+        f"the ledger of {min(each.sender for each in best)} may lack commits, since the first "
+        f"hosts have only {found} of the job's last {len(everyone)} ledgers. Put the hosts with "
+        "the others among the first of --hosts. To go on from this ledger, delete run.json in "
+        "its host's --dir"
+    )
+
+
+def _fellows(best: PeerStatus, everyone: Collection[PeerStatus]) -> set[str]:
+    """The ledgers that served together with this one, and whose entries are at hand."""
+    assert best.heritage
+    found: set[str] = set()
+    for each in everyone:
+        if not each.position.term:
+            continue
+        if not each.heritage:  # It has had a leader among the present coordinators.
+            found.add(each.sender)
+        elif (
+            each.heritage.company == best.heritage.company
+            or each.position.term == best.position.term
+        ):
+            found.update(each.heritage.ledgers or [each.sender])
+    return found
