@@ -44,7 +44,7 @@ made the stronger statement true, or one page left out a case that the other nam
 | W13 | A last `eval()`, a guarded checkpoint | Fixed by `38` and `37`, and gone |
 | W14 | Calls that run twice | Now a known issue, `calls-repeated-without-fault` |
 | W15 | Covers under `balance` | What the option is for |
-| W16 | The loss of all machines | A known issue, now of the last second or two |
+| W16 | The loss of all machines | The contract: the last second or two are run again, with the same bits |
 | W17 | One coordinator | A request, and a limit |
 | W18 | An initial state that cannot be repeated | A limit: nothing is left to rebuild it from |
 | W19 | One job twice on a store | Fixed by the lease, and gone |

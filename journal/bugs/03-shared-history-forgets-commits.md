@@ -12,6 +12,9 @@ so a take-up of a history that ends in no halt appends a `TakeUp`. Until the nex
 without `slots` then exits 2 at another world size, unless it has `--min-machines`. That is an entry and
 not a flag in memory, because the same command, given twice, would otherwise get through.
 
+The steps of that second are run again, and that is the contract: a commit is promised to be on a majority of coordinators, and all of
+those are lost here. `test_steps_that_only_lost_machines_had_are_run_again_with_the_same_bits` pins it.
+
 A reader used to start again whenever a file had been merged away. With a merge every second it would never
 have finished a long history, so it now goes on from where it is.
 

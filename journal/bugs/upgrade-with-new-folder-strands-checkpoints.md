@@ -1,12 +1,15 @@
-# A job of 0.3.0 that is upgraded and moved to another shared folder at once leaves its checkpoints behind (open)
+# A job of 0.3.0 that was upgraded and moved to another shared folder at once left its checkpoints behind
 
 **Found by** an independent test of the fix of `new-shared-folder-strands-checkpoints.md`.
 
-**How it shows.** 0.3.0 stops a job with `--checkpoint-dir A`, and its first resume after the upgrade gives `--checkpoint-dir B`.
-Nothing is copied. The job replays from step 0, and `verify` then misses the checkpoint of step 0. The files stay in A.
+**How it showed.** 0.3.0 stopped a job with `--checkpoint-dir A`, and its first resume after the upgrade gave `--checkpoint-dir B`.
+Nothing was copied. The job replayed from step 0, and `verify` then missed the checkpoint of step 0.
 
-**Cause.** The former folders are taken from the ledger's views, in which 0.3.0 did not record them (`coordinator/shared_history.py`).
+**Cause.** The former folders were taken from the ledger's views, in which 0.3.0 did not record them.
 
-**Not fixed.** No fix has been tried. The launcher could pass on the folder that `run.json` names before it overwrites that.
+**Fix.** The launcher tells its coordinators the folder that `run.json` names. It overwrites that only once a leader answers, which is
+after the copy, so a start that is cut short loses nothing.
 
-**Test.** An expected failure in `tests/open/test_upgrades.py`.
+**Test.** `test_an_old_runs_checkpoints_follow_it_to_another_shared_folder`, in `tests/postmortem/test_released_runs.py`.
+
+**Cost.** None. Coordinators that are started by hand have no `run.json`, so their first resume still needs the old folder.

@@ -35,6 +35,7 @@ from samestep.core.messages.status import (
 from samestep.core.os_text import as_given
 from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
+from samestep.storage.tenancy import tenants
 from samestep.system.lock import is_locked
 from samestep.system.trusted_files import require_own
 from samestep.transport.access import read_secret, split_addresses
@@ -51,6 +52,11 @@ class NoLeader(Unavailable):
         told = "; ".join(f"{it.address}: {it.waiting_for or 'up'}" for it in coordinators)
         super().__init__(f"no leader answered ({told or 'the run is still starting'})")
         self.coordinators = coordinators
+
+    @property
+    def are_all_gone(self) -> bool:
+        """Whether nothing listens at any address. A host that is silent may still run the job."""
+        return all(it.waiting_for == os.strerror(errno.ECONNREFUSED) for it in self.coordinators)
 
 
 class Client:
@@ -104,9 +110,11 @@ class Client:
         self._report.status.coordinators = self._coordinators()
         return self._report.status
 
-    async def request(self, request: StopRequest | ResizeRequest, timeout_s: float) -> None:
+    async def request(self, request: StopRequest | ResizeRequest, timeout_s: float) -> bool:
+        """False if the job has halted without accepting it."""
         self._accepted = None
         await self._ask(request, lambda: self._accepted or self._end, timeout_s)
+        return self._accepted is not None
 
     def forget_end(self, halt: HaltInfo | None) -> None:
         """Goes on to follow the run that resumes the job from this halt."""
@@ -234,8 +242,7 @@ class Target:
         async def ask(client: Client, left_s: float) -> bool:
             if (status := await self._own_status(client, left_s)) is None:
                 return False
-            await client.request(replace(request, job=status.job), left_s)
-            return True
+            return await client.request(replace(request, job=status.job), left_s)
 
         return bool(self._run(ask, timeout_s))
 
@@ -262,7 +269,18 @@ class Target:
                 f"{self.folder.given} is a shared folder, through which a job cannot be reached. "
                 "If it is running, give its --dir or its --coordinators"
             )
+        self._refuse_if_elsewhere()
         return status
+
+    def _refuse_if_elsewhere(self) -> None:
+        """A resumed job's shared history ends in its last halt, until the job has got further."""
+        if self.folder is None or self.folder.original() or not (shared := self.folder.shared()):
+            return
+        if (found := tenants(shared)) and found != sorted(self.folder.note().coordinators):
+            raise UsageError(
+                f"the job cannot be reached through {self.folder.given}, and its shared folder is "
+                f"held by other coordinators. To stop it, give --coordinators {','.join(found)}"
+            )
 
     def _refuse_copy(self) -> None:
         """Otherwise the copy would say that the job is over, while it may be running."""
@@ -289,12 +307,11 @@ class Target:
         return status if int(status.job or "0", 16) in jobs or path.resolve() in homes else None
 
     def _is_gone(self, error: BaseException | None) -> bool:
-        """Whether a `launch` was ended with no halt. A host that is silent may still run it."""
+        """Whether a `launch` was ended with no halt."""
         assert self.folder is not None
         if not isinstance(error, NoLeader) or is_locked(self.folder.path, shared=True):
             return False
-        refused = os.strerror(errno.ECONNREFUSED)
-        return all(each.waiting_for == refused for each in error.coordinators)
+        return error.are_all_gone
 
     def _run(self, ask: Callable[[Client, float], Awaitable[T]], timeout_s: float) -> T | None:
         run = self._line[0].run if self._line else asyncio.run

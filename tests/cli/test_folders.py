@@ -11,6 +11,7 @@ import pytest
 
 from samestep import load_state
 from samestep.agent.disk import BackgroundDisk
+from samestep.agent.shelf import Shelf
 from samestep.core.errors import UsageError
 from samestep.state.state import State
 from samestep.storage import claims
@@ -162,3 +163,21 @@ def test_runs_may_be_copied_moved_and_forked(shell):
         jobs.append(RunFiles(shell.folder / name).history().job)
         assert FolderClaim(shell.folder / name / "agent-0").owner() == jobs[-1]
     assert jobs[0] == jobs[1] != jobs[2]
+
+
+def test_a_checkpoint_that_was_missing_for_a_moment_is_offered_again(tmp_path):
+    checkpoints = Checkpoints([folder := tmp_path / "mounted"])
+    file = 3, checkpoints.save(3, STATE, job=1)
+
+    async def main():
+        loop = asyncio.get_running_loop()
+        shelf, loaded = Shelf(loop, checkpoints, 600), loop.create_future()
+        shelf.look()
+        folder.rename(tmp_path / "away")
+        shelf.load(file, loaded.set_result)
+        assert await loaded is None and not shelf.files
+        (tmp_path / "away").rename(folder)
+        shelf.look()
+        return shelf.files
+
+    assert run(main()) == {file}

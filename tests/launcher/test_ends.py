@@ -1,13 +1,17 @@
 """Everyone hears of the job's end, even one who is held up until the coordinators are gone."""
 
+import asyncio
 import json
 import os
 import signal
+from contextlib import closing
 
 import pytest
 
-from samestep.client import Target
+from samestep.client import Client, Target
+from samestep.core.messages.agents import ResizeRequest
 from samestep.storage.run_files import RunFiles
+from samestep.transport.access import read_secret
 from tests.launcher.hosts import kill_all
 
 pytestmark = pytest.mark.slow
@@ -92,3 +96,54 @@ def test_a_stopping_host_whose_spare_has_stopped_does_not_wait_for_a_leader(shel
     first.signal(signal.SIGKILL)
     last.ends_with(75)
     kill_all(shell, first)
+
+
+def test_a_watch_by_addresses_ends_when_the_job_is_killed(shell):
+    job, addresses = gated_run(shell)
+    options = "--coordinators", addresses, "--secret-file", "run/secret", "--timeout", 2
+    watch = shell.start("status", "--watch", "--json", *options, env={"TEST_FOLDER": "apart"})
+    try:
+        shell.until(lambda: '"running"' in watch.out)
+        kill_all(shell, job)
+        assert json.loads(watch.ends_with(69).out.splitlines()[-1])["state"] == "unavailable"
+    finally:
+        watch.signal(signal.SIGKILL)
+
+
+SLOW_HALT = """
+import asyncio, os, sys
+if "coordinator" in sys.orig_argv:
+    from samestep.coordinator.shared_history import SharedHistory
+    objection = SharedHistory.objection
+
+    async def slowly(*arguments):
+        open("halting", "w").close()
+        while not os.path.exists("go"):
+            await asyncio.sleep(0.02)
+        return await objection(*arguments)
+
+    SharedHistory.objection = slowly
+"""
+
+
+def test_a_resize_that_comes_too_late_is_refused_and_forgotten(shell):
+    """The leader reads the shared history back before a good halt, and is held there."""
+    (shell.folder / "slow").mkdir()
+    (shell.folder / "slow/sitecustomize.py").write_text(SLOW_HALT)
+    options = "--dir", "run", "--coordinators", 1, "--checkpoint-dir", "shared", "--until", 15
+    slow = {"PYTHONPATH": str(shell.folder / "slow")}
+    job = shell.start("run", *options, shell.script, env=slow)
+    shell.until(lambda: (shell.folder / "halting").exists())
+    (address,) = RunFiles(shell.folder / "run").note().coordinators
+
+    async def resize():
+        with closing(Client([address], read_secret(shell.folder / "run/secret"))) as client:
+            await client.status(120)
+            client.send(ResizeRequest(2))
+            await client.status(120)  # So the leader has the request.
+            (shell.folder / "go").touch()
+            return await client.request(ResizeRequest(2), 120)
+
+    assert asyncio.run(resize()) is False
+    job.ends_with(75)
+    assert RunFiles(shell.folder / "run").history().resize is None

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from samestep import load_state
+from samestep.client import Target
 from samestep.core.errors import DataError, UsageError
 from samestep.storage import claims, tenancy
 from samestep.storage.archive import Archive
@@ -19,7 +20,7 @@ from samestep.storage.claims import FolderClaim
 from samestep.storage.ledger import read_log
 from samestep.storage.run_files import RunFiles
 from samestep.storage.tenancy import Tenancy
-from tests.launcher.hosts import Hosts, kill_all, steps_in
+from tests.launcher.hosts import Hosts, entries_in, kill_all, steps_in
 
 slow = pytest.mark.slow
 SHARED = "--checkpoint-dir", "shared"
@@ -361,3 +362,81 @@ def test_a_slow_look_at_a_claim_does_not_replace_it(tmp_path, monkeypatch):
     monkeypatch.setattr(claims, "_PATIENCE_S", 0.05)
     monkeypatch.setattr(FolderClaim, "owner", slowly)
     assert FolderClaim(tmp_path).make(2) == 1
+
+
+@slow
+@pytest.mark.parametrize("move", ["rename", "to another disk", "without its shared folder"])
+def test_a_copy_of_a_moved_run_leaves_its_folder_alone(shell, move):
+    alone, longer = ("--coordinators", 1), (shell.script, "--steps", 30)
+    shell.run(*run("old/run", *alone, "--checkpoint-dir", "old/shared"), shell.script)
+    old, new = shell.folder / "old", shell.folder / "new"
+    shared = new / "shared"
+    if move == "rename":
+        old.rename(new)
+    elif move == "to another disk":
+        shutil.copytree(old, new)
+        shutil.rmtree(old)
+    else:
+        new.mkdir()
+        shared, _ = old / "shared", (old / "run").rename(new / "run")
+    shutil.copytree(new / "run", new / "trial")
+    before = contents(shared)
+    assert "a copy of" in shell.run(*run("new/trial"), *longer, code=2).err
+    assert contents(shared) == before
+    shell.run(*run("new/run"), *longer)
+    assert steps_in(shared) == 30
+
+
+@slow
+@pytest.mark.parametrize("failed_start", [False, True])
+def test_a_new_folder_gets_what_only_the_former_one_has(shell, failed_start):
+    alone = "--coordinators", 1
+    shell.run(*run("run", *alone, *SHARED, "--until", 5), shell.script, code=75)
+    if failed_start:
+        shell.run(*run("run"), shell.script, "--seed", 8, code=2)
+    options = "--keep-every", 8, "--until", 15
+    shell.run(*run("other", *alone, *SHARED, *options), shell.script, code=75)
+    newest, before = entries_in(shell.folder / "shared"), contents(shell.folder / "shared")
+    shell.run(*run("run", "--checkpoint-dir", "new"), shell.script)
+    assert entries_in(shell.folder / "new")[: len(newest)] == newest
+    assert load_state(shell.folder / "new", 8) and contents(shell.folder / "shared") == before
+
+
+@slow
+def test_a_copy_with_a_new_folder_does_not_follow_its_original(shell):
+    shell.run(*run("run", "--coordinators", 1, *SHARED, "--until", 5), shell.script, code=75)
+    shutil.copytree(shell.folder / "run", shell.folder / "copy")
+    shell.run(*run("run"), shell.script)
+    shell.run(*run("copy", "--checkpoint-dir", "new", "--until", 10), shell.script, code=75)
+    assert steps_in(shell.folder / "new") == 10
+
+
+@slow
+def test_steps_that_only_lost_machines_had_are_run_again_with_the_same_bits(shell):
+    """A commit needs only the coordinators, so the folder may be a second behind."""
+    script, two = shell.folder / "no_slots.py", ("--coordinators", 1, "--workers", 2)
+    script.write_text(Path(shell.script).read_text().replace("slots=4, ", ""))
+    job = held_at_the_gate(shell, *run("run", *SHARED, *two), script=script)
+    kill_all(shell, job)
+    shutil.copytree(shell.folder / "shared", shell.folder / "behind")
+    lost = shell.run(*run("run", *two), script).out
+    again = shell.run(*run("new", "--checkpoint-dir", "behind", *two), script)
+    assert "its last seconds may be missing" in again.err
+    assert again.out.split()[-1] == lost.split()[-1] and f"total {shell.total}," in again.out
+
+
+@slow
+def test_a_spare_with_another_folder_saves_in_the_jobs(shell):
+    shell.environment["SAMESTEP_SECRET"] = shell.secret
+    flag = "--coordinators", (address := shell.address())
+    target = Target(None, (address,), shell.secret.encode())
+    coordinator = shell.start("coordinator", *flag, "--listen", address, "--dir", "c", *SHARED)
+    first = held_at_the_gate(shell, "agent", *flag, "--dir", "first", *SHARED)
+    other = "--dir", "spare", "--checkpoint-dir", "other"
+    spare = shell.start("agent", *flag, *other, shell.script)
+    shell.status_when(lambda now: len(now.agents) == 2, target)
+    first.signal(signal.SIGKILL)
+    spare.ends_with(0)
+    assert load_state(shell.folder / "shared")["total"] == shell.total
+    assert not (shell.folder / "other").exists()
+    kill_all(shell, coordinator, first)

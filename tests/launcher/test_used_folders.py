@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -107,3 +108,18 @@ def test_reading_a_stopped_run_makes_no_file_in_it(shell):
     before = files_in(shell.folder / "run")
     shell.run("steps", "--dir", "run")
     assert files_in(shell.folder / "run") == before
+
+
+def test_stop_refuses_the_shared_folder_of_a_job_that_is_resuming(shell):
+    command = "run", "--dir", "run", "--coordinators", 1, "--checkpoint-dir", "shared"
+    script, gate = shell.folder / "slow_start.py", shell.folder / "open"
+    wait = "import os, time\nwhile not os.path.exists('open'):\n    time.sleep(0.02)\n"
+    script.write_text(wait + Path(shell.script).read_text())
+    gate.touch()
+    shell.run(*command, "--until", 10, script, code=75)
+    gate.unlink()
+    job = shell.start(*command, script)
+    address = shell.status_when(lambda now: now.agents).coordinators[0].address
+    assert address in shell.run("stop", "--dir", "shared", code=2).err
+    gate.touch()
+    job.ends_with(0)

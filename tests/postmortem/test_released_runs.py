@@ -157,3 +157,15 @@ def test_a_torch_run_of_the_first_release_resumes_unless_its_gradients_differ(sh
     shell.run("run", "--workers", 2, "--dir", "first", "other.py", code=4)
     out = shell.run("run", "--workers", 2, "--dir", "first", "torch_job.py").out
     assert EXPECTED["torch"]["model"] in out
+
+
+@slow
+@only("d97963f")
+def test_an_old_runs_checkpoints_follow_it_to_another_shared_folder(shell):
+    record = shell.folder / "both/run.json"  # It names the place where the archive was made.
+    here = {"checkpoint_dir": str(shell.folder / "both-shared")}
+    record.write_text(json.dumps(json.loads(record.read_text()) | here))
+    ends_as_expected(shell, "numpy", "--dir", "both", "--checkpoint-dir", "new", "numpy_job.py")
+    shutil.rmtree(shell.folder / "both-shared")
+    shell.run("verify", "--dir", "both")
+    assert samestep.load_state(shell.folder / "new", 3)["seen"] == 24

@@ -16,7 +16,7 @@ from typing import TypeVar
 
 from samestep.agent.shelf import Shelf
 from samestep.core.entries import Policy
-from samestep.core.errors import DataError
+from samestep.core.errors import DataError, UsageError
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.claims import FolderClaim, claim_shared
 from samestep.system.atomic import write_durably
@@ -72,10 +72,13 @@ class BackgroundDisk:
                     write_durably(self._spare_mark, b"")
                 else:
                     self._spare_mark.unlink(missing_ok=True)
+            if is_new and named:
+                self._follow_job(named)
             with suppress(DataError):  # The next save tries again, and reports what is wrong.
                 self._make_claims()
 
-        adopts = self._shared is None and bool(named := self._jobs_folder())
+        named, is_new = self._jobs_folder(), not self.admitted
+        adopts = self._shared is None and bool(named)
         if adopts:
             self._shared = locate(named)
             self._shelf.checkpoints = Checkpoints([self._shared, self._own])
@@ -143,6 +146,15 @@ class BackgroundDisk:
             if Checkpoints([self._own]).paths() and FolderClaim(self._shared).owner() == self.job:
                 self._shares = True
                 self._share_own()
+
+    def _follow_job(self, name: str) -> None:
+        """Prefers the job's shared folder to the given one, if it finds the job there."""
+        with suppress(DataError, UsageError, OSError):
+            if (named := locate(name)) == self._shared or FolderClaim(named).owner() != self.job:
+                return
+            if Checkpoints([named]).paths():
+                log.warning("the job's checkpoints are in %s, so this agent uses that", named)
+                self._shared, self._shelf.checkpoints = named, Checkpoints([named, self._own])
 
     def _make_claims(self) -> None:
         if isinstance(self._shared, Path) and not (self._is_given or os.path.isdir(self._shared)):

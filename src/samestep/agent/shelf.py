@@ -100,7 +100,8 @@ class Shelf:
                 self._loop.call_later(pause_s, self._withdrawn.pop, file, None)
         except DataError as error:
             log.warning("%s; looking for another checkpoint", error)
-            self.hidden = self.hidden | {file}
+            if file in self._listed:  # One that has gone may come back, as with its mount.
+                self.hidden = self.hidden | {file}
         return None
 
     def _withdraw(self, file: File, why: str) -> None:

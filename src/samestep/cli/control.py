@@ -34,5 +34,6 @@ def resize(
     """Change the number of machines between two steps, with the job running."""
     target = Target.of_options(folder, coordinators, secret_file)
     if not target.request(ResizeRequest(machines), timeout):
-        raise UsageError(f"no job is running in {folder}: resume it with --machines {machines}")
+        where = f"in {folder}" if folder else f"at {coordinators}"
+        raise UsageError(f"no job is running {where}: resume it with --machines {machines}")
     print(f"the job's size becomes {machines} between two steps, once that many agents are there")

@@ -36,6 +36,13 @@ def coordinator(
     launched: Annotated[
         bool, Option("--launched", hidden=True, help="A launcher is about to start agents.")
     ] = False,
+    former: Annotated[
+        Path | None,
+        Option("--former-checkpoint-dir", hidden=True, help="The last run's shared folder."),
+    ] = None,
+    copied: Annotated[
+        bool, Option("--copied", hidden=True, help="The run's original still uses that folder.")
+    ] = False,
     heritage: Annotated[
         str, Option(hidden=True, help="What the launcher found of earlier runs, in JSON.")
     ] = "null",
@@ -59,6 +66,8 @@ def coordinator(
         secret=secret,
         checkpoint_dir=checkpoint_dir and locate(checkpoint_dir),
         remembered=remembered,
+        former=former and locate(former),
+        is_copy=copied,
         launched=launched,
         heritage=msgspec.json.decode(heritage, type=Heritage | None),
     )

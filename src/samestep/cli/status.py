@@ -62,12 +62,16 @@ def _watch(target: Target, timeout_s: float, *, json: bool) -> None:
 
 
 def _updates(target: Target, timeout_s: float) -> Iterator[Status | NoLeader]:
+    was_there = False  # A watch may begin before its job does.
     while True:
         try:
             status = target.status(timeout_s)
         except NoLeader as error:
             yield error
+            if was_there and error.are_all_gone and target.folder is None:
+                raise
         else:
+            was_there = True
             yield status
             if target.ended(status):
                 return

@@ -75,6 +75,8 @@ def serve(
     secret: bytes,
     checkpoint_dir: Location | None,
     remembered: bool,
+    former: Location | None,
+    is_copy: bool,
     launched: bool,
     heritage: Heritage | None,
 ) -> None:
@@ -82,7 +84,14 @@ def serve(
 
     async def main() -> None:
         loop = asyncio.get_running_loop()
-        shared = SharedFolder(checkpoint_dir, coordinators, folder, remembered=remembered)
+        shared = SharedFolder(
+            checkpoint_dir,
+            coordinators,
+            folder,
+            remembered=remembered,
+            former=former,
+            is_copy=is_copy,
+        )
         coordinator = Coordinator(
             loop, listen, coordinators, folder, secret, shared, launched=launched, heritage=heritage
         )
@@ -195,6 +204,7 @@ class Coordinator:
         self._learned = index + 1
         if isinstance(entry, Halt):
             self._note_halt(entry)
+            self._resizers.clear()
         self._evaluations.learned(index, entry)
         self._shared.learned(index, entry, self._history)
         if self._leader is None:

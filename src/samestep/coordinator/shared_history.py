@@ -39,9 +39,21 @@ class SharedFolder:
     """What every coordinator knows of the folder, whether or not it leads."""
 
     def __init__(
-        self, given: Location | None, coordinators: Iterable[str], own: Path, *, remembered: bool
+        self,
+        given: Location | None,
+        coordinators: Iterable[str],
+        own: Path,
+        *,
+        remembered: bool,
+        former: Location | None = None,
+        is_copy: bool = False,
     ) -> None:
-        """With `remembered`, `given` is from an earlier run, and the ledger may name a later."""
+        """With `remembered`, `given` is from an earlier run, and the ledger may name a later.
+
+        `former` is the folder that the launcher knew before, which an older ledger does not name.
+        With `is_copy`, that is the folder of another run, of which this one is a copy.
+        """
+        self.former, self.is_copy = former, is_copy
         self.wanted = 0  # How many of the ledger's entries belong in the folder.
         # Whether the folder must have every entry before the next commit. Without a halt's end or a
         # new world size, it would let other machines run that step again with other bits.
@@ -127,9 +139,36 @@ class SharedHistory:
 
         A job that `is_running` has all its entries, so it does not wait for a disk that hangs.
         """
+        learned = self._ledger.learned
         await self._take_up_entries(append, is_running)
+        if not is_running() and self._ledger.learned == learned:
+            await self._take_up_former(append)
         if not is_running():
             await self._bring_checkpoints()
+
+    async def _take_up_former(self, append: Callable[[list[bytes]], None]) -> None:
+        """The job may have gone on in the folder that it now leaves, with other ledgers.
+
+        But a history that was put in the new folder, as from a backup, is the one that is wanted.
+        """
+        history, shared = self._history, self._shared
+        if shared.is_copy or (self.saved and self.name not in history.shared_folders[:-1]):
+            return
+        for former in self._formers(history.shared_folders[-1:]):
+            self.trouble = "reading the history in the job's former shared folder"
+            try:
+                archivist = Archivist(locate(former), self._ledger, job=lambda: history.job)
+                missing = await archivist.missing() if await archivist.is_ahead() else []
+            except (DataError, UsageError) as error:  # That may be why the job leaves it.
+                log.warning("the history in the former shared folder is passed over: %s", error)
+                continue
+            finally:
+                self.trouble = ""
+            await self._append_all(missing, archivist.checkpoint_dir, append)
+
+    def _formers(self, recorded: list[str]) -> list[str]:
+        known = [str(self._shared.former)] if self._shared.former else []
+        return [each for each in dict.fromkeys([*known, *recorded]) if each != self.name]
 
     async def _take_up_entries(
         self, append: Callable[[list[bytes]], None], is_running: Callable[[], bool]
@@ -152,10 +191,18 @@ class SharedHistory:
         finally:
             looking.cancel()
             self.trouble = ""
-        is_whole = not missing or isinstance(entries.decode(missing[-1]), Halt)
-        pages = [missing[at : at + _PAGE_ENTRIES] for at in range(0, len(missing), _PAGE_ENTRIES)]
-        if not is_whole:
-            pages[-1].append(entries.encode(TakeUp()))
+        await self._append_all(missing, archivist.checkpoint_dir, append)
+
+    async def _append_all(
+        self, missing: list[bytes], source: Location, append: Callable[[list[bytes]], None]
+    ) -> None:
+        if not missing:
+            return
+        *most, last = missing
+        is_whole = isinstance(entries.decode(last), Halt)
+        pages = [most[at : at + _PAGE_ENTRIES] for at in range(0, len(most), _PAGE_ENTRIES)]
+        # These two share a block, since a ledger with only the first would seem to lack nothing.
+        pages.append([last] if is_whole else [last, entries.encode(TakeUp())])
         for page in pages:
             goal = self._ledger.learned + len(page)
             append(page)
@@ -163,7 +210,7 @@ class SharedHistory:
                 await asyncio.sleep(0.001)
         # A fork always starts from the shared folder, which is its own, so it needs no warning.
         own = self._shared.own
-        if missing and archivist.checkpoint_dir not in (own, *own.parents):
+        if source not in (own, *own.parents):
             lack = "" if is_whole else ". That run did not stop, so its last seconds may be missing"
             log.warning(
                 "taking up the shared folder's history, at step %d%s", self._history.cursor, lack
@@ -171,8 +218,8 @@ class SharedHistory:
 
     async def _bring_checkpoints(self) -> None:
         """Copies those that the job keeps from its former shared folders. Raises `UsageError`."""
-        history, name = self._history, self.name
-        formers = [each for each in history.shared_folders if each != name]
+        history = self._history
+        formers = self._formers(history.shared_folders)
         if not formers or not self._archivist:
             return
         folder, job = self._archivist.checkpoint_dir, history.job

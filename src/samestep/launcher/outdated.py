@@ -24,6 +24,9 @@ def retire_outdated_ledgers(home: RunFiles, shared: Location | None) -> None:
     if shared is None:
         return
     archive = Archive(shared)
+    with suppress(DataError, UsageError):  # A new folder's history is to come from the former.
+        if (former := home.former_shared(shared)) and not (home.original() or archive.segments()):
+            archive = Archive(former)
     copy = cache(archive.read)
     for folder in home.ledgers():
         with suppress(DataError, UsageError):  # Its coordinator has it, or will say what is wrong.

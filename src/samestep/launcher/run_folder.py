@@ -72,6 +72,12 @@ class RunFolder(RunFiles):
                     f"{self.path} is a copy of {original}, and would change that run's shared "
                     f"folder. Copy {before} too, and name the copy with --checkpoint-dir"
                 )
+            if self.may_be_copy():
+                raise UsageError(
+                    f"{self.path} may be a copy of the run that was in {self.former_path()}, and "
+                    f"would change that run's shared folder. If it takes that run's place, give "
+                    f"--checkpoint-dir {before}. If not, copy that folder too, and name the copy"
+                )
             return before, before is not None and str(before) == self.note().checkpoint_dir
         if before == self.path and not (isinstance(given, Path) and self._is_at(given)):
             raise UsageError(

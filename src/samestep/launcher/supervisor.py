@@ -111,6 +111,8 @@ class Supervisor(ABC):
     def supervise(self) -> RunResult:
         """Returns when the job is over for this machine, and every process of it is gone."""
         home, shared = RunFolder(self.commands.folder), self.commands.options.checkpoint_dir
+        if shared and self._coordinators and (former := home.former_shared(shared)):
+            self.commands = replace(self.commands, former=former, is_copy=bool(home.original()))
         # A mistaken folder must not be remembered, so that waits for a leader. But an empty ledger
         # begins to take up the folder's history before that, and is of no use without it.
         if on_trial := bool(shared and self._coordinators) and home.is_blank():

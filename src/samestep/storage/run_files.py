@@ -108,10 +108,33 @@ class RunFiles:
         former = self.former_path()
         if former is None or (shared := self.shared()) is None:
             return None
-        with suppress(OSError, DataError):
-            if not former.samefile(self.path) and _is_same(RunFiles(former).shared(), shared):
-                return former
+        for other in former, self._place_beside(shared, former):
+            with suppress(OSError, DataError):
+                if not other.samefile(self.path) and _is_same(RunFiles(other).shared(), shared):
+                    return other
         return None
+
+    def may_be_copy(self) -> bool:
+        """Whether it was copied, or moved to another disk, without its shared folder."""
+        former = self.former_path()
+        if former in (None, self.path) or not self.is_copied(self.note()):
+            return False
+        if (shared := self.shared()) is None:
+            return False
+        is_inside = isinstance(shared, Path) and shared.is_relative_to(self.path)
+        return not is_inside and not _is_same(self._place_beside(shared, former), self.path)
+
+    def former_shared(self, now: Location | None) -> Location | None:
+        """The shared folder of the last run, if `now` is another."""
+        before = self.shared()
+        return None if before == now else before
+
+    def _place_beside(self, shared: Location, former: Path) -> Path:
+        """Where the folder that ran at `former` is, if it and `shared` have kept their places."""
+        named = self.note().checkpoint_dir
+        if not (named and os.path.isabs(named) and isinstance(shared, Path)):
+            return former
+        return Path(os.path.normpath(shared / os.path.relpath(former, named)))
 
     def former_path(self) -> Path | None:
         """Where this folder was when its job last ran. Earlier releases noted only the secret's."""
@@ -181,7 +204,7 @@ class RunFiles:
 def _is_same(one: Location | None, other: Location) -> bool:
     if one == other or not (isinstance(one, Path) and isinstance(other, Path)):
         return one == other
-    return one.samefile(other)
+    return one.exists() and other.exists() and one.samefile(other)
 
 
 def continues(ledger: Iterable[bytes], archive: Archive) -> bool:

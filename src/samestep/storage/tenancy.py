@@ -10,6 +10,7 @@ import errno
 import fcntl
 import os
 import secrets
+import struct
 import threading
 import time
 from collections.abc import Iterable
@@ -29,6 +30,7 @@ RENEW_S = 2.0
 _LEASE_S = 5 * RENEW_S  # A lease that stays unchanged for so long is a dead job's.
 _PATIENCE_S = 3.0  # A killed job takes a moment to release its lock.
 _LOCK, _LEASE = "samestep.lock", "samestep.lease"
+_FLOCK = struct.Struct("hhqqi0q")  # The kernel's `struct flock`.
 _NO_LOCKS = errno.ENOSYS, errno.ENOLCK, errno.ENOTSUP, errno.EINVAL
 
 
@@ -38,6 +40,23 @@ def require_own_shared(folder: Location | None) -> None:
         parts = Archive(folder).path, folder / FOLDER, FolderClaim(folder).path
         own = (folder, folder / _LOCK, folder / _LEASE, *(Path(str(part)) for part in parts))
         require_own(*own, option="--checkpoint-dir")
+
+
+def tenants(folder: Location) -> list[str]:
+    """The coordinators that hold the folder, if any. A lease may be that of a job that was killed.
+
+    No coordinator may call this, since closing the file would release its own lock.
+    """
+    with trying_to(f"read {folder}"), suppress(FileNotFoundError):
+        return (
+            (folder / _LEASE).read_bytes().partition(b"\n")[0].decode(errors="replace").split(",")
+        )
+    if isinstance(folder, Path):
+        with suppress(OSError), (folder / _LOCK).open("rb") as lock:
+            asked = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+            if _FLOCK.unpack(fcntl.fcntl(lock, fcntl.F_GETLK, asked))[0] != fcntl.F_UNLCK:
+                return lock.read().decode(errors="replace").split(",")
+    return []
 
 
 class Tenancy:

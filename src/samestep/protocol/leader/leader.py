@@ -139,6 +139,7 @@ class Leader:
                 term.take_members()
                 term.send_away(halt.agents)
                 self._must_halt, term.stop_requested = None, False
+                self._queued = [each for each in self._queued if not isinstance(each, Resize)]
                 self._end_view(EndOfView(""))
         self._decide()
 
