@@ -66,6 +66,24 @@ class Trainer:
     def load_state_dict(self, saved): pass
 state["trainer"] = Trainer()
 """
+COPIES = """
+class Trainer:
+    def __init__(self):
+        self.window, self.mean = collections.deque(maxlen=3), {"w": np.zeros(2)}
+        self.rng, self.counts = np.random.default_rng(0), {"good": 0, "bad": 0}
+        self.inner, self.only_read = types.SimpleNamespace(a=0, b=0), 0
+    def copies(self): return {k: x.copy() for k, x in self.mean.items()}
+    def state_dict(self):
+        return self.copies() | {
+            "losses": list(self.window), "drawn": self.rng.bit_generator.state,
+            "few": [self.counts["good"], self.inner.a, self.only_read > 0],
+        }
+    def load_state_dict(self, saved):
+        self.window, self.mean = collections.deque(saved["losses"], 3), {"w": saved["w"]}
+        self.rng.bit_generator.state = saved["drawn"]
+        self.counts["good"], self.inner.a, _ = saved["few"]
+state["trainer"] = Trainer()
+"""
 CARRIED = {
     "a count": ("misses = 0", "misses += 1", "", ["misses"]),
     "a list": ("recent = []", "recent.append(total['loss'])", "", ["recent"]),
@@ -112,6 +130,14 @@ CARRIED = {
         "t = state['trainer']; t.seen += 1000; t._best /= 2; t.history.append(n); t.misses += 1",
         "",
         ["trainer.misses"],
+    ),
+    "copied by a state_dict": (
+        COPIES,
+        "t = state['trainer']; t.window.append(n); t.mean['w'] += 1; t.rng.random()\n"
+        "t.counts['good'] += 1000; t.counts['bad'] += 1; t.inner.a += 1000; t.inner.b += 1\n"
+        "t.only_read += 1000",
+        "",
+        ["trainer.counts.bad", "trainer.inner.b", "trainer.only_read"],
     ),
     "temporaries": (
         "loss = x = None",
@@ -210,6 +236,86 @@ def test_a_torch_program_s_copies_and_caches_are_named(tmp_path):
         tmp_path, before, inside, "best, weights, groups, first, moments", in_function=True
     )
     assert found == ["average", "best", "model.0.bias.last", "model.0.most", "optimizer.misses"]
+
+
+def test_what_a_modules_own_state_dict_saves_is_not_named(tmp_path):
+    pytest.importorskip("torch")
+    before = """
+        import torch
+        class Library(torch.nn.Module):
+            __module__ = "torch"
+            def __init__(self): super().__init__(); self._updates = 0
+            def state_dict(self, **_): return {"total": vars(self)["to" "tal"].clone()}
+        class Metric(Library):
+            def __init__(self): super().__init__(); self.total, self._best = torch.zeros(1), 0
+        state["metric"] = Metric()
+    """
+    inside = "m = state['metric']; m.total += 1; m._updates += 1; m._best += 1"
+    assert names(tmp_path, before, inside, in_function=False) == ["metric._best"]
+
+
+LAYER = """
+import torch
+class Layer(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.length, self.masks = 0, {}
+        self.register_buffer("table", torch.zeros(1), persistent=False)
+    def grow(self, n):
+        self.length = n
+        self.register_buffer("table", torch.arange(n), persistent=False)
+    def forward(self, n):
+        FORWARD
+    def reset(self):
+        OTHER
+layer = state["layer"] = Layer()
+"""
+GROWS = "if n > self.length: self.grow(n)"
+
+
+@pytest.mark.parametrize(
+    ("forward", "other", "loop", "needed"),
+    [
+        (GROWS, "pass", "", ""),
+        ("if n > len(self.masks): self.masks = torch.arange(n)", "pass", "", ""),
+        ("if n not in self.masks: self.masks[n] = torch.ones(n)", "pass", "", ""),
+        (GROWS, "pass", "if n == 99: layer.length = 0", "length"),
+        (GROWS, "pass", "if n == 99: layer.table.mul_(2)", "table"),
+        (GROWS, "self.length = 0", "", "length"),
+        ("self.length += 1", "pass", "", "length"),
+        ("self.length = max(self.length, n)", "pass", "", "length"),
+        ("a = self.table + n; b, c = a * 2, 0; self.table = b", "pass", "", "table"),
+        ("self.table = torch.ones(1) if n < 2 else self.table.add_(1)", "pass", "", "table"),
+    ],
+)
+def test_a_layers_cache_is_not_needed(tmp_path, monkeypatch, forward, other, loop, needed):
+    pytest.importorskip("torch")
+    monkeypatch.setattr(timers, "is_own_file", lambda file: file.startswith(str(tmp_path)))
+    before = LAYER.replace("FORWARD", forward).replace("OTHER", other)
+    found = marked_names(tmp_path, before, f"layer(n)\n{loop}", in_function=False)
+    assert found
+    assert list(filter(is_needed, found)) == [f"layer.{name}" for name in needed.split()]
+
+
+BUILDS_A_TUPLE = """
+over, built = threading.Event(), []
+def items():
+    while not over.is_set(): yield 0
+def build():
+    for _ in enumerate(tuple(itertools.islice(items(), 50)) for _ in items()): pass
+    built.append(1)
+(thread := threading.Thread(target=build)).start()
+def begin():
+    config = locals()
+    from samestep.state.outside.guard import Guard
+    for _ in range(20): Guard(state)
+begin()
+"""
+
+
+def test_another_thread_may_build_tuples_and_count_while_the_loop_begins(tmp_path):
+    after = "over.set(); thread.join(); assert built"
+    assert names(tmp_path, BUILDS_A_TUPLE, "", after, in_function=False) == []
 
 
 UNDISTURBED = {

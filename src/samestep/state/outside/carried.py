@@ -3,7 +3,7 @@
 A *scope* is a set of named values: a running function's variables, a module's globals, or the
 attributes of an object or a class. The scopes that the program's own code can reach are sampled now
 and then, and a name whose data has changed is reported. A job does not go on without such
-data, unless `harmless.py` or `timers.py` shows that it cannot change the state.
+data, unless `harmless.py`, `timers.py` or `caches.py` shows that it cannot change the state.
 """
 
 import gc
@@ -15,13 +15,15 @@ from types import FrameType, GeneratorType
 from typing import Any
 
 from samestep.core.carried import as_harmless, is_needed
+from samestep.state.outside.caches import is_cache
 from samestep.state.outside.frames import running_frames, temporaries, variables_of
 from samestep.state.outside.harmless import Source
 from samestep.state.outside.hooks import global_hooks, hooks_on
+from samestep.state.outside.kinds import living
 from samestep.state.outside.samples import HOOKS, Sample, Sampler, Scope
 from samestep.state.outside.saved import Saved
 from samestep.state.outside.timers import is_timer
-from samestep.state.tensors import is_tensor
+from samestep.state.tensors import is_module, is_tensor
 from samestep.system.own_code import is_own
 
 _MOST_NAMED, _MOST_HARMLESS, _MOST_LISTED = 8, 4, 32
@@ -104,8 +106,9 @@ def harmless_variables() -> tuple[str, ...]:
 
 
 def _is_harmless(scope: Scope, variable: str, value: object) -> bool:
-    if scope.is_object:
-        return isinstance(value, int | float | datetime | timedelta) and is_timer(variable)
+    if scope.owner is not None:
+        is_time = isinstance(value, int | float | datetime | timedelta) and is_timer(variable)
+        return is_time or (is_module(scope.owner) and is_cache(type(scope.owner), variable))
     sources = [_source(frame) for frame in _own_frames() if _scope_id(frame) == scope.id]
     return bool(sources) and all(source.is_harmless(variable) for source in sources)
 
@@ -144,14 +147,14 @@ def _counters_around_the_loop() -> list[str]:
         inner = [counter]
         for each in islice(inner, _MOST_WRAPPED):
             if type(each) is GeneratorType:
-                if each.gi_running:
+                if each.gi_frame in frames:
                     return True
             elif type(each) in (tuple, dict) or hasattr(type(each), "__next__"):
                 inner += gc.get_referents(each)[:_MOST_WRAPPED]
         return False
 
-    kinds = enumerate, islice, zip
-    found = [type(x) for x in gc.get_objects() if type(x) in kinds and wraps_the_loop(x)]
+    kinds, frames = (enumerate, islice, zip), running_frames()
+    found = [type(x) for x in living(kinds.__contains__) if wraps_the_loop(x)]
     names = {kind: f"the count in {kind.__name__}()" for kind in kinds if kind in found}
     if found.count(enumerate) == 1 and any(_source(x).count_is_harmless() for x in _own_frames()):
         names[enumerate] = as_harmless(names[enumerate])

@@ -18,7 +18,7 @@ import numpy as np
 from samestep.core.errors import UsageError
 from samestep.state.digest import array_digest
 from samestep.state.outside.frames import running_frames, variables_of
-from samestep.state.outside.kinds import has_state_dict, is_own_code, is_scratch
+from samestep.state.outside.kinds import has_state_dict, is_own_code, is_scratch, living
 from samestep.state.outside.saved import Saved
 from samestep.state.tensors import is_module, is_optimizer, is_tensor, parameters_of
 from samestep.state.tree import CONTAINERS, array_of, is_array, items_of
@@ -66,7 +66,7 @@ def _objects_in_reach() -> list[Any]:
     frames = running_frames()
     for frame in list(dropwhile(lambda frame: not is_own(frame.f_code), frames)) or frames:
         if (variables := variables_of(frame)) is None:
-            level += [each for each in gc.get_objects() if has_state_dict(type(each))]
+            level += living(has_state_dict)
         level.append(variables)
         # samestep's own globals hold nothing of the program's, and would be most of the search.
         if not str(frame.f_globals.get("__name__")).startswith("samestep."):

@@ -1,10 +1,12 @@
 """What kind of thing a value of the program's is. Finding out runs none of the program's code."""
 
+import gc
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import lru_cache
 from inspect import getattr_static
+from itertools import chain, compress, repeat, starmap, tee
 from types import FunctionType, MemberDescriptorType, ModuleType
 from typing import Any
 
@@ -49,3 +51,27 @@ def attributes_of(value: Any) -> dict[str, Any]:
                 if type(slot) is MemberDescriptorType:
                     found = found | {name: slot.__get__(value)}
     return found
+
+
+def living(is_wanted: Callable[[type], bool]) -> list[Any]:
+    """The objects of the wanted classes that the garbage collector knows.
+
+    Its list holds the tuples that other threads are building, and a tuple that is held cannot grow.
+    So the list is made, read and dropped within one call, in which no other thread can run.
+    """
+
+    def everything() -> Iterator[Any]:
+        listed = chain.from_iterable(starmap(gc.get_objects, [()]))
+        return chain(listed, repeat(None, 128))  # `tee` keeps its last items.
+
+    collects = gc.isenabled()
+    gc.disable()  # A collection may run finalizers, and so let other threads in.
+    try:
+        kinds, again = tee(map(type, everything()))
+        by_id = dict(zip(map(id, kinds), again, strict=True))
+        wanted = {key for key, kind in by_id.items() if is_wanted(kind)}
+        objects, same = tee(everything())
+        return list(compress(objects, map(wanted.__contains__, map(id, map(type, same)))))
+    finally:
+        if collects:
+            gc.enable()

@@ -24,7 +24,7 @@ from mmap import mmap
 from pathlib import PurePath
 from threading import Thread
 from types import FunctionType, GeneratorType, MethodType, ModuleType, SimpleNamespace
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 
@@ -37,6 +37,7 @@ from samestep.state.outside.kinds import (
     is_own_code,
     is_scratch,
 )
+from samestep.state.outside.methods import library_words, saved_words
 from samestep.state.outside.saved import Saved
 from samestep.state.tensors import as_array, imported_torch, is_optimizer
 from samestep.state.torch.modules import unsaved_attributes
@@ -60,7 +61,7 @@ class Scope(NamedTuple):
     prefix: str
     read: Callable[[], dict[str, Any]]
     temporary: frozenset[str] = frozenset()
-    is_object: bool = False
+    owner: Any = None  # The object whose attributes these are.
 
 
 @dataclass
@@ -200,17 +201,20 @@ class Sampler:
 
     def _enter(self, value: Any, name: str) -> None:
         read = partial(self._attributes, value, name)
-        self._scopes.append(Scope(id(value), f"{name}.", read, is_object=True))
+        self._scopes.append(Scope(id(value), f"{name}.", read, owner=value))
 
     def _attributes(self, value: Any, name: str) -> dict[str, Any]:
         """What the object holds, less what its `state_dict` saves. The guard watches that."""
         attributes, torch = attributes_of(value), imported_torch()
+        kind: Any = type(value)
         own = list(filter(is_own_code, type(value).__mro__))
         for base in own:
             self.code(base, base.__name__)
         if torch and is_a(value, torch.nn.Module):
             inner, found = attributes["_modules"], unsaved_attributes(value)
             found = {k: x for k, x in found.items() if k not in derived_by_hooks(value)}
+            if _saves_by_itself(type(value)):
+                found = _unlisted(value, found)
             found[HOOKS] = hooks_on(value)
             for label, parameter in attributes["_parameters"].items():
                 if parameter is not None:
@@ -218,7 +222,7 @@ class Sampler:
                 added = attributes_of(parameter).items()
                 found |= {f"{label}.{key}": x for key, x in added if not key.startswith("_")}
         elif has_state_dict(type(value)):
-            inner, found = attributes, _unlisted(attributes, value.state_dict())
+            inner, found = attributes, _unlisted(value, attributes)
             if is_optimizer(value):
                 found = {k: x for k, x in found.items() if not _OF_TORCH.fullmatch(k)}
                 found[HOOKS] = hooks_on(value)
@@ -228,7 +232,8 @@ class Sampler:
             if has_state_dict(type(item)) and not is_scratch(item):
                 self._enter(item, f"{name}.{key}")
         # What a library's object keeps to itself is not the program's data.
-        return {key: x for key, x in found.items() if own or not key.startswith("_")}
+        theirs = library_words(kind) if own else found
+        return {key: x for key, x in found.items() if key[:1] != "_" or key not in theirs}
 
 
 def _place_of_iterator(iterator: Any) -> Any:
@@ -236,12 +241,26 @@ def _place_of_iterator(iterator: Any) -> Any:
     return source if type(source) is range else None, *index
 
 
-def _unlisted(attributes: dict[str, Any], listed: dict[Any, Any]) -> dict[str, Any]:
-    """The attributes whose names and values are both missing from a `state_dict`."""
+def _saves_by_itself(layer: Any) -> bool:
+    plain, names = imported_torch().nn.Module, ("state_dict", "_save_to_state_dict")
+    return any(getattr(layer, name) is not getattr(plain, name) for name in names)
+
+
+def _unlisted(owner: Any, attributes: dict[str, Any]) -> dict[str, Any]:
+    """The attributes that its `state_dict` neither lists nor copies, or their parts."""
+    listed, kind = owner.state_dict(), cast(Any, type(owner))
     sections = (x for key, x in listed.items() if type(x) is dict and key not in attributes)
     pairs = [pair for each in (listed, *sections) for pair in each.items()]
     keys, ids = {key for key, _ in pairs}, {id(item) for _, item in pairs}
-    return {k: x for k, x in attributes.items() if k.strip("_") not in keys and id(x) not in ids}
+    found = {k: x for k, x in attributes.items() if k.strip("_") not in keys and id(x) not in ids}
+    words = saved_words(kind)
+    for name in words & found.keys():
+        value = found.pop(name)
+        is_plain = _visitor(cast(Any, type(value))) is Sampler.instance
+        parts = value if type(value) is dict else attributes_of(value) if is_plain else {}
+        if not has_state_dict(type(value)) and not words.isdisjoint(parts):
+            found |= {f"{name}.{k}": x for k, x in parts.items() if k not in words | keys}
+    return found
 
 
 @lru_cache(4096)

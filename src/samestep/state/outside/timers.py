@@ -18,11 +18,8 @@ Assignments = dict[str, list[ast.AST]]
 
 def is_timer(attribute: str) -> bool:
     """It may also hold sums and differences of readings, which `__init__` may begin at 0."""
-    modules = [getattr(each, "__dict__", {}) for each in list(sys.modules.values())]
-    files = [(each.get("__file__"), each) for each in modules]
-    own = [(x, names) for x, names in files if type(x) is str and x.endswith(".py")]
     try:
-        found = [(_assignments(file), names) for file, names in own if is_own_file(file)]
+        found = [(_assignments(tree), names) for tree, names in own_sources()]
     except (SyntaxError, ValueError):
         return False
 
@@ -40,6 +37,19 @@ def is_timer(attribute: str) -> bool:
         return _is_reading(node, names)
 
     return holds_time(attribute, set())
+
+
+def own_sources() -> list[tuple[ast.AST, dict[str, Any]]]:
+    """The program's own modules, parsed, each with its globals."""
+    modules = [getattr(each, "__dict__", {}) for each in list(sys.modules.values())]
+    files = [(each.get("__file__"), each) for each in modules]
+    own = [(x, names) for x, names in files if type(x) is str and x.endswith(".py")]
+    return [(_parsed(file), names) for file, names in own if is_own_file(file)]
+
+
+@cache
+def _parsed(file: str) -> ast.AST:
+    return ast.parse("".join(linecache.getlines(file)))
 
 
 def _is_reading(node: ast.AST, names: dict[str, Any]) -> bool:
@@ -61,9 +71,9 @@ def _pairs(node: ast.AST) -> list[tuple[ast.expr, ast.expr]]:
 
 
 @cache
-def _assignments(file: str) -> Assignments:
+def _assignments(tree: ast.AST) -> Assignments:
     """By attribute, each value that is assigned to it. Where none is known, the target stands."""
-    nodes = list(ast.walk(ast.parse("".join(linecache.getlines(file)))))
+    nodes = list(ast.walk(tree))
     beginnings = [x for x in nodes if isinstance(x, ast.FunctionDef) and x.name == "__init__"]
     first = {statement for each in beginnings for statement in each.body}
     values: dict[ast.AST, ast.AST | None] = {}

@@ -1,0 +1,56 @@
+"""What a class's methods say of its attributes, read from their code without running it."""
+
+import inspect
+from collections.abc import Iterable, Iterator
+from functools import lru_cache
+from types import CodeType, FunctionType
+
+from samestep.state.outside.kinds import is_own_code
+
+
+def methods_of(kind: type) -> list[tuple[str, FunctionType]]:
+    """Its bases' too, and its properties. `torch.nn.Module` knows nothing of a layer's data."""
+    found = []
+    for base in kind.__mro__:
+        if base.__module__ != "torch.nn.modules.module":
+            for name, each in vars(base).items():
+                parts = (each.fget, each.fset) if type(each) is property else (each,)
+                found += [(name, inspect.unwrap(x)) for x in parts if type(x) is FunctionType]
+    return [(name, each) for name, each in found if type(each) is FunctionType]
+
+
+def reached_from(kind: type, *names: str) -> set[FunctionType]:
+    """These methods, and all the others that they mention."""
+    methods, wanted, found = methods_of(kind), set(names), set[FunctionType]()
+    while more := {each for name, each in methods if name in wanted} - found:
+        found |= more
+        wanted |= _words(more)
+    return found
+
+
+@lru_cache(4096)
+def saved_words(kind: type) -> frozenset[str]:
+    """The names and strings that are mentioned both where it is saved and where it is loaded."""
+    saving = _words(reached_from(kind, "state_dict", "_save_to_state_dict"))
+    return saving & _words(reached_from(kind, "load_state_dict", "_load_from_state_dict"))
+
+
+@lru_cache(4096)
+def library_words(kind: type) -> frozenset[str]:
+    """Those that the constructors of its installed bases mention."""
+    bases = [base for base in kind.__mro__ if not is_own_code(base)]
+    return _words(each for base in bases for name, each in methods_of(base) if name == "__init__")
+
+
+def _words(functions: Iterable[FunctionType]) -> frozenset[str]:
+    return frozenset(word for each in functions for word in _words_in(each.__code__))
+
+
+def _words_in(value: object) -> Iterator[str]:
+    if type(value) is str:
+        yield value
+    elif type(value) is CodeType:
+        yield from _words_in((*value.co_names, *value.co_consts))
+    elif type(value) is tuple:
+        for each in value:
+            yield from _words_in(each)
