@@ -16,5 +16,5 @@ searches use it. Only a generator on this thread's stack counts as the loop's.
 
 **Cost.** The list is made twice, once at the loop's start.
 
-**What failed.** The first version still failed under pytest. The call's own allocations began a collection, whose
-callbacks are Python code and let the other thread in. The collector is now off during the call.
+**What failed.** The first version still failed, since `id` raises an audit event, and the worker's audit hook is Python code that
+lets other threads in. A collection during the call could do the same, so the collector is off meanwhile.

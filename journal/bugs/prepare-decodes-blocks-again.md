@@ -1,6 +1,6 @@
-# With `prepare=`, Parquet and Arrow blocks are decoded again in every step
+# With `prepare=`, Parquet and Arrow blocks were decoded again in every step
 
-This bug is open. It was found by an independent test of the data connectors.
+It was found by an independent test of the data connectors.
 
 ## How it showed
 
@@ -19,7 +19,13 @@ A preparer never calls `Feed.expect`, so `Feed.records` (`data/feed.py`) goes to
 which fetches with `lanes=1`. `BlockStore` (`data/blocks.py`) then keeps one lane's blocks, or 32
 MiB, while a part reads from many lanes.
 
+## The fix
+
+Each request tells the preparer how many slots its rank holds, and `Feed.records` sizes the cache for the lanes of that many.
+
+It costs memory: each preparer may now keep as many decoded blocks as a worker without `prepare` does, where it kept 32 MiB.
+Calling `Feed.expect` in the preparers was weighed and not built, since each would then read ahead the parts of the others too.
+
 ## The test
 
-`test_preparers_do_not_read_the_same_blocks_in_every_step`
-in `tests/open/test_clients.py` is an expected failure.
+`test_preparers_do_not_read_the_same_blocks_in_every_step` in `tests/interface/test_prepare_blocks.py`.

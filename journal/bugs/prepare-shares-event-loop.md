@@ -1,12 +1,20 @@
-# `prepare=` hangs on an asyncio loop that the program made (open)
+# `prepare=` hung on an asyncio loop that the program had made
 
 **Found by** an independent test of ordinary programs.
 
-**How it shows.** `prepare` calls `run_until_complete` on a loop that was made before the job's loop began. The job stays at step 0.
-It finishes with `preparers=1`, or if `prepare` uses `asyncio.run`.
+**How it showed.** `prepare` called `run_until_complete` on a loop that was made before the job's loop began, and
+the job stayed at step 0. A `ThreadPoolExecutor` that the program had used before hung in the same way.
 
-**Cause.** Not traced. The preparers are forked, so they inherit one selector and one pair of sockets that wakes it.
+**Cause.** The preparers are forked. They shared the loop's selector, and the sockets that wake it had been hung up
+like any other inherited connection. A pool counted on idle threads, which a fork does not keep.
 
-**Not fixed.** No fix has been tried.
+**Fix.** Each preparer gives the pools and the asyncio loops that it inherits threads, a selector and sockets of
+their own (`worker/prepare/revival.py`). A loop that another thread runs for ever is not started again, so work
+that is sent to it still waits until the job's deadline.
 
-**Test.** An expected failure in `tests/open/test_stalls.py`.
+**Test.** `test_prepare_may_use_an_event_loop_that_the_program_has_used` and
+`test_prepare_may_use_a_pool_of_threads_that_the_program_has_used` in
+`tests/interface/test_prepare_beside_the_program.py`. Both hung before.
+
+**Cost.** Two searches of the heap when a preparer starts. The code sets private attributes of Python's classes,
+and CI runs its tests on 3.11 and 3.13.

@@ -1,5 +1,6 @@
 """`prepare` beside the program's threads, open files, socket settings and own containers."""
 
+import asyncio
 import os
 import socket
 import time
@@ -192,3 +193,23 @@ def test_two_processes_never_read_one_pipe_but_may_write_to_it():
         ):
             value(0)
         assert answers.read(1) == b"."
+
+
+def test_prepare_may_use_an_event_loop_that_the_program_has_used():
+    with closing(asyncio.new_event_loop()) as loop:
+
+        def prepare(part):
+            work = asyncio.to_thread(lambda: time.sleep(0.01) or part)
+            return loop.run_until_complete(work).slot
+
+        assert prepare(Place(0, 7, 8)) == 7
+        with preparing(prepare) as value:
+            assert [value(0, slot) for slot in range(8)] == list(range(8))
+            assert prepare(Place(0, 7, 8)) == 7
+
+
+def test_prepare_may_use_a_pool_of_threads_that_the_program_has_used():
+    with ThreadPoolExecutor(1) as pool:
+        assert pool.submit(abs, -1).result() == 1
+        with preparing(lambda part: pool.submit(abs, -part.slot).result(60)) as value:
+            assert [value(0, slot) for slot in range(8)] == list(range(8))

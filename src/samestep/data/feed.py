@@ -85,11 +85,16 @@ class Feed:
                 return self._order.slot_ids(step, slot, slots)
             return self._now.ids[span].copy()
 
-    def records(self, step: int, slot: int, slots: int) -> Sequence[Any]:
-        """Raises `DataError` if a file that holds one of them has changed or gone."""
+    def records(self, step: int, slot: int, slots: int, *, among: int = 1) -> Sequence[Any]:
+        """Raises `DataError` if a file that holds one of them has changed or gone.
+
+        A caller that does not use `expect` says `among` how many neighbouring slots it reads.
+        """
         with self._lock:
             if (span := self._span(step, slot, slots)) is None:
-                return self.reader.read(self._order.slot_ids(step, slot, slots), step)
+                ids = self._order.slot_ids(step, slot, slots)
+                lanes = self._order.lanes_read(step, len(ids) * among) if len(ids) else 1
+                return self.reader.decode(ids, self.reader.fetch(ids, lanes), step)
             if self._now.stored is None and len(self._now.steps) > 1:
                 self._now = self._plan(step, 1)  # The program is waiting, so read this step alone.
                 return self.records(step, slot, slots)

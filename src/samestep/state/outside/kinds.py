@@ -64,14 +64,15 @@ def living(is_wanted: Callable[[type], bool]) -> list[Any]:
         listed = chain.from_iterable(starmap(gc.get_objects, [()]))
         return chain(listed, repeat(None, 128))  # `tee` keeps its last items.
 
+    address = object.__hash__  # `id` would call the audit hooks, which are Python code.
     collects = gc.isenabled()
     gc.disable()  # A collection may run finalizers, and so let other threads in.
     try:
         kinds, again = tee(map(type, everything()))
-        by_id = dict(zip(map(id, kinds), again, strict=True))
+        by_id = dict(zip(map(address, kinds), again, strict=True))
         wanted = {key for key, kind in by_id.items() if is_wanted(kind)}
         objects, same = tee(everything())
-        return list(compress(objects, map(wanted.__contains__, map(id, map(type, same)))))
+        return list(compress(objects, map(wanted.__contains__, map(address, map(type, same)))))
     finally:
         if collects:
             gc.enable()

@@ -30,13 +30,14 @@ from samestep.state.tensors import imported_torch
 from samestep.system.linux import die_with
 from samestep.system.offsets import hang_up, read_offsets, unshare_offsets
 from samestep.worker.prepare import value_file
+from samestep.worker.prepare.revival import revive
 from samestep.worker.seeding import prepare_seed, seed_generators
 
 PREPARERS = 2
 _PARTS_AHEAD = 2  # For each process, as in torch's DataLoader.
 _MOST_BEGUN = 16  # For each process. Answers that nobody wants must not fill its socket.
 _HUNG_UP = errno.EPIPE, errno.EBADF
-_REQUEST = struct.Struct("3q")
+_REQUEST = struct.Struct("4q")
 
 
 class Place(NamedTuple):
@@ -48,15 +49,15 @@ class Place(NamedTuple):
 class ComingPart:
     """What `prepare` is given. It reads like the `Part`, and also knows its step's number."""
 
-    def __init__(self, feed: Feed, place: Place, job_seed: int) -> None:
+    def __init__(self, feed: Feed, place: Place, held: int, job_seed: int) -> None:
         self.step, self.slot = place.step, place.slot
         self.seed = prepare_seed(job_seed, place.step, place.slot)
         self.ids = feed.ids(*place)
-        self._feed, self._place = feed, place
+        self._feed, self._place, self._held = feed, place, held
 
     @cached_property
     def records(self) -> Sequence[Any]:
-        return self._feed.records(*self._place)
+        return self._feed.records(*self._place, among=self._held)
 
     @cached_property
     def sources(self) -> NDArray[np.str_]:
@@ -64,6 +65,7 @@ class ComingPart:
 
 
 Prepare = Callable[[ComingPart], Any]
+_Serve = Callable[[Place, int], Any]  # It is also told how many slots its rank holds.
 
 
 class Preparers:
@@ -96,15 +98,17 @@ class Preparers:
             return None  # It has no records.
         wanted = [place, *islice(self._after(place, held), _PARTS_AHEAD * self._count)]
         with self._lock:
-            self._tasks = {each: self._tasks.get(each) or self._begin(each) for each in wanted}
+            self._tasks = {
+                each: self._tasks.get(each) or self._begin(each, held) for each in wanted
+            }
             try:
                 return self._tasks.pop(place).value()
             except DataError:  # It may have been met steps ago, and have gone away since.
-                return self._begin(place).value()
+                return self._begin(place, held).value()
 
-    def _begin(self, place: Place) -> "_Task":
+    def _begin(self, place: Place, held: range) -> "_Task":
         self._processes.rotate()
-        return self._processes[0].begin(place)
+        return self._processes[0].begin(place, len(held))
 
     def _after(self, place: Place, held: range) -> Iterator[Place]:
         """The parts that are likely to follow, as far as they have records."""
@@ -117,8 +121,8 @@ class Preparers:
                 yield Place(step, slot, place.slots)
             step, slots = self._feed.unskipped(step + 1).start, held
 
-    def _prepare(self, place: Place) -> Any:
-        part = ComingPart(self._feed, place, self._order.seed)
+    def _prepare(self, place: Place, held: int) -> Any:
+        part = ComingPart(self._feed, place, held, self._order.seed)
         seed_generators(part.seed)
         try:
             return self._function(part)
@@ -146,7 +150,7 @@ class _Task:
 class _Process:
     """One forked process. It answers its requests in order."""
 
-    def __init__(self, prepare: Callable[[Place], Any], has_rivals: bool) -> None:
+    def __init__(self, prepare: _Serve, has_rivals: bool) -> None:
         self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         for end in self._socket, theirs:
             end.setblocking(True)  # The program may have set a default time-out.
@@ -157,17 +161,18 @@ class _Process:
             unshare_offsets(offsets)
             if has_rivals:
                 hang_up(theirs.fileno())
+            revive()
 
         self._worker, self._pid = os.getpid(), os.fork()
         if not self._pid:
             _serve(theirs, self._worker, set_apart, prepare)
         theirs.close()
 
-    def begin(self, place: Place) -> _Task:
+    def begin(self, place: Place, held: int) -> _Task:
         if len(self._begun) >= _MOST_BEGUN:
             self.receive()
         with suppress(ConnectionError):  # `receive` reports a death, when this part is wanted.
-            self._socket.send(_REQUEST.pack(*place))
+            self._socket.send(_REQUEST.pack(*place, held))
         self._begun.append(_Task(self))
         return self._begun[-1]
 
@@ -192,7 +197,7 @@ class _Process:
 
 
 def _serve(
-    link: socket.socket, worker: int, set_apart: Callable[[], None], prepare: Callable[[Place], Any]
+    link: socket.socket, worker: int, set_apart: Callable[[], None], prepare: _Serve
 ) -> NoReturn:
     try:
         die_with(worker)
@@ -203,7 +208,8 @@ def _serve(
         if torch := imported_torch():
             torch.set_num_threads(1)  # OpenMP's threads do not survive a fork.
         while request := link.recv(_REQUEST.size):
-            with value_file.written(partial(prepare, Place(*_REQUEST.unpack(request)))) as file:
+            *place, held = _REQUEST.unpack(request)
+            with value_file.written(partial(prepare, Place(*place), held)) as file:
                 socket.send_fds(link, [b"."], [file.fileno()])
     finally:
         os._exit(0)

@@ -1,4 +1,4 @@
-"""Open bugs of the state and the data. Each reason names the bug's file in journal/bugs."""
+"""`prepare` on a corpus that is decoded a block at a time."""
 
 import textwrap
 
@@ -14,7 +14,6 @@ def write_program(shell, text):
     (shell.folder / "train.py").write_text(textwrap.dedent(text))
 
 
-@pytest.mark.xfail(reason="prepare-decodes-blocks-again", strict=True)
 def test_preparers_do_not_read_the_same_blocks_in_every_step(shell):
     pa = pytest.importorskip("pyarrow")
     parquet = pytest.importorskip("pyarrow.parquet")
