@@ -18,3 +18,4 @@ searches use it. Only a generator on this thread's stack counts as the loop's.
 
 **What failed.** The first version still failed, since `id` raises an audit event, and the worker's audit hook is Python code that
 lets other threads in. A collection during the call could do the same, so the collector is off meanwhile.
+The second read the list through `itertools.tee`, whose first block was itself in the list. That cycle kept every object.

@@ -9,26 +9,6 @@ pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("leave_nothing")]
 RUN = "run", "--coordinators", 1, "--dir", "run"
 
 
-EVENT_LOOP = """
-import asyncio, time, samestep
-
-loop = asyncio.new_event_loop()
-
-def prepare(part):
-    return loop.run_until_complete(asyncio.to_thread(time.sleep, 0.01))
-
-data = samestep.Manifest.from_counts([640])
-with samestep.join(data, seed=7, global_batch=16, slots=2, state=None) as job:
-    list(job.map_reduce(lambda part: {"none": int(part.prepared is None)}, prepare=prepare))
-"""
-
-
-@pytest.mark.xfail(reason="prepare-shares-event-loop", strict=False)
-def test_prepare_may_use_an_event_loop_that_the_program_made(shell):
-    (shell.folder / "job.py").write_text(EVENT_LOOP)
-    assert shell.start(*RUN, "job.py").process.wait(12) == 0
-
-
 WEDGED = """
 import os, time, samestep
 

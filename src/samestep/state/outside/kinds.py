@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import lru_cache
 from inspect import getattr_static
-from itertools import chain, compress, repeat, starmap, tee
+from itertools import chain, compress, starmap
 from types import FunctionType, MemberDescriptorType, ModuleType
 from typing import Any
 
@@ -54,25 +54,29 @@ def attributes_of(value: Any) -> dict[str, Any]:
 
 
 def living(is_wanted: Callable[[type], bool]) -> list[Any]:
-    """The objects of the wanted classes that the garbage collector knows.
-
-    Its list holds the tuples that other threads are building, and a tuple that is held cannot grow.
-    So the list is made, read and dropped within one call, in which no other thread can run.
-    """
-
-    def everything() -> Iterator[Any]:
-        listed = chain.from_iterable(starmap(gc.get_objects, [()]))
-        return chain(listed, repeat(None, 128))  # `tee` keeps its last items.
-
+    """The objects of the wanted classes that the garbage collector knows."""
     address = object.__hash__  # `id` would call the audit hooks, which are Python code.
+    kinds = _from_all_objects(lambda objects: map(type, objects))
+    by_address = dict(zip(map(address, kinds), kinds, strict=True))
+    wanted = {key for key, kind in by_address.items() if is_wanted(kind)}.__contains__
+    return _from_all_objects(
+        lambda objects: compress(objects, map(wanted, map(address, map(type, objects))))
+    )
+
+
+def _from_all_objects(read: Callable[[list[Any]], Iterator[Any]]) -> list[Any]:
+    """The iterator that `read` makes must run no Python code.
+
+    The list holds the tuples that other threads are building, and a tuple that is held cannot grow.
+    So it is filled, read and emptied within one call, in which no other thread can run.
+    """
+    objects: list[Any] = []
+    fill = filter(None, map(objects.extend, starmap(gc.get_objects, [()])))
+    empty = filter(None, map(list.clear, [objects]))
     collects = gc.isenabled()
-    gc.disable()  # A collection may run finalizers, and so let other threads in.
+    gc.disable()  # A collection may run finalizers.
     try:
-        kinds, again = tee(map(type, everything()))
-        by_id = dict(zip(map(address, kinds), again, strict=True))
-        wanted = {key for key, kind in by_id.items() if is_wanted(kind)}
-        objects, same = tee(everything())
-        return list(compress(objects, map(wanted.__contains__, map(address, map(type, same)))))
+        return list(chain(fill, read(objects), empty))
     finally:
         if collects:
             gc.enable()
