@@ -71,8 +71,8 @@ def _from_all_objects(read: Callable[[list[Any]], Iterator[Any]]) -> list[Any]:
     So it is filled, read and emptied within one call, in which no other thread can run.
     """
     objects: list[Any] = []
-    fill = filter(None, map(objects.extend, starmap(gc.get_objects, [()])))
-    empty = filter(None, map(list.clear, [objects]))
+    fill: Iterator[Any] = filter(None, map(objects.extend, starmap(gc.get_objects, [()])))
+    empty: Iterator[Any] = filter(None, map(list.clear, [objects]))
     collects = gc.isenabled()
     gc.disable()  # A collection may run finalizers.
     try:
