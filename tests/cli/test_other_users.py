@@ -7,13 +7,16 @@ import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from samestep.core.errors import UsageError
+from samestep.data.draft import Draft
 from samestep.data.page_cache import PageCache
+from samestep.launcher import occupancy
 from samestep.protocol.consensus import Position
 from samestep.storage import ledger, rollback_guard
 from samestep.system.lock import lock_folder
@@ -40,6 +43,32 @@ for path in [Path("run"), *Path("run").rglob("*"), *Path("shared").rglob("*")]:
 print(len(held), flush=True)
 signal.pause()
 """
+TAKES_A_NAME = f"""
+import os, signal, socket, sys
+
+os.setgroups([]), os.setgid({OTHER}), os.setuid({OTHER})
+name, how = "\\0" + sys.argv[1], sys.argv[2]
+mark, caller = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX)
+mark.bind(name)
+if how != "bound":
+    mark.listen(0)
+if how == "full":
+    caller.connect(name)
+print(1, flush=True)
+signal.pause()
+"""
+
+
+@contextmanager
+def reading(shell, script, *arguments):
+    """Another user runs the script, which prints how much it has taken."""
+    stranger = shell.start("-c", script, *arguments, program=[sys.executable])
+    try:
+        assert int(shell.until(lambda: stranger.out))
+        yield
+    finally:
+        stranger.process.kill()
+        stranger.process.wait()
 
 
 @pytest.fixture
@@ -109,6 +138,49 @@ def test_a_readers_locks_hold_up_neither_a_commit_nor_a_resume(shell, running):
     assert f"total {shell.total}," in job.ends_with(0).out
     reader.process.kill()
     reader.process.wait()
+
+
+@as_root
+@pytest.mark.slow
+@pytest.mark.parametrize("kind", ["fork", "shared folder", "the user's own"])
+def test_a_readers_lock_on_a_folder_that_no_job_has_locked_holds_up_no_start(shell, kind):
+    shell.folder.chmod(0o755)
+    if kind == "the user's own":
+        (shell.folder / "run").mkdir()
+        (shell.folder / "run/notes.txt").touch()
+    else:
+        shared = ["--checkpoint-dir", "run"] * (kind != "fork")
+        first = "run", "--coordinators", 1, "--dir", "first", *shared, "--until", 5
+        shell.run(*first, shell.script, umask=0o022, code=75)
+        if kind == "fork":
+            shell.run("fork", "first", "--at", 5, "--dir", "run", umask=0o022)
+    with reading(shell, LOCKS_ALL_IT_CAN):
+        assert f"total {shell.total}," in shell.run(*RUN, shell.script).out
+
+
+@as_root
+@pytest.mark.slow
+def test_a_readers_locks_do_not_hold_up_an_index_that_was_interrupted(shell):
+    shell.folder.chmod(0o755)
+    (shell.folder / "run").mkdir()
+    (shell.folder / "records.jsonl").write_text("{}\n")
+    Draft(shell.folder / "run/corpus.json.samestep").close()
+    with reading(shell, LOCKS_ALL_IT_CAN):
+        shell.run("index", "records.jsonl", "-o", "run/corpus.json")
+
+
+@as_root
+@pytest.mark.parametrize("how", ["bound", "listening", "full"])
+def test_a_launch_is_refused_for_this_users_mark_and_for_no_other(shell, monkeypatch, how):
+    monkeypatch.setattr(occupancy, "_PATIENCE_S", 0.1)
+    occupy = partial(occupancy.occupy, str(shell.folder), ["host:1"], [])
+    with occupy():
+        own = {os.readlink(each) for each in Path("/proc/self/fd").iterdir() if each.exists()}
+        rows = map(str.split, Path("/proc/net/unix").read_text().splitlines())
+        (name,) = {x[-1] for x in rows if f"socket:[{x[6]}]" in own and "-launch-" in x[-1]}
+    refusal = pytest.raises(UsageError, match="already runs a launch")
+    with reading(shell, TAKES_A_NAME, name[1:], how), occupy(), refusal, occupy():
+        pass
 
 
 def test_the_index_of_a_ledgers_log_is_private_even_if_it_was_not(tmp_path):

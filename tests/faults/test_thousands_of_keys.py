@@ -24,7 +24,7 @@ if sys.orig_argv[1].endswith("trapped_agent.py"):
     from samestep.protocol.member.exchange import Exchange
     from samestep.protocol.member.reduction import Reduction
 
-    close = Exchange.close
+    close, begun = Exchange.close, []
     to_leader, contribute, turn = TcpNetwork.to_leader, Exchange.contribute, []
 
     def note(what, size):
@@ -33,7 +33,12 @@ if sys.orig_argv[1].endswith("trapped_agent.py"):
 
     def closed(exchange):
         note("reductions", sum(type(each) is Reduction for each in gc.get_objects()))
+        begun.clear()
         close(exchange)
+
+    def collecting(phase, info):
+        if phase == "start" and info["generation"] == 2:
+            note("collected within a step", len(begun))
 
     def sized(network, message):
         note(type(message).__name__, len(encode(message)))
@@ -50,9 +55,11 @@ if sys.orig_argv[1].endswith("trapped_agent.py"):
             if not turn:
                 asyncio.get_running_loop().call_soon(end_turn)
             turn.append(None)
+        begun.append(None)
         contribute(exchange, *arguments)
 
     TcpNetwork.to_leader, Exchange.contribute, Exchange.close = sized, counted, closed
+    gc.callbacks.append(collecting)
 """
 
     def __init__(self, folder, **options):
@@ -81,11 +88,12 @@ def test_a_retry_takes_many_turns_and_votes_stay_small(make):
 
 
 def test_a_finished_reduction_leaves_no_work_for_the_collector_or_the_steps_end(make):
-    job = make(Measured, machines=2, coordinators=1)
+    job = make(Measured, machines=2, coordinators=1, program={"keys": 5000})
     job.start().ends(Exit.FINISHED)
     job.close()
     assert "reductions" in (job.folder / "measured").read_text()
     assert job.most("reductions") == 0
+    assert job.most("collected within a step") == 0
 
 
 @pytest.mark.parametrize(

@@ -28,7 +28,7 @@ from samestep.core.os_text import as_given
 from samestep.protocol.member.member import Member
 from samestep.protocol.ports import Value
 from samestep.system.cores import CORES
-from samestep.system.event_loop import SteadyClock, run
+from samestep.system.event_loop import SteadyClock, collect_between_steps, run
 from samestep.system.linux import too_many_files
 from samestep.system.lock import lock_folder
 from samestep.system.log_files import LogFiles
@@ -164,6 +164,7 @@ class Agent:
 
     def step_began(self) -> None:
         self._busy_poll.step_passed()
+        collect_between_steps()
 
     def allocate(self, size: int) -> Bytes:
         return memory.allocate(size)

@@ -9,6 +9,7 @@ syncing before the end.
 import fcntl
 import os
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -18,7 +19,7 @@ import xxhash
 from samestep.core.errors import DataError, UsageError
 from samestep.data.formats.base import Scan
 from samestep.data.table import ENTRY, HEADER, seal_table
-from samestep.system.trusted_files import open_no_link, refuse_links
+from samestep.system.trusted_files import keep_readers_out, open_no_link, refuse_links
 
 
 class DraftPiece(msgspec.Struct, array_like=True):
@@ -45,7 +46,8 @@ class Draft:
         folder.mkdir(exist_ok=True)
         log, table = folder / "draft.log", folder / "draft.table"
         refuse_links(log, table)
-        self._log = open(log, "a+b", opener=open_no_link)  # noqa: SIM115
+        self._log = open(log, "a+b", opener=partial(open_no_link, mode=0o622))  # noqa: SIM115
+        keep_readers_out(self._log.fileno())
         try:
             # A lock of this kind is not passed on to the scanning processes.
             fcntl.lockf(self._log, fcntl.LOCK_EX | fcntl.LOCK_NB)

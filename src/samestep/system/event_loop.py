@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 
 Result = TypeVar("Result")
 _LONGEST_GAP_S = 0.25
+_YOUNG_COLLECTIONS, _NEVER = 10, 1 << 30
 
 
 def run(main: Coroutine[Any, Any, Result]) -> Result:
@@ -36,6 +37,16 @@ def run(main: Coroutine[Any, Any, Result]) -> Result:
 
     gc.freeze()  # A full collection of all the imported modules would show in the slowest steps.
     return asyncio.run(guarded())
+
+
+def collect_between_steps() -> None:
+    """Call at each step's start. From then on, Python makes no full collection within a step.
+
+    One would walk all that the step's keys have made, and no heartbeat could leave meanwhile.
+    """
+    gc.set_threshold(*gc.get_threshold()[:2], _NEVER)
+    if gc.get_count()[2] > _YOUNG_COLLECTIONS:
+        gc.collect()
 
 
 def on_a_thread(work: Callable[[], Result]) -> asyncio.Future[Result]:

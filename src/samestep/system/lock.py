@@ -34,10 +34,9 @@ def lock_folder(
         folder.mkdir(parents=True, exist_ok=True)
         require_own(folder, private)
         refuse_links(private)
-        # Releases up to 0.3.0 lock the folder itself, and one of their jobs may still be running.
-        while not private.exists() and any(folder.iterdir()) and is_locked(folder):
+        while not private.exists() and is_locked(folder):  # By an earlier release.
             wait()
-        private.mkdir(0o700, exist_ok=True)
+        make_lock(folder)
         descriptor = os.open(private, os.O_RDONLY)
     try:
         fcntl.lockf(descriptor, fcntl.LOCK_UN)  # Tries out the kind of lock that SQLite needs.
@@ -55,6 +54,12 @@ def lock_folder(
     return descriptor
 
 
+def make_lock(folder: Path) -> None:
+    """From now on, no lock on the folder itself is taken for that of an earlier release's job."""
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / _PRIVATE).mkdir(0o700, exist_ok=True)
+
+
 def show_lock(folder: Path) -> None:
     """Tells other users' `is_locked`, until this process ends, that the folder is in use."""
     with suppress(OSError):
@@ -66,7 +71,9 @@ def is_locked(path: Path, *, shared: bool = False) -> bool:
     try:
         try:
             descriptor = os.open(path / _PRIVATE, os.O_RDONLY)
-        except (FileNotFoundError, PermissionError):
+        except (FileNotFoundError, PermissionError) as error:
+            if isinstance(error, FileNotFoundError) and not _is_earlier_releases(path):
+                return False
             descriptor = os.open(path, os.O_RDONLY)
         try:
             return not _try_lock(descriptor, fcntl.LOCK_EX if shared else fcntl.LOCK_SH)
@@ -74,6 +81,13 @@ def is_locked(path: Path, *, shared: bool = False) -> bool:
             os.close(descriptor)
     except OSError:  # It is missing, or its file system has no locks.
         return False
+
+
+def _is_earlier_releases(folder: Path) -> bool:
+    """Releases up to 0.3.0 lock the folder itself: a run's, a coordinator's or an agent's."""
+    names = set(os.listdir(folder))
+    is_agents = "checkpoints" in names and "history" not in names
+    return is_agents or not names.isdisjoint(("run.json", "ledger.sqlite"))
 
 
 def _try_lock(descriptor: int, kind: int) -> bool:
