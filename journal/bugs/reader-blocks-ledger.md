@@ -18,7 +18,7 @@ The ledger itself stays readable. Another user reads a running job's ledger from
 
 Making the whole ledger private would have shut colleagues out of a run (`others-cannot-read-run`). A private lock file was dropped too. On NFS a file's lock is kept by the server, where it outlives a dead machine, while a folder's is local.
 
-A folder that has files and no `.lock` may hold a running job of 0.3.0. So there the folder's own lock is still heeded, until the first start.
+A folder that has [a job's files](stranger-takes-name-or-lock.md) and no `.lock` may hold a running job of 0.3.0. So there the folder's own lock is still heeded, until the first start.
 
 **Test.** `test_a_readers_locks_hold_up_neither_a_commit_nor_a_resume`.
 

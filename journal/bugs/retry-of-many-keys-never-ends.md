@@ -23,10 +23,12 @@ The case still failed there, with 7 views in 93 s. On two cores with four busy l
 **Cause.** An agent kept the plan and the bookkeeping of every finished reduction until the step's end. Python's full collections walked them all, for up
 to 1.25 s of processor time at 50,000 keys, and freeing them took 0.6 s. Each retry met the same silence with the same time-out.
 
-**Fix.** A finished reduction leaves only its result. And a machine that was taken for silent and returns gets twice as long, until a step passes.
+**Fix.** A finished reduction leaves only its result, and an agent makes its full collections only between attempts. And a machine that was taken for silent and returns gets twice as long, until a step passes.
 So no work in an agent can fail every attempt, whatever it is.
 
 **Tests.** `test_a_finished_reduction_leaves_no_work_for_the_collector_or_the_steps_end`, and
 `test_a_machine_that_was_only_busy_gets_twice_as_long_until_a_step_passes`.
+
+**What is left.** To hand a worker its results, to begin a retry and to end the step still take one turn each, of about 0.3 s at 50,000 keys.
 
 **Cost.** A machine that pauses and then dies within one step is replaced after two time-outs.

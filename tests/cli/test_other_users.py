@@ -21,7 +21,7 @@ from samestep.protocol.consensus import Position
 from samestep.storage import ledger, rollback_guard
 from samestep.system.lock import lock_folder
 from samestep.system.trusted_files import require_own
-from tests.launcher.hosts import kill_all
+from tests.launcher.hosts import Hosts, kill_all
 
 OTHER = 61002
 RUN = "run", "--coordinators", 1, "--dir", "run"
@@ -60,15 +60,21 @@ signal.pause()
 
 
 @contextmanager
-def reading(shell, script, *arguments):
+def stranger(shell, script, *arguments):
     """Another user runs the script, which prints how much it has taken."""
-    stranger = shell.start("-c", script, *arguments, program=[sys.executable])
+    other = shell.start("-c", script, *arguments, program=[sys.executable])
     try:
-        assert int(shell.until(lambda: stranger.out))
+        assert int(shell.until(lambda: other.out))
         yield
     finally:
-        stranger.process.kill()
-        stranger.process.wait()
+        other.process.kill()
+        other.process.wait()
+
+
+def locked_by_a_reader(shell):
+    for folder in shell.folder, shell.folder / "run":
+        folder.chmod(0o755)
+    return stranger(shell, LOCKS_ALL_IT_CAN)
 
 
 @pytest.fixture
@@ -144,7 +150,6 @@ def test_a_readers_locks_hold_up_neither_a_commit_nor_a_resume(shell, running):
 @pytest.mark.slow
 @pytest.mark.parametrize("kind", ["fork", "shared folder", "the user's own"])
 def test_a_readers_lock_on_a_folder_that_no_job_has_locked_holds_up_no_start(shell, kind):
-    shell.folder.chmod(0o755)
     if kind == "the user's own":
         (shell.folder / "run").mkdir()
         (shell.folder / "run/notes.txt").touch()
@@ -154,18 +159,27 @@ def test_a_readers_lock_on_a_folder_that_no_job_has_locked_holds_up_no_start(she
         shell.run(*first, shell.script, umask=0o022, code=75)
         if kind == "fork":
             shell.run("fork", "first", "--at", 5, "--dir", "run", umask=0o022)
-    with reading(shell, LOCKS_ALL_IT_CAN):
+    with locked_by_a_reader(shell):
         assert f"total {shell.total}," in shell.run(*RUN, shell.script).out
 
 
 @as_root
 @pytest.mark.slow
+def test_a_readers_lock_does_not_hold_up_a_host_without_a_coordinator(shell):
+    options = "--coordinators", 1, "--checkpoint-dir", "shared"
+    hosts = Hosts(shell, "ab", *options, "--until", 5, shell.script, disks=["a", "run"])
+    hosts.ends_with(75)
+    with locked_by_a_reader(shell):
+        Hosts(shell, "ab", *options, shell.script, disks=["a", "run"]).ends_with(0)
+
+
+@as_root
+@pytest.mark.slow
 def test_a_readers_locks_do_not_hold_up_an_index_that_was_interrupted(shell):
-    shell.folder.chmod(0o755)
     (shell.folder / "run").mkdir()
     (shell.folder / "records.jsonl").write_text("{}\n")
     Draft(shell.folder / "run/corpus.json.samestep").close()
-    with reading(shell, LOCKS_ALL_IT_CAN):
+    with locked_by_a_reader(shell):
         shell.run("index", "records.jsonl", "-o", "run/corpus.json")
 
 
@@ -179,8 +193,17 @@ def test_a_launch_is_refused_for_this_users_mark_and_for_no_other(shell, monkeyp
         rows = map(str.split, Path("/proc/net/unix").read_text().splitlines())
         (name,) = {x[-1] for x in rows if f"socket:[{x[6]}]" in own and "-launch-" in x[-1]}
     refusal = pytest.raises(UsageError, match="already runs a launch")
-    with reading(shell, TAKES_A_NAME, name[1:], how), occupy(), refusal, occupy():
+    with stranger(shell, TAKES_A_NAME, name[1:], how), occupy(), refusal, occupy():
         pass
+
+
+@as_root
+@pytest.mark.xfail(reason="stranger-takes-name-or-lock", strict=True, raises=UsageError)
+def test_a_readers_lock_does_not_hold_up_the_first_start_after_an_upgrade(shell):
+    (shell.folder / "run").mkdir()
+    (shell.folder / "run/run.json").touch()
+    with locked_by_a_reader(shell):
+        os.close(lock_folder(shell.folder / "run", "in use"))
 
 
 def test_the_index_of_a_ledgers_log_is_private_even_if_it_was_not(tmp_path):

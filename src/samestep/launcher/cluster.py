@@ -9,7 +9,7 @@ import time
 from dataclasses import replace
 from pathlib import Path
 
-from samestep.core.errors import Exit, UsageError
+from samestep.core.errors import Exit, UsageError, trying_to
 from samestep.core.messages.status import Status
 from samestep.launcher.commands import Commands
 from samestep.launcher.handover import hand_over, heritages, leave_former_coordinators, note_company
@@ -23,6 +23,7 @@ from samestep.launcher.renumber import note_new_name, renumber
 from samestep.launcher.run_folder import RunFolder
 from samestep.launcher.supervisor import RunResult, Supervisor
 from samestep.storage.run_files import Note
+from samestep.system.lock import make_lock
 
 _POLL_S = 0.5
 # A machine gives up when it has reached no coordinator for this long.
@@ -74,6 +75,8 @@ def run_one_machine(
     with occupy(names[place], commands.addresses, commands.coordinators):
         ledgers = (home.path / f"coordinator-{number}" for number in commands.coordinators)
         home.refuse_if_used(home.path, home.path / f"agent-{place}", *ledgers)
+        with trying_to(f"use {home.path}"):
+            make_lock(home.path)
         note_new_name(home, names, place)
         retire_outdated_ledgers(home, shared)
         leave_former_coordinators(home, names[place], commands.addresses, shared)
