@@ -7,12 +7,24 @@ samestep run --workers 4 --dir run examples/finetune.py --output tuned
 
 import argparse
 import hashlib
+import tempfile
+from pathlib import Path
 
 import torch
 import transformers
 
 import samestep
 import samestep.torch
+
+
+def export(folder, model, tokenizer):
+    """Writes the files elsewhere and renames them, so that no crash can leave half of one."""
+    folder.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=folder, prefix=".draft-") as draft:
+        model.save_pretrained(draft)
+        tokenizer.save_pretrained(draft)
+        for file in Path(draft).iterdir():
+            file.replace(folder / file.name)
 
 
 def main():
@@ -58,8 +70,7 @@ def main():
                 digest.update(tensor.flatten().view(torch.uint8).numpy())  # NumPy has no bfloat16.
             print(f"weights {digest.hexdigest()[:16]}")
             if args.output:
-                model.save_pretrained(args.output)
-                tokenizer.save_pretrained(args.output)
+                export(Path(args.output), model, tokenizer)
 
 
 if __name__ == "__main__":

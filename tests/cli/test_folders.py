@@ -46,7 +46,7 @@ def save(folder, shared, job, step, discard=()):
             assert not (await saved)[1]
             return [at for at, _ in disk.files()]
         finally:
-            disk.close()
+            await disk.close()
 
     return run(main())
 

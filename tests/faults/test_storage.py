@@ -104,6 +104,13 @@ def test_one_machines_hung_disk_delays_a_checkpoint_by_a_deadline(make, fault_fr
     assert job.result() == fault_free(job)
 
 
+def test_an_agent_exits_though_its_disk_hangs(make, fault_free):
+    job = make(machines=2, deadline=2)
+    job.hold("writing", 12, "agent-1")
+    assert job.result() == fault_free(job)
+    assert "the checkpoint folder does not answer" in job.log("agent-1")
+
+
 class SmallShm(Cluster):
     def prefix_for(self, name):
         mount = 'mount -t tmpfs -o size=64k tmpfs /dev/shm && exec "$@"'

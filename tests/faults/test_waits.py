@@ -1,6 +1,7 @@
 """Every wait ends, even one in which no rank lags another."""
 
 import re
+import textwrap
 
 import pytest
 
@@ -110,3 +111,35 @@ def test_a_worker_that_cannot_start_holds_up_no_checkpoint_and_no_resize(make, w
     job.until(lambda: any(int(each.name.split("-")[1]) > goal for each in job.checkpoints()))
     job.resize(2)
     job.status(lambda status: status.machines == 2)
+
+
+PAUSE = "if job.rank == 0 and once('paused'): os.kill(os.getpid(), signal.SIGSTOP)"
+EXPORT = f"{PAUSE}\nif job.rank == 0: once('exported')"
+PLACES = {
+    "unhurried": {
+        "loop": "if n == 5:\n    with job.unhurried():\n" + textwrap.indent(EXPORT, " " * 8)
+    },
+    "after the loop": {"after": EXPORT},
+}
+
+
+@pytest.mark.parametrize("place", PLACES)
+def test_a_rank_that_is_paused_where_no_deadline_applies_is_replaced(shell, place):
+    write(shell, **PLACES[place])
+    assert result(run(shell, "--deadline", 1)) == 12
+    assert (shell.folder / "paused").exists() and (shell.folder / "exported").exists()
+
+
+SPIN = "import time\nend = time.monotonic() + 9\nwhile time.monotonic() < end: pass"
+
+
+@pytest.mark.parametrize(
+    "work",
+    [f"exec({SPIN!r})", f"subprocess.run([sys.executable, '-c', {SPIN!r}])"],
+    ids=["own", "child"],
+)
+def test_silent_work_is_not_taken_for_a_hang(shell, work):
+    before = "import subprocess\nif not once('started'): once('again')"
+    write(shell, before=before, loop=f"if n == 5: {work}")
+    assert result(run(shell, "--deadline", 0.2, workers=1)) == 12
+    assert not (shell.folder / "again").exists()

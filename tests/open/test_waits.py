@@ -10,11 +10,6 @@ from tests.interface.small_jobs import result, write
 
 pytestmark = pytest.mark.slow
 RUN = "run", "--coordinators", 1, "--dir", "run", "--deadline", 0.2
-PAUSE = "if once('paused'): os.kill(os.getpid(), signal.SIGSTOP)"
-PLACES = {
-    "unhurried": {"loop": f"with job.unhurried():\n    {PAUSE}"},
-    "after the loop": {"after": PAUSE},
-}
 WAIT_S = 20  # A hundred deadlines.
 unlimited = pytest.mark.xfail(reason="waits-without-limit", strict=False)
 
@@ -25,15 +20,6 @@ def check_finishes(shell, job):
     finally:
         job.process.send_signal(signal.SIGKILL)
         shell.until(lambda: not shell.processes())
-
-
-@unlimited
-@pytest.mark.parametrize("place", PLACES)
-def test_a_rank_that_is_paused_where_no_deadline_applies_is_replaced(shell, place):
-    write(shell, **PLACES[place])
-    job = shell.start(*RUN, "--workers", 2, "train.py")
-    shell.until((shell.folder / "paused").exists)
-    check_finishes(shell, job)
 
 
 @unlimited

@@ -63,3 +63,12 @@ def test_an_unhurried_rank_is_named_and_never_given_up():
     deadlines, unhurried = Deadlines(), {"exempt": (1,), "unhurried": True, "quiet_s": 9000}
     assert not review(deadlines, evaluating(9000), unhurried)
     assert deadlines.waiting_for.startswith("ranks 0-1, silent")
+
+
+def test_ranks_that_keep_at_work_get_ten_times_as_long_since_they_may_spin():
+    def at_work(quiet_s, worked_s):
+        return review(Deadlines(), {"busy": (0,), "quiet_s": quiet_s, "worked_s": worked_s})
+
+    assert not at_work(17_999, 17_999) and not at_work(5000, 3201)
+    assert at_work(5000, 3199) == "ranks 0 were silent for 1800 s"
+    assert at_work(18_001, 18_001) == "ranks 0 were silent for 18000 s"

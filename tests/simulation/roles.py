@@ -167,6 +167,12 @@ class Agent(Process):
         if show_stack:
             self.world.note("eviction", self.address, local_rank)
 
+    def is_paused(self, local_rank):
+        return False
+
+    def is_at_work(self, local_rank):
+        return False
+
     def send(self, local_rank, message, data=None):
         if worker := self.local_workers.get(local_rank):
             self.world.announce(self.address, worker.address, message)

@@ -44,8 +44,17 @@ class Caller:
         if self._link is not None:
             self._link.send(message, data)
 
+    def is_paused(self, local_rank: int) -> bool:
+        return False  # Ctrl-Z is the user's own wish.
+
+    def is_at_work(self, local_rank: int) -> bool:
+        return True
+
     def tend(self) -> None:
         """There is no template to look after."""
+
+    def interrupt(self) -> None:
+        """Nothing is waited for."""
 
     async def close(self, exit_order: ExitOrder) -> None:
         self._dropped = True

@@ -9,7 +9,6 @@ import logging
 import os
 from asyncio import AbstractEventLoop
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
@@ -20,6 +19,7 @@ from samestep.core.errors import DataError, UsageError
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.claims import FolderClaim, claim_shared
 from samestep.system.atomic import write_durably
+from samestep.system.event_loop import SerialThread
 from samestep.system.paths import Location, locate
 from samestep.transport.memory import Bytes, allocate
 
@@ -48,11 +48,11 @@ class BackgroundDisk:
         self.job, self._spare_mark = self._claim.owner(), folder / "samestep.spare"
         self.spare = self._spare_mark.exists()
         self.admitted = False  # Whether this agent has been told of a view, if only as a spare.
-        self._thread = ThreadPoolExecutor(1, "checkpoints")
+        self._thread = SerialThread("checkpoints")
         self._old_drafts: dict[Location, int] = {}  # Nobody is still writing these.
         self._leaving: set[tuple[int, int]] = set()
         self._queued: list[Bytes] = []
-        self._shares = self._has_shared = False
+        self._shares = self._has_shared = self._is_closed = False
         self._timer = loop.call_later(_LOOK_EVERY_S, self._look)
         self._first_look = self._do(self._note_old_drafts, lambda _: None)
 
@@ -133,10 +133,11 @@ class BackgroundDisk:
             self._leaving |= fresh
             self._do(work, lambda _: self._leaving.difference_update(fresh))
 
-    def close(self) -> None:
+    def close(self) -> asyncio.Future[None]:
+        """The result comes when all is written. The process can exit without it."""
         self._timer.cancel()
-        self._thread.submit(self._share_at_exit)
-        self._thread.shutdown()
+        self._is_closed = True
+        return self._thread.do(self._share_at_exit)
 
     def _share_at_exit(self) -> None:
         """A stop puts the history in a new shared folder, even if the run took no step."""
@@ -203,6 +204,10 @@ class BackgroundDisk:
             self._shelf.look()
             return outcome
 
-        future = self._loop.run_in_executor(self._thread, job)
-        future.add_done_callback(lambda done: then(done.result()))
+        def report(done: asyncio.Future[Outcome]) -> None:
+            if not self._is_closed:
+                then(done.result())
+
+        future = self._thread.do(job)
+        future.add_done_callback(report)
         return future

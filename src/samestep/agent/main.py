@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from samestep.agent.caller import Caller
 from samestep.agent.data_path import ThreadedDataPath
 from samestep.agent.disk import BackgroundDisk
+from samestep.agent.farewell import GRACE_S
 from samestep.agent.home import take_home
 from samestep.agent.network import TcpNetwork
 from samestep.agent.workers import WorkerProcesses
@@ -32,6 +33,7 @@ from samestep.system.event_loop import SteadyClock, collect_between_steps, run
 from samestep.system.linux import too_many_files
 from samestep.system.lock import lock_folder
 from samestep.system.log_files import LogFiles
+from samestep.system.notice import Notice
 from samestep.system.paths import Location
 from samestep.system.polling import BusyPoll
 from samestep.transport import memory
@@ -72,6 +74,8 @@ def serve(
         mallopt(_M_TRIM_THRESHOLD, 1 << 30)
         mallopt(_M_MMAP_THRESHOLD, 32 << 20)
 
+    notice = Notice()
+
     async def main() -> Exit:
         loop = asyncio.get_running_loop()
         loop.set_default_executor(ThreadPoolExecutor(_HELPER_THREADS, "helper"))
@@ -80,7 +84,7 @@ def serve(
             loop,
             data,
             TcpNetwork(loop, coordinators, secret, listen, policy, data.stripes),
-            WorkerProcesses(loop, command, count=workers, threads=threads, logs=logs)
+            WorkerProcesses(loop, command, count=workers, threads=threads, logs=logs, notice=notice)
             if caller is None
             else Caller(loop, caller, lambda order: agent.leave(order)),
             BackgroundDisk(
@@ -90,6 +94,7 @@ def serve(
                 deadline_s=policy.deadline_s,
                 jobs_folder=lambda: agent.jobs_folder,
             ),
+            notice,
         )
         await agent.disk.open()
         address = agent.network.address
@@ -120,9 +125,10 @@ class Agent:
         network: TcpNetwork,
         workers: WorkerProcesses | Caller,
         disk: BackgroundDisk,
+        notice: Notice,
     ) -> None:
         self.network, self.workers, self.disk = network, workers, disk
-        self.now = SteadyClock()
+        self.now, self._notice, self._hurries = SteadyClock(), notice, False
         self.data, self._loop, self._busy_poll = data, loop, BusyPoll(loop)
         self._exit_order: asyncio.Future[ExitOrder] = loop.create_future()
 
@@ -153,9 +159,25 @@ class Agent:
             log.log(level, "%s", without_traceback(exit_order.reason))
         finally:
             self.network.close()
+            self._loop.add_signal_handler(signal.SIGINT, self._hurry)
             await self.workers.close(exit_order)
-            self.disk.close()
+            await self._close_disk(exit_order)
         return exit_order.code
+
+    async def _close_disk(self, exit_order: ExitOrder) -> None:
+        """A disk that hangs must not keep the agent. Cutting a write leaves only a draft."""
+        closed, began_at = self.disk.close(), self.now()
+        limit_s = max(2 * self._member.context.policy.deadline_s, GRACE_S)
+        self._hurries |= exit_order.code is Exit.INTERRUPTED
+        while not (await asyncio.wait([closed], timeout=0.1))[0]:
+            self._notice.give()
+            if self.now() - began_at > (1.0 if self._hurries else limit_s):
+                log.warning("the checkpoint folder does not answer, so this agent exits without it")
+                return
+
+    def _hurry(self) -> None:
+        self._hurries = True
+        self.workers.interrupt()
 
     @property
     def jobs_folder(self) -> str:

@@ -10,27 +10,31 @@ from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
+from samestep.agent.farewell import Farewell
 from samestep.agent.process import Process, Template, WorkerProcess
 from samestep.agent.worker_link import WorkerLink
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder
-from samestep.core.messages.workers import Crashing, FromWorker, ToWorker
+from samestep.core.messages.workers import Crashing, Ending, FromWorker, ToWorker
 from samestep.device import visible
 from samestep.protocol.member.member import Member
 from samestep.storage.sources import inherited_log
 from samestep.system.cores import confine
+from samestep.system.effort import Efforts, is_paused
 from samestep.system.log_files import LogFiles
+from samestep.system.notice import Notice
 from samestep.transport.memory import Bytes
 
 log = logging.getLogger(__name__)
 _FRAME = re.compile(r'File ".*", line \d+')
 _RETRY_S = 1.0  # The least time between two templates, in case each one dies at once.
-_GRACE_S = 5.0  # How long a worker gets to exit, unless it may be saving the program's own files.
+_POLL_S = 0.1
 
 
 class _Worker(NamedTuple):
     process: WorkerProcess
     link: WorkerLink
+    farewell: Farewell
 
 
 class WorkerProcesses:
@@ -42,6 +46,7 @@ class WorkerProcesses:
         count: int,
         threads: int,
         logs: LogFiles,
+        notice: Notice,
     ) -> None:
         self._loop, self._count, self._threads = loop, count, threads
         self._new_template = partial(
@@ -50,7 +55,9 @@ class WorkerProcesses:
         self._template = self._new_template()
         self._children: list[Process] = [self._template]
         self._workers: dict[int, _Worker] = {}
-        self._released: list[_Worker] = []
+        self._leaving: list[_Worker] = []  # They have been told to exit.
+        self._efforts = Efforts(lambda: {x.pid for x in self._children if x.pid})
+        self._notice = notice
         self._spawned_at = time.monotonic()
         self._closing = False
         self._crash_sites: set[tuple[str, ...]] = set()
@@ -65,8 +72,10 @@ class WorkerProcesses:
 
     def start(self, local_rank: int, rank: int, world_size: int) -> None:
         process = self._fork()
-        link = WorkerLink(self._loop, process.socket, partial(self._receive, local_rank, process))
-        self._workers[local_rank] = _Worker(process, link)
+        farewell = Farewell(process)
+        receive = partial(self._receive, local_rank, process, farewell)
+        link = WorkerLink(self._loop, process.socket, receive)
+        self._workers[local_rank] = _Worker(process, link, farewell)
         process.label = lambda: f"rank {self._rank(local_rank, process, rank)}"
         process.on_exit = partial(self._exited, local_rank)
         places = {"RANK": rank, "LOCAL_RANK": local_rank, "WORLD_SIZE": world_size}
@@ -79,7 +88,9 @@ class WorkerProcesses:
     def kill(self, local_rank: int, *, show_stack: bool = False) -> None:
         worker, context = self._workers.pop(local_rank), self._member.context
         if context.place is None and context.local_workers.all[local_rank].finished:
-            return self._release(worker)
+            # It may have begun to write over its successor's export, with the same bytes.
+            order = ExitOrder(Exit.FINISHED, "another machine has taken this one's place")
+            return self._send_away(local_rank, worker, order)
         worker.process.kill(show_stack=show_stack)
         if show_stack and not worker.link.link.closed:
             # It runs on for a moment, in which a closed link would look like a crash.
@@ -93,23 +104,31 @@ class WorkerProcesses:
     def send(self, local_rank: int, message: ToWorker, data: Bytes | None = None) -> None:
         self._workers[local_rank].link.send(message, data)
 
+    def is_paused(self, local_rank: int) -> bool:
+        return is_paused(self._workers[local_rank].process.pid)
+
+    def is_at_work(self, local_rank: int) -> bool:
+        pid = self._workers[local_rank].process.pid
+        return bool(pid) and self._efforts.is_at_work(pid)
+
     def tend(self) -> None:
         """Call now and then, so that a template is ready before a worker needs replacing."""
         self._reap_orphans()
+        self._see_off()
         if self._template.exited.done() and time.monotonic() - self._spawned_at > _RETRY_S:
             self._replace_template()
 
+    def interrupt(self) -> None:
+        """Makes `close` wait for no program."""
+        self._leaving.clear()
+
     async def close(self, exit_order: ExitOrder) -> None:
         self._closing = True
-        context, stops = self._member.context, exit_order.code is Exit.STOPPED
-        waits_s = {each.process: self._saving_s for each in self._released}
         for local_rank, worker in self._workers.items():
-            self.send(local_rank, exit_order)
-            known = context.local_workers.all[local_rank : local_rank + 1]
-            may_save = any(each.finished or (stops and each.step is not None) for each in known)
-            waits_s[worker.process] = self._saving_s if may_save else _GRACE_S
-        if exit_order.code is not Exit.INTERRUPTED:
-            await asyncio.gather(*map(_await_exit, waits_s, waits_s.values()))
+            self._send_away(local_rank, worker, exit_order)
+        while exit_order.code is not Exit.INTERRUPTED and self._see_off():
+            exits = [each.process.exited for each in self._leaving]
+            await asyncio.wait(exits, timeout=_POLL_S)
         for child in self._children:
             child.kill()
         for child in self._children:
@@ -117,25 +136,26 @@ class WorkerProcesses:
             for relay in child.relays:
                 relay.join(1.0)
 
-    @property
-    def _saving_s(self) -> float:
-        return max(self._member.context.policy.deadline_s, _GRACE_S)
+    def _send_away(self, local_rank: int, worker: _Worker, order: ExitOrder) -> None:
+        context = self._member.context
+        known = next(iter(context.local_workers.all[local_rank:]), None)
+        failed = order.code not in (Exit.FINISHED, Exit.STOPPED)
+        worker.farewell.begin(context.port.now(), known, context.policy.deadline_s, failed=failed)
+        worker.process.on_exit = lambda code: None
+        worker.link.send(order)
+        self._leaving.append(worker)
 
-    def _release(self, worker: _Worker) -> None:
-        """Lets a worker that has been replaced after the loop run on, for a deadline.
-
-        It may have begun to write over its successor's export, with the same bytes.
-        """
-
-        def end(_: object) -> None:
+    def _see_off(self) -> bool:
+        """Kills the leaving workers that have had their time. Returns whether any is left."""
+        now = self._member.context.port.now()
+        for worker in [x for x in self._leaving if x.farewell.is_over(now, self._efforts)]:
+            worker.link.link.drain()
             worker.process.kill()
             worker.link.close()
-            self._released.remove(worker)
-
-        worker.process.on_exit = lambda code: None
-        worker.link.send(ExitOrder(Exit.FINISHED, "another machine has taken this one's place"))
-        self._released.append(worker)
-        self._loop.create_task(_await_exit(worker.process, self._saving_s)).add_done_callback(end)
+            self._leaving.remove(worker)
+        if self._leaving:
+            self._notice.give()
+        return bool(self._leaving)
 
     def _fork(self) -> WorkerProcess:
         if self._template.exited.done():
@@ -159,8 +179,17 @@ class WorkerProcesses:
                     return
                 os.waitpid(ended.si_pid, 0)
 
-    def _receive(self, local_rank: int, process: Process, message: FromWorker, data: Bytes) -> None:
-        if any(each.process is process for each in self._released):
+    def _receive(
+        self,
+        local_rank: int,
+        process: Process,
+        farewell: Farewell,
+        message: FromWorker,
+        data: Bytes,
+    ) -> None:
+        farewell.hear(message)
+        worker = self._workers.get(local_rank)
+        if isinstance(message, Ending) or worker is None or worker.process is not process:
             return
         if isinstance(message, Crashing) and message.traceback:
             self._log_crash(self._workers[local_rank].process.label(), message)
@@ -195,8 +224,3 @@ class WorkerProcesses:
         worker, known = self._workers.get(local_rank), self._member.context.local_workers.all
         current = worker is not None and worker.process is process and local_rank < len(known)
         return known[local_rank].rank if current else first_rank
-
-
-async def _await_exit(process: Process, timeout_s: float) -> None:
-    if not (await asyncio.wait([process.exited], timeout=timeout_s))[0]:
-        log.warning("%s did not exit within %g s, and is killed", process.label(), timeout_s)

@@ -15,6 +15,7 @@ from functools import partial
 from pathlib import Path
 
 from samestep.storage import sources
+from samestep.system import notice
 from samestep.system.linux import adopt_orphans, die_with
 
 
@@ -27,18 +28,22 @@ class Processes:
         # All children share one record of the program's source files as they were first read. So a
         # restarted agent runs the same program, even if the files have since been edited.
         self._source_log = sources.new_log()
+        self.on_notice: Callable[[int], None] = lambda pid: None
+        self._notices = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        asyncio.get_running_loop().add_reader(self._notices[0], self._hear)
         adopt_orphans()
         asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._reap)
 
     def start(self, arguments: list[str], on_exit: Callable[[int], None]) -> int:
         """Runs `samestep ARGUMENTS`. `on_exit` gets its exit code, or minus its signal."""
+        shared = {sources.VARIABLE: self._source_log, notice.VARIABLE: self._notices[1]}
         child = subprocess.Popen(
             [sys.executable, "-P", "-m", "samestep", *arguments],
             stdin=subprocess.DEVNULL,
             stdout=self._stdout,
             stderr=self._stderr,
-            env=os.environ | {sources.VARIABLE: str(self._source_log)},
-            pass_fds=[*self._inherit, self._source_log],
+            env=os.environ | {name: str(each) for name, each in shared.items()},
+            pass_fds=[*self._inherit, *shared.values()],
             start_new_session=True,  # Ctrl-C reaches the parent alone.
             preexec_fn=partial(die_with, os.getpid()),
         )
@@ -50,12 +55,18 @@ class Processes:
         for child, _ in self._children.values():
             child.returncode = -signal.SIGKILL
         self._children.clear()
-        os.close(self._source_log)
+        asyncio.get_running_loop().remove_reader(self._notices[0])
+        for descriptor in self._source_log, *self._notices:
+            os.close(descriptor)
         while pids := _own_children():
             for pid in pids:
                 os.kill(pid, signal.SIGKILL)
             for pid in pids:
                 os.waitpid(pid, 0)
+
+    def _hear(self) -> None:
+        for pid in notice.read_notices(self._notices[0]):
+            self.on_notice(pid)
 
     def _reap(self) -> None:
         with suppress(ChildProcessError):

@@ -13,10 +13,10 @@ import signal
 import sys
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Collection
 from contextlib import closing, suppress
 from dataclasses import dataclass, replace
 from functools import partial
+from math import inf
 from typing import NamedTuple, NoReturn
 
 from samestep.client import Client, NoLeader
@@ -29,6 +29,7 @@ from samestep.launcher.processes import Processes
 from samestep.launcher.progress import Progress
 from samestep.launcher.run_folder import RunFolder
 from samestep.storage.claims import FolderClaim
+from samestep.system.event_loop import SteadyClock
 from samestep.system.linux import too_many_files
 from samestep.system.paths import Location, locate
 from samestep.transport.access import read_secret
@@ -43,9 +44,10 @@ _MOST_CRASHES = 5
 # The limit is higher for SIGKILL, which mostly comes from outside. There still is one, because the
 # kernel also sends it when memory runs out.
 _MOST_KILLS = 25
-# How long processes get to exit after the job's end. Workers run the rest of their programs, and a
-# coordinator waits for the agents of other machines.
+# How long processes get to exit after the job's end, or after an agent's last notice that it waits
+# for its programs. A coordinator waits for the agents of other machines.
 _EXIT_S = 35.0
+_NOTICE_S = 2.0  # An agent that a resize has just dismissed may have yet to give notice.
 
 
 class RunResult(NamedTuple):
@@ -83,6 +85,7 @@ class Service:
     unexplained: int | None = None
     has_stopped: bool = False  # Whether it has ever left on a request to stop, as a spare does.
     has_spoken: bool = False  # Whether it last exited by itself, and so has printed why.
+    noticed_at: float = -inf  # When it last said that it is ending.
 
     def __str__(self) -> str:
         return f"{self.role}-{self.number}"
@@ -106,6 +109,7 @@ class Supervisor(ABC):
         self._secret = read_secret(commands.secret_file)
         self._coordinators = [Service("coordinator", place) for place in commands.coordinators]
         self._saw_leader = False
+        self._now = SteadyClock()
         self._committed, self._job = 0, ""
 
     def supervise(self) -> RunResult:
@@ -155,16 +159,28 @@ class Supervisor(ABC):
     async def wind_down(self, end: RunResult) -> None:
         """Waits for the agents to exit, and then stops the coordinators."""
         halt = end.status.last_halt if end.status else None
-        for agent in self.agents.values():
-            # An agent that the halt does not name has no work to finish.
-            if halt is None or agent.agent_id not in halt.agents:
-                agent.signal(signal.SIGKILL)
-        # After a stop, the programs' `finally` blocks get a deadline.
-        more_s = self.commands.options.deadline if end.code is Exit.STOPPED else 0.0
-        await _gone(self.agents.values(), more_s)
+
+        def time_for(agent: Service) -> float:
+            """An agent that the halt does not name has no work to finish."""
+            if halt is None or agent.agent_id is None:
+                return 0.0
+            return _EXIT_S if agent.agent_id in halt.agents else _NOTICE_S
+
+        await asyncio.gather(*(self._see_off(x, time_for(x)) for x in self.agents.values()))
         for service in self._coordinators:
             service.signal(signal.SIGTERM)
-        await _gone(self._coordinators)
+        await asyncio.gather(*(self._see_off(x, _EXIT_S) for x in self._coordinators))
+
+    async def _see_off(self, service: Service, limit_s: float) -> None:
+        give_up = self._now() + limit_s
+        while service.pid and self._now() < max(give_up, service.noticed_at + _EXIT_S):
+            await asyncio.sleep(0.01)
+        service.signal(signal.SIGKILL)
+
+    def _hear_notice(self, pid: int) -> None:
+        for agent in self.agents.values():
+            if agent.pid == pid:
+                agent.noticed_at = self._now()
 
     async def _supervise(self) -> RunResult:
         loop = asyncio.get_running_loop()
@@ -174,6 +190,7 @@ class Supervisor(ABC):
             closing(self.open_progress()) as self._progress,
             closing(Processes(*self._progress.streams, self.commands.locks)) as self._processes,
         ):
+            self._processes.on_notice = self._hear_notice
             for service in self._coordinators:
                 self._start(service)
             crowd = 1 if self._coordinators else self.commands.machines
@@ -229,6 +246,7 @@ class Supervisor(ABC):
 
     async def _status(self) -> Status:
         patience_s = max(_PATIENCE_S, 3 * self.client.repeat_s)  # A later answer is dropped.
+        stopping_s = 0.0
         while True:
             try:
                 status = await self.client.status(patience_s, full=False)
@@ -242,6 +260,15 @@ class Supervisor(ABC):
                 else:
                     self._progress.wait(str(error))
                 self.leaderless()
+                stopping_s += patience_s * self.stopping
+                self._stop_alone(stopping_s)
+
+    def _stop_alone(self, waited_s: float) -> None:
+        """A stop needs a leader, but SIGTERM must end this machine's processes even without one."""
+        options = self.commands.options
+        if waited_s > (limit_s := max(options.deadline, 3 * options.machine_timeout)):
+            why = f"no leader answered within {limit_s:g} s of SIGTERM, so no checkpoint was saved"
+            self.finish(RunResult(Exit.UNAVAILABLE, f"{why}. The same command resumes the job"))
 
     def _other_job(self, status: Status) -> str:
         """Why the leader that answered is not this job's, or an empty string."""
@@ -267,7 +294,7 @@ class Supervisor(ABC):
             command = self.commands.agent if service.role == "agent" else self.commands.coordinator
             on_exit = partial(self._exited, service)
             service.pid = self._processes.start(command(service.number), on_exit)
-            service.started, service.agent_id = time.monotonic(), None
+            service.started, service.agent_id, service.noticed_at = time.monotonic(), None, -inf
 
     def _exited(self, service: Service, code: int) -> None:
         service.pid, service.has_spoken = None, code >= 0
@@ -301,10 +328,3 @@ class Supervisor(ABC):
             log.warning("saving a checkpoint and stopping")
         else:
             self.finish(RunResult(Exit.STOPPED, "stopped before any worker started"))
-
-
-async def _gone(services: Collection[Service], more_s: float = 0.0) -> None:
-    with suppress(TimeoutError):
-        async with asyncio.timeout(_EXIT_S + more_s):
-            while any(service.pid for service in services):
-                await asyncio.sleep(0.01)

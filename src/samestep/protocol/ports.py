@@ -109,6 +109,12 @@ class Workers(Protocol):
     def kill(self, local_rank: int, *, show_stack: bool = False) -> None:
         """Kills the process. The member hears nothing more of it, not even that it has exited."""
 
+    def is_paused(self, local_rank: int) -> bool:
+        """Whether a signal has stopped the process."""
+
+    def is_at_work(self, local_rank: int) -> bool:
+        """Whether it or its children have lately computed, read or written. Asking costs time."""
+
     def send(self, local_rank: int, message: ToWorker, data: Bytes | None = None) -> None: ...
 
 

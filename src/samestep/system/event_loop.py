@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
+from queue import SimpleQueue
 from typing import Any, TypeVar
 
 Result = TypeVar("Result")
@@ -51,6 +52,29 @@ def collect_between_steps() -> None:
 
 def on_a_thread(work: Callable[[], Result]) -> asyncio.Future[Result]:
     """Unlike a pool's, this thread holds up neither other work nor the exit if a disk hangs."""
+    perform, outcome = _task(work)
+    threading.Thread(target=perform, daemon=True).start()
+    return outcome
+
+
+class SerialThread:
+    """Does work in order. Unlike a pool's, this thread does not hold up the exit."""
+
+    def __init__(self, name: str) -> None:
+        self._tasks: SimpleQueue[Callable[[], None]] = SimpleQueue()
+        threading.Thread(target=self._serve, name=name, daemon=True).start()
+
+    def do(self, work: Callable[[], Result]) -> asyncio.Future[Result]:
+        perform, outcome = _task(work)
+        self._tasks.put(perform)
+        return outcome
+
+    def _serve(self) -> None:
+        while True:
+            self._tasks.get()()
+
+
+def _task(work: Callable[[], Result]) -> tuple[Callable[[], None], asyncio.Future[Result]]:
     outcome: Future[Result] = Future()
     outcome.set_running_or_notify_cancel()
 
@@ -60,8 +84,7 @@ def on_a_thread(work: Callable[[], Result]) -> asyncio.Future[Result]:
         except Exception as error:
             outcome.set_exception(error)
 
-    threading.Thread(target=perform, daemon=True).start()
-    return asyncio.wrap_future(outcome)
+    return perform, asyncio.wrap_future(outcome)
 
 
 class SteadyClock:

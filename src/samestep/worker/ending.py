@@ -26,6 +26,7 @@ def end_program(error: BaseException | None) -> None:
             link.on_end(error)
         except BaseException as later:
             error = later
+    link.note_ending(on=False)
     if error is None:
         return
     if is_success(error) or not isinstance(error, Exception | SystemExit):

@@ -246,8 +246,8 @@ class Job:
     @contextmanager
     def unhurried(self) -> Iterator[None]:
         """Lifts the deadlines while this rank does long work, such as an export."""
-        self._session.tell(Unhurried(True))
+        self._session.ask_for_time(Unhurried(True))
         try:
             yield
         finally:
-            self._session.tell(Unhurried(False))
+            self._session.ask_for_time(Unhurried(False))

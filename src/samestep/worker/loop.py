@@ -118,6 +118,7 @@ class Loop:
         """The state may be half updated, so this worker never votes or gives it out again."""
         self.failure, was_in_pass, self.in_pass = self.failure or failure, self.in_pass, False
         self._evaluator.reached(self._step, in_pass=False)
+        self._session.note_ending(on=True)
         if was_in_pass:  # If it were replaced as a late rank, the pass would be skipped.
             with suppress(OSError):  # The failure may be that the agent has gone.
                 self._session.tell(PassFailed())

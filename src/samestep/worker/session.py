@@ -5,9 +5,11 @@ sure to be that of the current step, so that is also when requests for a copy of
 """
 
 import os
+import threading
 import time
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from functools import cache
 from typing import Any, NoReturn, cast
 
@@ -15,7 +17,17 @@ from samestep.core.errors import Exit, JobFailed
 from samestep.core.messages.agents import ExitOrder
 from samestep.core.messages.evaluation import Answer, Grant
 from samestep.core.messages.meeting import Meet, Met
-from samestep.core.messages.workers import Began, Donate, Donation, FromWorker, Go, Result, ToWorker
+from samestep.core.messages.workers import (
+    Began,
+    Donate,
+    Donation,
+    Ending,
+    FromWorker,
+    Go,
+    Result,
+    ToWorker,
+    Unhurried,
+)
 from samestep.state.state import State
 from samestep.system.polling import SHORT_STEP_S
 from samestep.transport import memory
@@ -54,6 +66,16 @@ class Session:
         if self.open:
             self.queue(message)
             self.flush()
+
+    def note_ending(self, *, on: bool) -> None:
+        self.ask_for_time(Ending(on))
+
+    def ask_for_time(self, message: Ending | Unhurried) -> None:
+        """Unlike other messages, these still count after the order to exit."""
+        if not self.forked:
+            with suppress(OSError):  # The agent may have gone.
+                self.queue(message)
+                self.flush()
 
     @property
     def open(self) -> bool:
@@ -147,9 +169,12 @@ class Session:
         self.flush()  # Send it now. If the job is finishing, no later message would flush it.
 
     def _read(self) -> tuple[ToWorker, Bytes | None]:
+        if self._told_to_exit and threading.current_thread() is threading.main_thread():
+            self.note_ending(on=False)  # No answer will come.
         envelope = self._channel.receive()
         if isinstance(envelope.message, ExitOrder):
             self._told_to_exit = True
+            self.note_ending(on=True)
             _obey_exit_order(envelope.message)
         return envelope.message, self._lender.unwrap(envelope, self._channel.descriptors)
 

@@ -245,6 +245,7 @@ class Activity(Record, frozen=True):
     quiet_s: float = 0.0  # How long nothing has moved, whether or not a rank is blocked.
     evaluating: tuple[int, ...] = ()  # Ranks that compute parts of an evaluation.
     exempt: tuple[int, ...] = ()  # Ranks that are in `job.unhurried()`, or whose pass has failed.
+    worked_s: float = 0.0  # How far into `quiet_s` a rank went on computing, reading or writing.
 
 
 class LoopProgress(Record, frozen=True):

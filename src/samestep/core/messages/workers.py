@@ -137,6 +137,12 @@ class Unhurried(Record, frozen=True, tag=True):
     on: bool
 
 
+class Ending(Record, frozen=True, tag=True):
+    """The program has begun to run its `finally` blocks and handlers, or is through with them."""
+
+    on: bool
+
+
 class PassFailed(Record, frozen=True, tag=True):
     """An exception has ended the loop's pass. The program's handlers run, and then it crashes."""
 
@@ -152,4 +158,4 @@ class Crashing(Record, frozen=True, tag=True):
 ToWorker = Go | Slots | Result | Committed | Donate | Admit | ExitOrder | Grant | Answer | Met
 OfRun = Contribution | SlotClaim | Waiting | Done
 OfLoop = Began | Meet | Left | PassFailed
-FromWorker = Joined | OfRun | OfLoop | Donation | Unhurried | Crashing | Wanted | Evaluated
+FromWorker = Joined | OfRun | OfLoop | Donation | Unhurried | Ending | Crashing | Wanted | Evaluated

@@ -6,6 +6,7 @@ doubles the deadline, so a rank that is merely slow always gets its time in the 
 
 If all ranks are at work, or some evaluate, there is no rank to compare with, and a hang looks just
 like slow work. Such ranks get far longer, and the work that their replacement ends is run again.
+One that computes, reads or writes is most likely not hung, but may spin, so it gets longer still.
 """
 
 from collections.abc import Sequence
@@ -16,7 +17,8 @@ from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.core.reduce.spec import spell
 
 LATE_DEADLINES = 3  # A late rank gets one deadline, and then the doubled one.
-_SILENT_DEADLINES = 30  # For ranks that lag no other.
+SILENT_DEADLINES = 30  # For ranks that lag no other.
+_AT_WORK = 10  # A silent worker gets this many times as long if it keeps at work.
 _STARTING_GRACE_S = 10.0  # Extra time for a new worker to import its modules.
 # Before a run's first step, a rank may be downloading or converting data.
 _PREPARING_DEADLINES = 30
@@ -26,6 +28,16 @@ class MissedDeadline(NamedTuple):
     reason: str
     evict: tuple[int, ...] = ()
     repeat: bool = False  # See `Evict`.
+
+
+class Wait:
+    """A wait for a silent worker, whose time starts again whenever it is seen at work."""
+
+    def __init__(self, began_at: float) -> None:
+        self.began_at = self.worked_at = began_at
+
+    def is_over(self, now: float, limit_s: float) -> bool:
+        return now - self.worked_at > limit_s or now - self.began_at > _AT_WORK * limit_s
 
 
 def start_s(deadline_s: float) -> float:
@@ -129,10 +141,13 @@ class Deadlines:
             return None
         if not any(each.starting for each in activities):
             self._silence_s = max(self._silence_s, quiet_s)
-        usual_s = max(_SILENT_DEADLINES * policy.deadline_s, 2 * self._longest_silence_s)
+        usual_s = max(SILENT_DEADLINES * policy.deadline_s, 2 * self._longest_silence_s)
         patience_s = max(_allowed_s(x, usual_s * 2**self._misses, cold=cold) for x in heartbeats)
-        if quiet_s <= patience_s:
+        wait = Wait(-quiet_s)
+        wait.worked_at = max(each.worked_s - each.quiet_s for each in activities)
+        if not wait.is_over(0.0, patience_s):
             return None
+        patience_s *= 1 if -wait.worked_at > patience_s else _AT_WORK
         self._misses, self._silence_s = self._misses + 1, 0.0
         reason = f"ranks {spell(ranks)} were silent for {patience_s:.0f} s"
         return MissedDeadline(reason, tuple(ranks), repeat=True)

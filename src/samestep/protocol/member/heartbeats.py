@@ -39,7 +39,7 @@ class Heartbeats:
             False  # It stays set, or the leader could try slow disks in turn for ever.
         )
         self._number, self._sent_at = 0, self._port.now()
-        self._awake_since = self._sent_at
+        self._awake_since = self._worked_at = self._sent_at
 
     def tick(self) -> None:
         """Sends a heartbeat if one is due, or if the machine has just become idle."""
@@ -151,6 +151,12 @@ class Heartbeats:
         present = local_workers.present
         quiet_s = self._waited_s()
         starting = [worker for worker in workers if worker.start is None]
+        now = self._port.now()
+        silent_s = min(quiet_s, now - self._awake_since)
+        if silent_s > context.policy.deadline_s and any(
+            self._port.workers.is_at_work(x.local_rank) for x in workers if x.busy or x.evaluating
+        ):
+            self._worked_at = now
         asked = idle and context.directive.inquire
         return Activity(
             busy=tuple(worker.rank for worker in present if worker.busy),
@@ -162,9 +168,10 @@ class Heartbeats:
             waited_s=quiet_s if any(worker.blocked for worker in present) else 0.0,
             idle=idle,
             stall=attempt.stall(context.directive.about) if attempt and asked else None,
-            quiet_s=min(quiet_s, self._port.now() - self._awake_since),
+            quiet_s=silent_s,
             evaluating=tuple(each.rank for each in workers if each.evaluating and not each.exempt),
             exempt=tuple(worker.rank for worker in workers if worker.exempt),
+            worked_s=max(self._worked_at - (now - silent_s), 0.0),
         )
 
     def _loop_progress(self) -> LoopProgress:

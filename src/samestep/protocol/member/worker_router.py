@@ -21,7 +21,7 @@ from samestep.core.messages.workers import (
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.agreement import require_unaltered
 from samestep.protocol.halt import MustHalt
-from samestep.protocol.leader.deadlines import LATE_DEADLINES
+from samestep.protocol.leader.deadlines import LATE_DEADLINES, Wait
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.steps import Steps
@@ -32,16 +32,37 @@ class WorkerRouter:
     def __init__(self, context: Context, heartbeats: Heartbeats, steps: Steps) -> None:
         self._context, self._local_workers = context, context.local_workers
         self._heartbeats, self._steps = heartbeats, steps
-        self._failed_at: dict[Worker, float] = {}
+        self._failed: dict[Worker, Wait] = {}
+        self._paused_at: dict[Worker, float] = {}
         self._blocked_handlers = 0
 
     def tick(self) -> None:
+        """Limits the waits to which none of the leader's deadlines applies."""
+        self._end_blocked_handlers()
+        self._replace_paused()
+
+    def _replace_paused(self) -> None:
+        """In `job.unhurried()` and after the loop a worker has any time, but only while it runs."""
+        context, before = self._context, self._paused_at
+        now, allowed_s = context.port.now(), LATE_DEADLINES * context.policy.deadline_s
+        free = (x for x in self._local_workers.all if (x.exempt or x.finished) and not x.exited)
+        paused = (x for x in free if context.port.workers.is_paused(x.local_rank))
+        self._paused_at = {x: before.get(x, now) for x in paused}
+        for worker in [x for x, at in self._paused_at.items() if now - at > allowed_s]:
+            if worker in self._local_workers.all:
+                self._local_workers.rewind |= worker.in_pass  # No other rank does this work.
+                self._died(worker, f"was paused for {allowed_s:g} s", killed=True)
+
+    def _end_blocked_handlers(self) -> None:
         """A worker whose pass has failed counts as crashed if its handlers do not let it exit."""
         context, workers = self._context, self._local_workers.all
-        now, before = context.port.now(), self._failed_at
-        self._failed_at = {x: before.get(x, now) for x in workers if x.blocks_after_failure}
+        now, before = context.port.now(), self._failed
+        self._failed = {x: before.get(x) or Wait(now) for x in workers if x.blocks_after_failure}
+        for worker, wait in self._failed.items():
+            if context.port.workers.is_at_work(worker.local_rank):
+                wait.worked_at = now
         allowed_s = LATE_DEADLINES * context.policy.deadline_s * 2**self._blocked_handlers
-        stuck = [x for x, at in self._failed_at.items() if now - at > allowed_s]
+        stuck = [x for x, wait in self._failed.items() if wait.is_over(now, allowed_s)]
         self._blocked_handlers += bool(stuck)
         for worker in stuck:
             how = f"did not exit within {allowed_s:g} s of an exception"

@@ -1,0 +1,209 @@
+"""A program that ends gets the time to write its own files, and nothing else holds up the exit."""
+
+import os
+import signal
+
+import pytest
+
+from samestep.client import Target
+from tests.launcher.test_kept_files import FORMER_GRACE_S, write_program
+
+pytestmark = pytest.mark.slow
+RUN = "run", "--coordinators", 1, "--dir", "run"
+LONG_S = FORMER_GRACE_S + 3
+
+
+def test_a_failure_waits_for_a_long_finally(shell):
+    write_program(
+        shell,
+        f"""
+        try:
+            for step, total in job.map_reduce(body):
+                state["w"] += job.rank  # The ranks differ, so the job fails.
+        finally:
+            time.sleep({LONG_S})
+            Path(f"exported-{{job.rank}}").touch()
+        """,
+    )
+    shell.run(*RUN, "--workers", 2, "train.py", code=4)
+    assert (shell.folder / "exported-0").exists()
+
+
+def test_a_failure_waits_for_a_finally_that_began_before_it(shell):
+    write_program(
+        shell,
+        f"""
+        def fail(part):
+            if job.rank == 1:
+                wait_for("begun")
+                sys.exit(3)
+            raise OSError
+
+        try:
+            list(job.map_reduce(fail))
+        finally:
+            if job.rank == 0:
+                Path("begun").touch()
+                wait_for("failed")
+                time.sleep({LONG_S})
+                Path("exported").touch()
+        """,
+    )
+    job = shell.start(*RUN, "--workers", 2, "train.py")
+    shell.until((shell.folder / "begun").exists)
+    shell.until(lambda: Target.of_run(shell.folder / "run").status(600).over)
+    (shell.folder / "failed").touch()
+    job.ends_with(1)
+    assert (shell.folder / "exported").exists()
+
+
+def test_a_resize_waits_for_a_long_finally_though_the_job_ends_meanwhile(shell):
+    write_program(
+        shell,
+        f"""
+        try:
+            for step, total in job.map_reduce(body):
+                if step.number == 3:
+                    Path(f"running-{{job.rank}}").touch()
+                    wait_for("resized")
+                if step.number > 3 and job.world_size == 2:
+                    time.sleep(1)
+                if job.world_size == 1:
+                    wait_for("begun")
+        finally:
+            if job.rank == 1:
+                Path("begun").touch()
+                time.sleep({LONG_S})
+                Path("exported").touch()
+        """,
+    )
+    job = shell.start(*RUN, "--machines", 2, "train.py")
+    shell.until((shell.folder / "running-1").exists)
+    shell.run("resize", "--dir", "run", "--machines", 1)
+    (shell.folder / "resized").touch()
+    job.ends_with(0)
+    assert (shell.folder / "exported").exists()
+
+
+def test_a_replaced_rank_0_ends_an_export_that_outlasts_a_deadline(shell):
+    write_program(
+        shell,
+        f"""
+        with job:
+            for step, total in job.map_reduce(body):
+                pass
+        if not Path("first").exists():
+            Path("first").write_text(str(os.getppid()))
+            wait_for("woken")
+            with open("model", "w") as out:
+                Path("opened").touch()
+                time.sleep({LONG_S})
+                out.write("whole")
+        else:
+            Path("model").write_text("whole")
+            wait_for("opened")
+        """,
+    )
+    options = "--checkpoint-dir", "shared", "--spares", 1, "--machine-timeout", 3, "--deadline", 2
+    job = shell.start(*RUN, *options, "train.py")
+    first, model = shell.folder / "first", shell.folder / "model"
+    agent = int(shell.until(lambda: first.exists() and first.read_text()))
+    shell.status_when(lambda now: len(now.agents) == 2)
+    os.kill(agent, signal.SIGSTOP)
+    shell.until(lambda: model.exists() and model.read_text())
+    (shell.folder / "woken").touch()
+    shell.until((shell.folder / "opened").exists)
+    os.kill(agent, signal.SIGCONT)
+    job.ends_with(0)
+    assert model.read_text() == "whole"
+
+
+ENDINGS = {
+    "hangs": "time.sleep(999)",
+    "is paused": "with job.unhurried(): os.kill(os.getpid(), signal.SIGSTOP)",
+    "leaves a thread": "threading.Thread(target=time.sleep, args=[999]).start()",
+}
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_a_stop_kills_a_program_that_will_never_end(shell, ending):
+    write_program(
+        shell,
+        f"""
+        import signal, threading
+        try:
+            list(job.map_reduce(body))
+        finally:
+            {ENDINGS[ending]}
+        """,
+    )
+    deadline = 0.3 if ending == "hangs" else 6  # 30 times the latter would outlast the test.
+    job = shell.run(*RUN, "--until", 5, "--deadline", deadline, "train.py", code=75)
+    assert "rank 0 did not exit within" in job.err
+
+
+def test_an_unhurried_finally_has_any_time(shell):
+    write_program(
+        shell,
+        f"""
+        try:
+            list(job.map_reduce(body))
+        finally:
+            with job.unhurried():
+                time.sleep({LONG_S})
+            Path("exported").touch()
+        """,
+    )
+    shell.run(*RUN, "--until", 5, "--deadline", 0.2, "train.py", code=75)
+    assert (shell.folder / "exported").exists()
+
+
+IMPATIENT = """
+from samestep.cli.main import main
+from samestep.launcher import supervisor
+
+supervisor._EXIT_S = 5
+main()
+"""
+
+
+def test_a_launcher_waits_for_an_agent_that_waits_for_its_program(shell):
+    write_program(
+        shell,
+        f"""
+        try:
+            list(job.map_reduce(body))
+        finally:
+            time.sleep({LONG_S})
+            Path("exported").touch()
+        """,
+    )
+    shell.run(*RUN, "--until", 5, "train.py", program=(shell.program[0], "-c", IMPATIENT), code=75)
+    assert (shell.folder / "exported").exists()
+
+
+def test_a_paused_agent_gets_no_deadline_at_a_stop(shell):
+    options = "--machines", 2, "--machine-timeout", 2, "--deadline", 999
+    job = shell.start(*RUN, *options, *shell.endless, program=(shell.program[0], "-c", IMPATIENT))
+    status = shell.status_when(lambda now: now.committed_steps > 5)
+    os.kill(status.agents[1].pid, signal.SIGSTOP)
+    job.signal(signal.SIGTERM)
+    job.ends_with(75)
+
+
+def test_sigterm_ends_a_host_that_has_no_leader(shell):
+    shell.environment["SAMESTEP_SECRET"] = shell.secret
+    address = shell.address()
+
+    def launch(host):
+        place = "--hosts", "127.0.0.[1-2]", "--host", host, "--port", address.rpartition(":")[2]
+        options = "--dir", host, "--coordinators", 1, "--deadline", 3, "--machine-timeout", 1
+        return shell.start("launch", *place, *options, *shell.endless)
+
+    first, second = launch("127.0.0.1"), launch("127.0.0.2")
+    target = Target(None, (address,), shell.secret.encode())
+    shell.status_when(lambda now: now.committed_steps > 5, target)
+    first.signal(signal.SIGINT)
+    first.ends_with(130)
+    second.signal(signal.SIGTERM)
+    assert second.process.wait(120) in (69, 75)  # The latter if it had just lost its place.
