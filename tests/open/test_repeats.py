@@ -46,3 +46,10 @@ def test_a_replay_computes_none_of_nine_ranks_different_sums(shell):
     script.write_text(script.read_text().replace("batch=4, slots=4", "batch=9, slots=9, steps=6"))
     run(shell, workers=9)
     assert not (shell.folder / "again").exists()
+
+
+@pytest.mark.xfail(reason="silent-work-taken-for-hang", strict=False)
+def test_a_pass_that_sleeps_for_over_30_deadlines_runs_once(shell):
+    write(shell, before="if not once('started'): once('again')", loop="if n == 5: time.sleep(5)")
+    run(shell, "--deadline", 0.1, workers=1)
+    assert not (shell.folder / "again").exists()
