@@ -12,14 +12,19 @@ own checkpoint would have passed for an edit. Python's audit hook does not see C
 **Fix.** Every file that Python opens counts. One over 64 MiB is known by its size and time, since
 512 workers cannot each read a mapped corpus at every start. `torch.save` is heard as a write.
 
+Names travel in every heartbeat, so only 100 small texts and 100 others have their own. The rest were
+once ignored. Each is now compared with what the launch first read, and the ledger has one digest for them all,
+which serves a spare and a resume. If the program writes one of them, that digest says nothing, and a spare that
+had read none of them cannot see an edit of another.
+
 **Test.** `test_a_replacement_that_reads_an_edited_file_of_any_kind_stops_the_job` in
 `tests/worker/test_as_launched.py`, and `test_what_torch_saves_from_c_stops_nothing` in
-`test_own_writes.py`.
+`test_own_writes.py`. Three tests in the first file have `among_hundreds` in their names.
 
-**Cost.** A start reads up to 100 more files twice. A file that Python reads before `join`, and that
+**Cost.** A start reads each such file twice. A file that Python reads before `join`, and that
 other C code or a tool rewrites in the loop, stops the job by name at its next new worker.
 
-**What is left.** A file that is opened from C, and any after the first 100 small texts or 100 others.
+**What is left.** A file that is opened from C.
 `test_a_new_worker_does_not_train_on_an_edited_file`, in `tests/open/test_gaps.py`, is an expected
 failure.
 

@@ -1,6 +1,7 @@
 """Every worker runs the program as it was launched, or the job stops and names the file."""
 
 import os
+import re
 import signal
 import sys
 import textwrap
@@ -316,6 +317,40 @@ def test_a_replacement_that_reads_an_edited_file_of_any_kind_stops_the_job(shell
     said = command.ends_with(2).err
     (shell.folder / "rate").unlink()
     assert "rate has changed" in said
+
+
+MANY = "RATE = [int(open(f'rate{n}').read()) for n in range(250)][-1]"
+
+
+def put_many(folder, last):
+    folder.mkdir(exist_ok=True)
+    for n in range(250):
+        (folder / f"rate{n}").write_text(last if n == 249 else "1")
+
+
+def test_a_replacement_that_reads_an_edited_file_among_hundreds_stops_the_job(shell):
+    put_many(shell.folder, "1")
+    write(shell, before=MANY, loop=f"{WAITS}if n == 3: die_once()\nif n == 8: state['w'] *= RATE")
+    command = hold(shell, lambda: shell.start(*RUN_ALONE))
+    (shell.folder / "rate249").write_text("2")
+    (shell.folder / "hold").unlink()
+    assert "rate249 has changed" in command.ends_with(2).err
+
+
+def test_a_file_among_hundreds_may_be_touched_or_written_by_the_program(shell):
+    put_many(shell.folder, "1")
+    loop = "if n == 2: open('rate200', 'w').write('5'); os.utime('rate249')\nif n == 3: die_once()"
+    write(shell, before=MANY, loop=loop)
+    assert result(run(shell, workers=1)) == 12
+
+
+def test_a_resume_says_that_a_file_among_hundreds_has_been_edited(shell):
+    put_many(shell.folder, "1")
+    write(shell, before=MANY)
+    run(shell, "--until", 6, workers=1, code=75)
+    (shell.folder / "rate249").write_text("2")
+    said = run(shell, workers=1).err
+    assert re.search(r"one of 150 files such as rate100 \S+ has been edited", said)
 
 
 def test_machines_whose_prepare_imports_different_copies_are_refused(shell):

@@ -14,7 +14,7 @@ from contextlib import contextmanager, suppress
 from hashlib import blake2b
 from math import inf
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from samestep.core.errors import UsageError
 from samestep.storage.sources import Sources
@@ -25,12 +25,19 @@ from samestep.worker.start.tools import Tools, changed_at
 
 _LARGEST_TEXT = 1 << 20
 _LARGEST_READ = 64 << 20  # A larger input is known by its size and time.
-_MOST_INPUTS = 100  # Of small texts, and of others. Their names travel in every heartbeat.
+_MOST_NAMED = 100  # Of each kind of input. Names travel in every heartbeat, so the rest share one.
 _MOST_WRITES = 10_000
 _TICK_S = 0.02  # Files get their times from a coarser clock.
 _SYSTEM = "/proc/", "/sys/", "/dev/", "/run/", "/var/run/"
 _STDLIB, _SAMESTEP = os.path.dirname(os.__file__) + "/", f"{Path(__file__).parents[2]}/"
 _EVENTS = frozenset(("open", "os.rename", "os.system", "subprocess.Popen"))
+
+
+class _Input(NamedTuple):
+    digest: int
+    first: int  # The digest when this launch first read it.
+    paths: set[str]  # A write to any of them changes it.
+    is_altered: bool
 
 
 class Files:
@@ -41,10 +48,11 @@ class Files:
         self.altered: dict[str, int] = {}  # See `Start`.
         self._sources, self._script, self._package = sources, script, package
         self._directory, self._named = os.getcwd(), set(map(os.path.abspath, arguments))
-        self._input_paths: dict[str, set[str]] = {}  # A write to any of them changes the input.
+        self._input_paths: dict[str, set[str]] = {}
         self._writes, self._has_joined, self._is_busy = 0, False, False
         self._late: dict[str, int] = {}  # Those of `code` that were first run after `join`.
-        self._counts = Counter[bool]()  # Of the inputs, by whether they are small texts.
+        self._counts = Counter[str]()  # Of the inputs, by their kind.
+        self._unnamed: dict[str, _Input] = {}
         self._tools, self._pid = Tools(), 0
 
     def copy(self) -> None:
@@ -80,6 +88,8 @@ class Files:
                 sources.read(module, path)
             if sources.was_run(path) or path not in sources.written:
                 found |= self._digested(module, path, sources.copy(module, path))
+        if self._unnamed:
+            self._add_input(*_as_one(self._unnamed))
         self._has_joined, self._pid = True, os.getpid()
         sources.note_time("join")
         return found
@@ -171,7 +181,7 @@ class Files:
             end = "/" if event == "os.rename" and os.path.isdir(arguments[0]) else ""
             for each in {path, real}:
                 self._note_write(each + end)
-        elif not self._has_joined and self._counts.total() < 2 * _MOST_INPUTS:
+        elif not self._has_joined:
             caller = _caller()
             is_near = path in self._named or self._lies_with_program(path)
             is_wanted = not caller.startswith(_SAMESTEP) and (is_near or is_own_file(caller))
@@ -186,25 +196,33 @@ class Files:
 
     def _note_input(self, path: str) -> None:
         name = self._name(path)
-        if name in self._input_paths or not os.path.isfile(path):  # Reading a pipe would drain it.
+        if name in self._input_paths or name in self._unnamed:
+            return
+        if not os.path.isfile(path):  # Reading a pipe would drain it.
             return
         size = (status := os.stat(path)).st_size
-        is_text = size <= _LARGEST_TEXT and b"\0" not in Path(path).read_bytes()
-        if self._counts[is_text] >= _MOST_INPUTS:
-            return
         is_read = size <= _LARGEST_READ
-        digest = _digest(Path(path).read_bytes() if is_read else b"%r" % ((size, status.st_mtime),))
-        first = self._sources.first_input(path, digest)
-        self._counts[is_text] += 1
+        content = Path(path).read_bytes() if is_read else b"%r" % ((size, status.st_mtime),)
+        first = self._sources.first_input(path, digest := _digest(content))
         spellings = {path, os.path.realpath(path)}
         folders = {f"{folder}/" for each in spellings for folder in Path(each).parents}
-        self._input_paths[name] = spellings | folders
         if self._may_be_a_tools(path):
             self._sources.note_written(path)
-        if not self._input_paths[name] & self._sources.written:
-            self.inputs[name] = digest
-            if first != digest or self._is_altered(path):
-                self.altered[name] = first
+        found = _Input(digest, first, spellings | folders, self._is_altered(path))
+        kind = "text" if size <= _LARGEST_TEXT and b"\0" not in content else "other"
+        is_edited = first != digest and not found.paths & self._sources.written
+        self._counts.update([kind, *["edited"] * is_edited])
+        if self._counts[kind] > _MOST_NAMED:
+            self._unnamed[name] = found
+        if self._counts[kind] <= _MOST_NAMED or (is_edited and self._counts["edited"] == 1):
+            self._add_input(name, found)
+
+    def _add_input(self, name: str, found: _Input) -> None:
+        self._input_paths[name] = found.paths
+        if not found.paths & self._sources.written:
+            self.inputs[name] = found.digest
+            if found.first != found.digest or found.is_altered:
+                self.altered[name] = found.first
 
     def _name(self, path: str) -> str:
         return ascii(path.removeprefix(f"{self._directory}/"))[1:-1]
@@ -221,6 +239,16 @@ def digested(module: str, path: str, source: bytes) -> dict[str, int]:
     depth = module.count(".") + 1 + path.endswith("/__init__.py")
     name = os.fsencode("/".join(Path(path).parts[-depth:])).decode(errors="replace")
     return {name: _digest(source)}
+
+
+def _as_one(inputs: dict[str, _Input]) -> tuple[str, _Input]:
+    """Ranks that read other files get another name, and so are not compared."""
+    names, found = zip(*sorted(inputs.items()), strict=True)
+    name = f"one of {len(names):,} files such as {names[0]} ({_digest(repr(names).encode()):x})"
+    digest = _digest(repr([each.digest for each in found]).encode())
+    first = _digest(repr([each.first for each in found]).encode())
+    paths = set[str]().union(*(each.paths for each in found))
+    return name, _Input(digest, first, paths, any(each.is_altered for each in found))
 
 
 @contextmanager
