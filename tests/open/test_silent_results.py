@@ -4,7 +4,6 @@ from copy import deepcopy
 
 import pytest
 
-from samestep import load_state
 from samestep.state.state import State
 from tests.launcher.hosts import Hosts
 from tests.state.test_identities import Holder
@@ -29,26 +28,3 @@ def test_an_objects_equal_list_in_an_older_checkpoint_stays_apart():
 
     State(values := made(lambda each: each)).restore(snapshot(State(made(deepcopy))))
     assert values["log"] is not values["inside"].held
-
-
-ENDS_IN_EVAL = """
-import sys, numpy as np, torch, samestep
-
-model, steps = torch.nn.Dropout(0.5), int(sys.argv[1])
-data, state = samestep.Manifest.from_counts([8]), {"model": model, "trained": np.zeros(1)}
-with samestep.join(data, seed=1, global_batch=4, slots=1, steps=steps, state=state) as job:
-    for step, total in job.map_reduce(lambda part: {"training": float(model.training)}):
-        state["trained"] += total["training"]
-        if step.number == steps - 1:
-            model.eval()
-"""
-
-
-@pytest.mark.xfail(reason="fork-at-the-end-keeps-eval", strict=False)
-def test_a_fork_at_a_finished_jobs_end_does_not_keep_the_last_passs_modes(shell):
-    pytest.importorskip("torch")
-    (shell.folder / "job.py").write_text(ENDS_IN_EVAL)
-    shell.run(*RUN, "run", "job.py", 4)
-    shell.run("fork", "run", "--at", 4, "--dir", "fork")
-    shell.run(*RUN, "fork", "job.py", 8)
-    assert load_state(shell.folder / "fork")["trained"] == 8

@@ -2,6 +2,8 @@
 
 import pytest
 
+from samestep import load_state
+
 pytest.importorskip("torch")
 
 JOB = """
@@ -49,6 +51,60 @@ def test_an_extended_job_saves_its_old_end_again_without_the_last_passs_modes(sh
     for steps in 4, 8:
         shell.run("run", "--dir", "run", "--coordinators", 1, "job.py", steps)
     assert "steps, 4 to 5" in shell.run("replay", "--dir", "run", "--step", 5).err
+
+
+FORKED = """
+import sys, numpy as np, torch, samestep
+
+model, steps, habit = torch.nn.Dropout(0.5), int(sys.argv[1]), sys.argv[2]
+
+def in_training(part):
+    if habit == "sets its mode":
+        model.train()
+    return {"training": float(model.training)}
+
+data, state = samestep.Manifest.from_counts([8]), {"model": model, "trained": np.zeros(1)}
+with samestep.join(data, seed=1, global_batch=4, slots=1, steps=steps, state=state) as job:
+    for step, total in job.map_reduce(in_training):
+        state["trained"] += total["training"]
+        if step.number == {"freezes": 1, "breaks": 11 - steps}.get(habit, steps - 1):
+            model.eval()
+            if habit == "breaks":
+                break
+"""
+RUN = "run", "--workers", 2, "--coordinators", 1, "--dir"
+
+
+def forked(shell, habit, steps=4):
+    (shell.folder / "job.py").write_text(FORKED)
+    shell.run(*RUN, "run", "job.py", steps, habit)
+    shell.run("fork", "run", "--at", 4, "--dir", "fork")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("habit", "steps"), [("ends", 4), ("breaks", 8)])
+def test_a_fork_does_not_train_in_the_modes_that_its_parents_last_pass_set(shell, habit, steps):
+    forked(shell, habit, steps)
+    assert "Fork it --at 3" in shell.run(*RUN, "fork", "job.py", 8, "ends", code=2).err
+    assert shell.run("status", "--dir", "fork", "--json").json["step"] == 4
+
+
+@pytest.mark.slow
+def test_nor_does_a_fork_of_that_fork_and_one_step_earlier_is_right(shell):
+    forked(shell, "ends")
+    shell.run("fork", "fork", "--at", 4, "--dir", "again", "--skip", "4:6")
+    assert "Fork it --at 3" in shell.run(*RUN, "again", "job.py", 8, "ends", code=2).err
+    shell.run("fork", "run", "--at", 3, "--dir", "earlier")
+    shell.run(*RUN, "earlier", "job.py", 8, "ends")
+    assert load_state(shell.folder / "earlier")["trained"] == 8
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("habit", "trained"), [("sets its mode", 8), ("freezes", 2)])
+def test_a_fork_at_the_end_goes_on_if_its_modes_are_beyond_doubt(shell, habit, trained):
+    forked(shell, habit)
+    shell.run(*RUN, "fork", "job.py", 8, habit)
+    assert load_state(shell.folder / "fork")["trained"] == trained
 
 
 GRAD_MODE = """

@@ -183,6 +183,7 @@ class StateCheck(Record, frozen=True):
     tidy: bool = False  # Whether look-ups in an optimizer's state are left out. 1f57569 kept them.
     mixed_modes: bool = False  # The ranks' train or eval modes differed, and no body followed.
     searched: bool = True  # Whether `unsaved` is from a search at this step, and not an earlier.
+    modes_kept: bool = False  # Whether the pass before is known to have changed no such mode.
 
 
 class Pacing(Record, frozen=True):
@@ -274,6 +275,8 @@ class Fork(Record, frozen=True, tag=8):
     time: float
     metrics: LateMetrics = {}  # Those of the parent's steps that no entry of the copy holds.
     carried: tuple[str, ...] = ()  # What the parent had outside `state` at this step, and needed.
+    # The parent ended here, and its last pass may have set train or eval modes for that reason.
+    doubts_modes: bool = False
 
 
 class Evaluation(Record, frozen=True, tag=9):

@@ -10,9 +10,19 @@ from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from samestep.core.carried import is_needed
-from samestep.core.entries import Checkpoint, Entry, Evaluation, Fork, LateMetrics, StateCheck
+from samestep.core.entries import (
+    Break,
+    Checkpoint,
+    Entry,
+    Evaluation,
+    Fork,
+    LateMetrics,
+    Start,
+    StateCheck,
+)
 from samestep.core.errors import UsageError
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.rerun import (
@@ -24,6 +34,8 @@ from samestep.postmortem.rerun import (
 from samestep.postmortem.series import rows_of
 from samestep.protocol.history import History, forked_job_id
 from samestep.protocol.old_runs import lacks_modes
+from samestep.protocol.retention import File
+from samestep.state.state import has_changed_modes
 from samestep.storage.checkpoints import Checkpoints
 from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
@@ -75,11 +87,27 @@ def create_fork(
                 source = rebuilt.files
                 checkpoint = _copy_checkpoint(source, source.history(), at, folder, job)
         assert checkpoint is not None
+        entry = replace(entry, doubts_modes=_doubts_modes(ledger, checkpoint, folder))
         names, metrics = ledger.history.names_of(at), entry.metrics.get(at - 1, {})
         added.append(replace(checkpoint, names=names, metrics=metrics, late_metrics={}))
     entry = replace(entry, carried=_carried(ledger, at, added[0].state if added else None))
     write_history(folder, kept(), [entry, *added], f"forked from {files.location} at step {at}")
     FolderClaim(folder).make(job)
+
+
+def _doubts_modes(ledger: LedgerReader, checkpoint: Checkpoint, folder: Path) -> bool:
+    """Whether the modes in the fork's checkpoint may be from a pass that knew it was the last."""
+    at, check = checkpoint.step, checkpoint.state
+    if at == ledger.history.origin or (check and check.modes_kept):
+        return False
+    ends = (each.step for each in ledger.entries if isinstance(each, Break))
+    if at != ledger.in_force(Start, at - 1).limit and at not in ends:
+        return False
+    return has_changed_modes(_load(Checkpoints([folder]), (at, checkpoint.digest)))
+
+
+def _load(store: Checkpoints, file: File) -> NDArray[np.uint8]:
+    return store.load(*file, lambda size: np.empty(size, np.uint8))
 
 
 def _carried(ledger: LedgerReader, at: int, state: StateCheck | None) -> tuple[str, ...]:
@@ -122,6 +150,5 @@ def _copy_checkpoint(
             f"the job stopped before step {step} with its ranks in different train or eval modes, "
             f"so a fork would not know which to train in. Fork it --at {step - 1}"
         )
-    state = store.load(*file, lambda size: np.empty(size, np.uint8))
-    Checkpoints([folder]).save(step, state, job=job)
+    Checkpoints([folder]).save(step, _load(store, file), job=job)
     return replace(named, digest=file[1], other_digests=(), time=time.time())

@@ -165,6 +165,7 @@ class Tally:
             saved_modes=tuple(sorted({*ours.saved_modes, *theirs.saved_modes})[:2]),
             broke=ours.broke or theirs.broke,
             searched=ours.searched and theirs.searched,
+            modes_set=ours.modes_set or theirs.modes_set,
         )
 
 

@@ -256,6 +256,11 @@ def decode(buffer: Any) -> dict[Any, Any]:
     return values
 
 
+def has_changed_modes(buffer: Any) -> bool:
+    """Whether the loop had left a layer in another train or eval mode than it began in."""
+    return any("training" in own for own in _read(buffer)[3].get("modes", {}).values())
+
+
 def _read(buffer: Any) -> tuple[Node, Arrays, dict[str, str], Record]:
     arrays, metadata = safetensors_file.read(buffer)
     if (version := metadata.get("samestep.version")) not in _VERSIONS:

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from samestep.core.errors import UsageError
 from samestep.core.messages.agents import Findings
 from samestep.state.digest import StateDigests, changed_names, survey
@@ -106,10 +108,16 @@ class SelfCheck:
         names = None if self._names is None else tuple(sorted(self._names))
         layers = self._state.modes.set_by_loop
         modes = self._state.modes.digests() if layers and computed() else {}
+        found = Findings(
+            names=names,
+            work=work or {},
+            modes=modes,
+            metrics=self._metrics,
+            layers=layers,
+            modes_set=self._state.modes.were_set(),
+        )
         if now is None:
-            return Findings(
-                names=names, work=work or {}, modes=modes, metrics=self._metrics, layers=layers
-            )
+            return found
         for name, then in (self._names or {}).items():
             arrays = sorted(then.arrays & now.arrays)
             if changed := [key for key in arrays if then.digests.get(key) != now.digests.get(key)]:
@@ -117,7 +125,11 @@ class SelfCheck:
                     f"the state's key {changed[0]!r} changed after job.checkpoint({name!r}). That "
                     "saves the state as the loop's pass leaves it, so call it after the update"
                 )
-        unsaved = self._carried.names if self._carried else ()
-        saved = self._state.modes.after_pass if layers else ()
-        found = now.digests, now.nans, names, work or {}, modes, unsaved, self._metrics, layers
-        return Findings(*found, saved, searched=self._searched)
+        return replace(
+            found,
+            state=now.digests,
+            nans=now.nans,
+            unsaved=self._carried.names if self._carried else (),
+            saved_modes=self._state.modes.after_pass if layers else (),
+            searched=self._searched,
+        )

@@ -185,6 +185,8 @@ class Findings(Record, frozen=True):
     written: tuple[str, ...] = ()  # See `Commit`.
     broke: bool = False  # Whether it ran the last pass, and then left a loop that had more steps.
     searched: bool = True  # See `StateCheck`.
+    # Whether the last pass changed a train or eval mode. Before any pass, whether the body did.
+    modes_set: bool = False
 
 
 class Vote(Record, frozen=True, tag=True):

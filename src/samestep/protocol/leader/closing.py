@@ -5,7 +5,7 @@ from typing import Final, Literal
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Checkpoint, Entry, Finish, View
+from samestep.core.entries import Checkpoint, Entry, Finish, Fork, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 from samestep.protocol.halt import MustHalt
@@ -51,6 +51,8 @@ def close_step(
         raise MustHalt(Exit.STOPPED, f"stopped at step {stopping.saved or step}, with a checkpoint")
     if tally.doubled_names():
         return None  # Two reductions have one name. The job will stall, and the diagnosis says why.
+    if directive.action is Action.RUN and not tally.findings.modes_set:
+        _refuse_doubtful_modes(history.forks, history.last_run)
     commit = make_commit(
         tally,
         history,
@@ -71,6 +73,18 @@ def close_step(
         return commit
     disputed = bool(tally.dispute)
     return proofs.trial_of(commit, history, disputed=disputed, self_test=self_test) or commit
+
+
+def _refuse_doubtful_modes(forks: list[Fork], last_run: int) -> None:
+    """A fork cannot repeat its parent's last pass, to see what that does when it is not last."""
+    for fork in forks:
+        if fork.doubts_modes and last_run < fork.step:
+            raise MustHalt(
+                Exit.USAGE,
+                f"this fork begins where {fork.parent} ended, and would train in the train or eval "
+                "modes that its last pass left, which may have been meant for the end alone. "
+                f"Fork it --at {fork.step - 1}, so that the fork runs that pass itself",
+            )
 
 
 def _must_save_first(term: Term, view: View, tally: Tally, stopping: Stopping) -> bool:

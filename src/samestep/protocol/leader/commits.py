@@ -60,8 +60,9 @@ def _found_state(tally: Tally, history: History) -> StateCheck:
     parts = _short_digests([digest for _, digest in digests])
     found, tidy = tally.findings, tally.step >= history.checks.tidy_from
     mixed = len(found.saved_modes) > 1 and not found.modes
+    kept = bool(found.saved_modes) and not found.modes_set
     return StateCheck(
-        digest_of(digests), parts, found.nans, found.unsaved, tidy, mixed, found.searched
+        digest_of(digests), parts, found.nans, found.unsaved, tidy, mixed, found.searched, kept
     )
 
 

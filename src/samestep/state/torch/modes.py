@@ -46,7 +46,8 @@ class Modes:
         self._first, self._before_pass = self._read(), self._read()
         self._originals = {name: module for name, module, _ in self._modules()}
         self._prepared: Settings = {}
-        self._rebuilt = False
+        self._rebuilt = self._pass_set_modes = False
+        self._at_begin: dict[str, int] = {}
 
     def follow(self, parts: list[Content]) -> None:
         """Looks for the same modules in `parts`, since their containers may have been replaced."""
@@ -91,6 +92,7 @@ class Modes:
                 elif key == "training" or key in vars(module):
                     is_other = type(value) is _Other
                     setattr(module, key, Builder({}).build(value.node) if is_other else value)
+        self._at_begin = self.digests()
 
     def begin_pass(self) -> None:
         self._before_pass = self._read()
@@ -104,7 +106,15 @@ class Modes:
             keys = [key for key in self._prepared[name] if key in now[name] and key != _CLASS]
             self.changed[name] = self.changed.get(name, {}) | {key: now[name][key] for key in keys}
         self.after_pass = (_digest(sorted((name, own["training"]) for name, own in now.items())),)
+        self._pass_set_modes = any(
+            own["training"] != now.get(name, own)["training"]
+            for name, own in self._before_pass.items()
+        )
         self._note_setting("the loop", self._before_pass, now)
+
+    def were_set(self) -> bool:
+        """Whether the last pass changed a train or eval mode. Before any, whether the body has."""
+        return self._pass_set_modes if self.after_pass else self.digests() != self._at_begin
 
     def digests(self) -> dict[str, int]:
         modes: dict[str, list[bool]] = {}
