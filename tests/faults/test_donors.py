@@ -57,18 +57,34 @@ def test_each_writers_file_counts_though_their_bytes_differ(shell, lost):
 
 
 @pytest.mark.slow
-def test_the_first_weights_that_rank_0_keeps_outlive_a_restore_from_another_rank(shell):
+@pytest.mark.parametrize("keeper", [0, 1])
+def test_the_first_weights_that_one_rank_keeps_outlive_a_restore_from_another_rank(shell, keeper):
     small_jobs.write(
         shell,
-        before="""first = state["w"] if os.environ["RANK"] == "0" else None""",
-        loop="""
-            if (n, job.rank) == (5, 0):
+        before=f"""first = state["w"] if os.environ["RANK"] == "{keeper}" else None""",
+        loop=f"""
+            if (n, job.rank) == (5, {keeper}):
                 die_once()
         """,
-        after="""if job.rank == 0: print("FIRST", first[0])""",
+        after=f"""if job.rank == {keeper}: open("first", "w").write(str(first[0]))""",
     )
     script = shell.folder / "train.py"
     script.write_text(script.read_text().replace('"w"] += ', '"w"] = state["w"] + '))
     job = small_jobs.run(shell, "--machines", 2, workers=1)
     assert (shell.folder / "died").exists()
-    assert small_jobs.result(job) == 12 and "FIRST 0.0" in job.out
+    assert small_jobs.result(job) == 12 and (shell.folder / "first").read_text() == "0.0"
+
+
+@pytest.mark.slow
+def test_the_first_weights_that_a_middle_rank_keeps_outlive_a_resume(shell):
+    small_jobs.write(
+        shell,
+        before="""first = state["w"] if os.environ["RANK"] == "1" else None""",
+        after="""if job.rank == 1: open("first", "w").write(str(first[0]))""",
+    )
+    script = shell.folder / "train.py"
+    script.write_text(script.read_text().replace('"w"] += ', '"w"] = state["w"] + '))
+    for until in 4, 8:
+        small_jobs.run(shell, "--until", until, workers=3, code=75)
+    assert small_jobs.result(small_jobs.run(shell, workers=3)) == 12
+    assert (shell.folder / "first").read_text() == "0.0"

@@ -19,10 +19,11 @@ def snapshot(state):
     return bytes(state.snapshot(lambda nbytes: np.empty(nbytes, np.uint8)))
 
 
-def run(program, saved=None, start=0):
+def run(program, saved=None, start=0, held=()):
     """The snapshot before each step, and what the program sees in that step."""
     values, update = program()
     state = State(values)
+    state.follow(held)
     if saved is not None:
         state.restore(saved)
     state.begin_loop()
@@ -358,21 +359,20 @@ def rank(*, keeps_first):
     return values, update
 
 
-@pytest.mark.parametrize(
-    "keeper",
-    [0, pytest.param(1, marks=pytest.mark.xfail(reason="later-ranks-first-array", strict=True))],
-)
-def test_what_one_rank_keeps_of_the_first_state_outlives_a_restore_from_another(keeper):
+def test_what_one_rank_keeps_of_the_first_state_outlives_a_restore_from_another():
     keeps, other = partial(rank, keeps_first=True), partial(rank, keeps_first=False)
-    unbroken = run(keeps)
-    donor = run(other, run(other if keeper else keeps)[0][0])  # All begin with rank 0's state.
-    for start in range(STEPS):
-        for saved in (
-            donor[start][0],
-            run(other, donor[start // 2][0], start // 2)[-(-start // 2)][0],
-        ):
-            seen = [each for _, each in run(keeps, saved, start)]
-            assert seen == [each for _, each in unbroken[start:]], start
+    values, _update = keeps()
+    in_job = partial(run, held=State(values).memory.unannounced())
+    unbroken = in_job(keeps)
+    for first in keeps, other:  # All begin with rank 0's state.
+        donor = in_job(other, run(first)[0][0])
+        for start in range(STEPS):
+            for saved in (
+                donor[start][0],
+                in_job(other, donor[start // 2][0], start // 2)[-(-start // 2)][0],
+            ):
+                seen = [each for _, each in in_job(keeps, saved, start)]
+                assert seen == [each for _, each in unbroken[start:]], start
 
 
 def scaled(factor):

@@ -45,7 +45,6 @@ def test_a_replay_from_an_older_checkpoint_gives_the_next_one(name):
 @pytest.mark.parametrize("name", ["arrays", "model"])
 def test_a_state_that_needs_no_record_keeps_its_bytes(name):
     state, update = start(name)
-    state.memory.held.discard("w")  # A record tells the other ranks of the variable `w`.
     state.begin_loop()
     update()
     state.end_pass()
@@ -62,15 +61,20 @@ def test_an_older_checkpoint_leaves_modes_and_tied_weights_as_the_program_set_th
 
 
 def test_two_names_in_an_older_checkpoint_stay_one_unless_their_values_differ():
+    array = np.zeros(1)
+
     def made(copy, parted):
-        rng, log = np.random.default_rng(0), [0.0, [1]]
+        rng, log = np.random.default_rng(0), [array, 0.0, [1]]
         values = {"rng": rng, "again": copy(rng), "log": log, "inside": Holder(copy(log))}
         return values | {"parted": copy(rng) if parted is None else np.random.default_rng(parted)}
 
-    saved = snapshot(State(made(deepcopy, 1)))  # It has no record, as if 0.3.0 had written it.
+    # As 0.3.0 wrote it: the record says that the array has two names, and nothing else.
+    saved = snapshot(State(made(lambda each: deepcopy(each, {id(array): array}), 1)))
+    array = np.ones(1)
     State(values := made(lambda each: each, None)).restore(saved)
     assert values["rng"] is values["again"] is not values["parted"]
-    assert values["log"] is values["inside"].held
+    assert values["log"] is values["inside"].held and values["log"][0] is array
+    assert array[0] == 0
 
 
 @pytest.mark.parametrize("place", [lambda each: each, Holder])

@@ -221,6 +221,8 @@ class Commit(Record, frozen=True, tag=3):
     late_metrics: LateMetrics = {}
     # Files of `Start.inputs` that the program has turned out to write, so that a change is no edit.
     written: tuple[str, ...] = ()
+    # Arrays of the state that a rank has turned out to keep a reference to. See `state.aliasing`.
+    held: tuple[str, ...] = ()
 
 
 class Checkpoint(Record, frozen=True, tag=4):

@@ -110,6 +110,7 @@ class History:
         self.resize: Resize | None = None
         self.pacing = Pacing()
         self.written: tuple[str, ...] = ()  # See `Commit`.
+        self.held: tuple[str, ...] = ()  # Likewise.
         self.forks: list[Fork] = []
         self.shared_folders: list[str] = []  # Each that the job has had, with the present one last.
         self.may_lack_commits = False  # It is set from a `TakeUp` until the job commits or stops.
@@ -216,6 +217,7 @@ class History:
                 self._note_metrics(entry)
                 self.pacing = entry.pacing or self.pacing
                 self.written += entry.written
+                self.held += entry.held
                 timing = entry.timing
                 busy_us = timing.read_us + timing.compute_us
                 self.run_s += (busy_us + timing.reduce_us + timing.commit_us) / 1e6

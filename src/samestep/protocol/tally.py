@@ -166,6 +166,7 @@ class Tally:
             broke=ours.broke or theirs.broke,
             searched=ours.searched and theirs.searched,
             modes_set=ours.modes_set or theirs.modes_set,
+            held=tuple(sorted({*ours.held, *theirs.held})),
         )
 
 

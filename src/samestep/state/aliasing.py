@@ -11,13 +11,14 @@ the snapshot's record says otherwise. The record is empty for most states, and h
     resized name -> True, if `ndarray.resize` has changed its size, and taken its home along.
 
 Homes are followed only for arrays that began with another name or another reference, and for
-the tensors of objects. Nothing can tell what became of the others. Rank 0 may have references that
-the other ranks lack, so a snapshot lists the `held` arrays, and whoever restores it follows them.
+the tensors of objects. Nothing can tell what became of the others. A rank may have references that
+the others lack, so each announces its own with its first vote. The ledger keeps their names, and
+all ranks follow those arrays from that commit on, which precedes the loop's first pass.
 """
 
 import sys
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import Any
 
 import numpy as np
@@ -129,18 +130,22 @@ class Aliasing:
             for name, array in arrays.items()
             if name in shared or (name in followed and array.size and array.flags.writeable)
         }
-        self.held = self._homes.keys() - listed - shared
+        self._held = self._homes.keys() - listed - shared
+        self.announced: set[str] = set()  # The arrays that the job knows some rank to refer to.
         self._held_elsewhere: set[str] = set()
         self._forgotten: set[str] = set()
         self._resized: set[str] = set()
         self._restored: tuple[dict[str, MemoryPlace], Record] | None = None
 
-    def follow(self, held: list[str], sources: dict[str, Any]) -> None:
-        """Call before a restore. Also follows the arrays that only another rank refers to."""
-        for name in (sources.keys() & held) - self._homes.keys() - self.held:
+    def unannounced(self) -> tuple[str, ...]:
+        return tuple(sorted(self._held - self.announced))
+
+    def follow(self, held: Collection[str], sources: dict[str, Any]) -> None:
+        """Also follows the arrays that only another rank refers to."""
+        for name in (sources.keys() & held) - self._homes.keys() - self._held - self.announced:
             self._homes[name] = _Home(sources[name], array_of(sources[name], name))
             self._held_elsewhere.add(name)
-        self.held.update(held)
+        self.announced.update(held)
 
     def live_homes(self) -> Arrays:
         """A view of each home whose memory has not been freed, by the name of its array."""

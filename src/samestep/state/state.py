@@ -10,7 +10,7 @@ written as version 1.
 
 import json
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import ExitStack
 from typing import Any
 
@@ -88,6 +88,11 @@ class State:
         self._tidy_from = tidy_from
         self._tidy(step)
 
+    def follow(self, held: Collection[str]) -> None:
+        """`held` names the arrays that any rank refers to. Call before a restore or a pass."""
+        if not self.memory.announced.issuperset(held):
+            self.memory.follow(held, self._flatten()[1].sources)
+
     def begin_loop(self) -> None:
         """Call once, when the program's own preparations are over."""
         self.modes.begin()
@@ -130,7 +135,6 @@ class State:
                 if flag != self._flags.get(name, False)
             },
             "memory": self.memory.describe(views_of(flat.sources)),
-            "held": sorted(self.memory.held),
             "device": [name for name in flat.sources if on_device(flat.arrays[name])],
         }
         record = {key: value for key, value in record.items() if value}
@@ -159,7 +163,6 @@ class State:
         if twins := self._identities.undescribed(record):
             shared = still_shared(twins, tree, arrays, self._flatten()[1].mutable_owners)
             record["containers"] = shared | record.get("containers", {})
-        self.memory.follow(record.get("held", []), self._flatten()[1].sources)
         # These keep the arrays and objects that began in the state from being freed meanwhile.
         kept = self.memory.live_homes(), [part.get() for part in parts(self.values)]
         self._load(tree, arrays, record)

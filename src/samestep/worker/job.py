@@ -126,6 +126,7 @@ class Job:
         """The step at which this process's loop begins."""
         self.restarted = admit.step > 0 or admit.replayed
         """Whether the job had committed steps before this process joined it."""
+        state.follow(admit.held)
         if snapshot is not None:
             state.restore(snapshot)
         state.admitted(admit.step, admit.tidy_from)

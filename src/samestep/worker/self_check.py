@@ -115,6 +115,7 @@ class SelfCheck:
             metrics=self._metrics,
             layers=layers,
             modes_set=self._state.modes.were_set(),
+            held=self._state.memory.unannounced(),
         )
         if now is None:
             return found

@@ -82,6 +82,7 @@ class Directive(Record, frozen=True, tag=True):
     hashes: bool = False  # Report the digests of slot 0, since a new worker is to repeat it.
     reading: Reading = Reading()  # For new workers.
     written: tuple[str, ...] = ()  # All that the ledger has. See `Commit`.
+    held: tuple[str, ...] = ()  # Likewise.
     held_back: tuple[
         int, ...
     ] = ()  # Machines of the view's `behind` that may not take a state yet.
@@ -187,6 +188,7 @@ class Findings(Record, frozen=True):
     searched: bool = True  # See `StateCheck`.
     # Whether the last pass changed a train or eval mode. Before any pass, whether the body did.
     modes_set: bool = False
+    held: tuple[str, ...] = ()  # See `Commit`.
 
 
 class Vote(Record, frozen=True, tag=True):

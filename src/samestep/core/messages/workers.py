@@ -63,7 +63,7 @@ class Result(Record, frozen=True, tag=True):
 
 
 class Committed(Record, frozen=True, tag=True):
-    pass
+    held: tuple[str, ...] = ()  # See `Directive`.
 
 
 class Donate(Record, frozen=True, tag=True):
@@ -82,6 +82,7 @@ class Admit(Record, frozen=True, tag=True):
     tidy_from: int = 0  # See `StateChecks`.
     reading: Reading = Reading()
     job: int = 0
+    held: tuple[str, ...] = ()  # See `Directive`.
 
 
 class Joined(Record, frozen=True, tag=True):

@@ -223,5 +223,6 @@ class StateTransfer:
             directive.tidy_from,
             directive.reading,
             self._view.job,
+            directive.held,
         )
         self._port.workers.send(worker.local_rank, order, state)

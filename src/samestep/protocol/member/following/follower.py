@@ -70,6 +70,7 @@ class Follower:
                 tidy_from=context.directive.tidy_from,
                 reading=context.directive.reading,
                 job=context.view.job,
+                held=context.directive.held,
             )
             self._port.workers.send(worker.local_rank, order, state.items[0].data)
         return state.step
