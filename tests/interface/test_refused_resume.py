@@ -3,9 +3,22 @@
 import pytest
 from msgspec.structs import replace
 
-from samestep.core.entries import Commit, Finish, Halt, Settings, Start, Timing
+from samestep.core.entries import (
+    Commit,
+    Finish,
+    Halt,
+    Machine,
+    Policy,
+    Resize,
+    Settings,
+    Start,
+    StateSource,
+    Timing,
+    View,
+)
 from samestep.core.errors import Exit
 from samestep.postmortem.ledger_reader import LedgerReader
+from samestep.protocol.history import History
 
 from .small_jobs import result, run, status, write
 
@@ -84,3 +97,30 @@ def test_only_the_changed_program_is_doubted():
 def test_an_older_ledger_that_went_on_after_a_refusal_keeps_its_program():
     history = history_after(LONGER, Halt(Exit.NOT_REPRODUCIBLE, "", (), 0), commit(1))
     assert (history.limit, history.finished) == (3, False)
+
+
+def view_of(size, base=1):
+    machines = tuple(Machine(number, "", 1, "") for number in range(size))
+    return View(1, machines, 0, StateSource.LIVE, None, (), (), (), "", 0.0, policy=Policy(base))
+
+
+def resized(*later):
+    """The history of a job that has been asked to grow from one machine to two."""
+    history = History()
+    for index, entry in enumerate([view_of(1), Resize(2, 1), *later]):
+        is_commit = entry is Commit
+        commit = Commit(history.cursor, 1, 1, 0, 0, 0, (), b"", {}, Timing(), 0.0)
+        history.apply(index, commit if is_commit else entry)
+    return history
+
+
+@pytest.mark.parametrize("code", [Exit.USAGE, Exit.FAILED, Exit.NOT_REPRODUCIBLE])
+def test_a_failed_run_leaves_the_size_at_which_the_job_last_committed(code):
+    failure, stop = Halt(code, "", (), 0.0), Halt(Exit.STOPPED, "", (), 0.0)
+    grown = view_of(2), Commit
+    assert resized(*grown, view_of(2), failure).resize == Resize(2, 1)
+    assert resized(*grown, view_of(3, base=3), failure).resize == Resize(2, 1)
+    assert resized(*grown, Resize(3, 1), Commit, view_of(3), failure).resize == Resize(2, 1)
+    assert resized(Commit, view_of(2), failure).resize is None  # The size may be the cause.
+    assert resized(*grown, stop, failure).resize is None
+    assert resized(*grown, view_of(3, base=3), Commit, failure).resize is None

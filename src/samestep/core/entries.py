@@ -262,7 +262,7 @@ class Halt(Record, frozen=True, tag=6):
 
 
 class Resize(Record, frozen=True, tag=7):
-    """Overrides `--machines` until the next halt, for agents that were started with `base`."""
+    """Overrides `--machines` until the job stops, for agents that were started with `base`."""
 
     machines: int
     base: int

@@ -121,6 +121,7 @@ class History:
         # halt that came after that, if it was no failure.
         self._proven: Start | None = None
         self._clean_halt: Halt | None = None
+        self._proven_resize: Resize | None = None  # The one under which the job last committed.
         self.finished_at: int | None = None
         self._saved_at_end = False  # Whether that step's checkpoint is still the final one.
         # Whether the state at the `break` has been compared, and whether the program then ended.
@@ -218,6 +219,10 @@ class History:
                 self.pacing = entry.pacing or self.pacing
                 self.written += entry.written
                 self.held += entry.held
+                if not (self.resize and self.view) or self.resize.machines == len(
+                    self.view.machines
+                ):
+                    self._proven_resize = self.resize
                 timing = entry.timing
                 busy_us = timing.read_us + timing.compute_us
                 self.run_s += (busy_us + timing.reduce_us + timing.commit_us) / 1e6
@@ -293,12 +298,13 @@ class History:
                 self._break_final |= self._break_compared and entry.code is Exit.FINISHED
                 if not self._break_compared or entry.code is Exit.USAGE:  # As for a second loop.
                     self._take_break_back()
-                self.halt, self.last_halt, self.resize = entry, entry, None
-                self.trial = None
+                self.halt, self.last_halt, self.trial = entry, entry, None
                 if entry.code in (Exit.FINISHED, Exit.STOPPED):
                     self._clean_halt, self.may_lack_commits = entry, False
+                    self._proven_resize = None
                 else:
                     self._note_failure(entry.code)
+                self.resize = self._proven_resize
                 exit_order = ExitOrder(entry.code, entry.reason)
                 # A machine that was replaced may wake later, and must not resume the job.
                 told = (self._served - self.exit_orders.keys()).union(entry.agents)
