@@ -1,13 +1,16 @@
-# A worker that is killed during a recall is waited for before it has called `join` (open)
+# A worker that was killed during a recall was waited for before it had called `join`
 
 **Found by** an independent test of `balance`.
 
-**How it shows.** An overdue checkpoint recalls a follower that is in a long pass. Another rank is then killed, and its successor
-is slow to start. Once the pass has ended, nothing is committed for a deadline and 10 s more. Nothing is lost.
+**How it showed.** An overdue checkpoint recalled a follower that was in a long pass. Another rank was then killed, and its successor
+was slow to start. Once the pass had ended, nothing was committed for a deadline and 10 s more. Nothing was lost.
 
 **Cause.** A view that begins at the recalled step relieves only the machines that are known to have no state, and the one that
-this very view puts behind is not yet among them. The followers are not chosen again when it is (`protocol/leader/cover.py`).
+this very view puts behind is not yet among them. The followers were not chosen again when it was (`protocol/leader/cover.py`).
 
-**Not fixed.** No fix has been tried.
+**Fix.** The leader ends the view when it learns that, if the others can take the machine's slots.
 
-**Test.** An expected failure in `tests/open/test_stalls.py`.
+**Test.** `test_a_recall_does_not_wait_for_a_worker_that_has_yet_to_join`, in `tests/simulation/test_wait_stories.py`. It replaces an
+expected failure on processes, which had to guess from the outside when the recall had begun.
+
+**Cost.** One more view.

@@ -19,5 +19,4 @@ follower has passed it would leave the commits' state checks, and resizes, to a 
 **Tests.** `test_a_worker_that_cannot_start_holds_up_no_checkpoint_and_no_resize`, on processes and in the simulator.
 `test_no_checkpoint_passes_a_newcomer_whose_heartbeats_are_lost` replaces the test of `02`, whose newcomer took a state unheard.
 
-**Cost.** One round trip to the leader before a newcomer fetches its state, and one field of the directive. A stop and the
-loop's end still wait for every rank.
+**Cost.** One round trip to the leader before a newcomer fetches its state, and one field of the directive.

@@ -1,11 +1,12 @@
 """Every wait ends, even one in which no rank lags another."""
 
 import re
+import signal
 import textwrap
 
 import pytest
 
-from tests.interface.small_jobs import result, run, write
+from tests.interface.small_jobs import result, run, status, write
 
 from .cluster import Cluster
 
@@ -111,6 +112,31 @@ def test_a_worker_that_cannot_start_holds_up_no_checkpoint_and_no_resize(make, w
     job.until(lambda: any(int(each.name.split("-")[1]) > goal for each in job.checkpoints()))
     job.resize(2)
     job.status(lambda status: status.machines == 2)
+
+
+def wedged_job(shell, **more):
+    before = """
+        while os.environ["RANK"] == "2" and os.path.exists("died"):
+            once("wedged")
+            time.sleep(1)
+    """
+    write(shell, before=before, loop="if n >= 8 and job.rank == 2: die_once()", **more)
+    script = shell.folder / "train.py"
+    script.write_text(script.read_text().replace("slots=4", "slots=4, balance=True"))
+    options = "--coordinators", 1, "--machines", 3, "--deadline", 0.5
+    return shell.start("run", "--dir", "run", *options, "train.py")
+
+
+def test_a_job_finishes_without_a_newcomer_that_cannot_start(shell):
+    assert result(wedged_job(shell).ends_with(0)) == 12
+
+
+def test_a_job_stops_without_a_newcomer_that_cannot_start(shell):
+    job = wedged_job(shell, steps=10**6)
+    shell.until((shell.folder / "wedged").exists)
+    job.signal(signal.SIGTERM)
+    job.ends_with(75)
+    assert (end := status(shell))["committed_steps"] in end["checkpoints"]
 
 
 PAUSE = "if job.rank == 0 and once('paused'): os.kill(os.getpid(), signal.SIGSTOP)"

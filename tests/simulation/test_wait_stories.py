@@ -4,6 +4,7 @@ from functools import partial
 
 import pytest
 
+from samestep.core.errors import Exit
 from samestep.core.messages.agents import ResultList
 from samestep.core.messages.workers import Joined
 from samestep.protocol.member import attempt
@@ -63,6 +64,61 @@ def test_a_worker_that_cannot_start_holds_up_no_checkpoint_and_no_resize(monkeyp
     assert world.run(20, lambda: max(history.checkpoints) > 15)
     leader_of(job).leader.request_resize(2)
     assert world.run(20, lambda: len(history.view.machines) == 2)
+
+
+def wedge(job, monkeypatch, place):
+    """No new worker of that machine gets as far as `join`."""
+    agent, receive = agent_at(job, place), Agent.from_worker
+
+    def drop_joins(receiver, worker, message, *data):
+        if receiver is not agent or not isinstance(message, Joined):
+            receive(receiver, worker, message, *data)
+
+    monkeypatch.setattr(Agent, "from_worker", drop_joins)
+    agent.local_workers[0].crash()
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+@pytest.mark.parametrize("place", [0, 2])
+def test_a_job_finishes_without_a_worker_that_cannot_start(monkeypatch, workers, place):
+    job = job_at(6, workers=(workers,) * 3, balance=True, deadline_s=0.4)
+    wedge(job, monkeypatch, place)
+    assert job.world.run(100, job.ended) and job.referee.history.finished
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+@pytest.mark.parametrize("balance", [False, True])
+def test_a_job_stops_without_a_worker_that_cannot_start(monkeypatch, workers, balance):
+    job = job_at(6, workers=(workers,) * 3, balance=balance, deadline_s=0.4)
+    world, history = job.world, job.referee.history
+    wedge(job, monkeypatch, 1)
+    job.referee.excused |= {Exit.STOPPED}
+    leader_of(job).leader.request_stop()
+    assert world.run(15, lambda: history.halt)
+    assert history.cursor in history.checkpoints and len(history.view.job_machines) == 3
+
+
+@pytest.mark.parametrize(("seconds", "saves"), [(22, True), (10_000, False)])
+def test_a_stop_waits_long_for_a_new_worker_of_the_only_machine(monkeypatch, seconds, saves):
+    job = job_at(6, workers=(2,), deadline_s=2)
+    world, history = job.world, job.referee.history
+    start_slowly(monkeypatch, seconds)
+    agent_at(job, 0).local_workers[0].crash()
+    job.referee.excused |= {Exit.STOPPED}
+    leader_of(job).leader.request_stop()
+    assert world.run(200, lambda: history.halt)
+    assert (history.cursor in history.checkpoints) == saves
+
+
+def test_a_recall_does_not_wait_for_a_worker_that_has_yet_to_join(monkeypatch):
+    job = job_at(6, workers=(1,) * 4, balance=True, deadline_s=3, checkpoint_every_s=0.01)
+    world, history, cover = job.world, job.referee.history, leader_of(job).leader._cover
+    slow = agent_at(job, 2)
+    slow_passes(monkeypatch, lambda worker: 5 * (worker.agent is slow and worker.step == 8))
+    assert world.run(5, lambda: cover.recalls(history.cursor))
+    step = history.cursor
+    wedge(job, monkeypatch, 1)
+    assert world.run(5, lambda: history.cursor > step)
 
 
 def test_a_follower_has_as_long_to_start_as_a_rank_that_is_awaited(monkeypatch):

@@ -112,6 +112,11 @@ class Cover:
     def recalls(self, step: int) -> bool:
         return step == self._recalls_at
 
+    def waits_in_vain(self, step: int) -> bool:
+        """Whether a recall waits for a machine that has since been found to have no state."""
+        awaited = self._stateless.difference(self.following) if self.recalls(step) else ()
+        return self.is_on(step) and any(self.may_lose([each]) for each in awaited)
+
     def lingers(self, step: int) -> bool:
         """Whether workers wait for slots to cover. See `protocol.member.assignments`."""
         return step >= self._lingers_from and self.is_on(step) and self.lateness.usual_s > _LINGER_S

@@ -9,6 +9,7 @@ like slow work. Such ranks get far longer, and the work that their replacement e
 One that computes, reads or writes is most likely not hung, but may spin, so it gets longer still.
 """
 
+from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -48,6 +49,8 @@ def start_s(deadline_s: float) -> float:
 class Deadlines:
     def __init__(self) -> None:
         self.waiting_for = ""
+        # By agent, the deadlines that its workers have missed in a row before `join`, at this step.
+        self.missed_starts: Counter[int] = Counter()
         self._misses = self._stalls = 0
         self._blamed: set[int] = set()
         self._missed_at = 0  # The latest step at which a deadline was missed.
@@ -75,6 +78,9 @@ class Deadlines:
         miss = self._lag(heartbeats, policy, everyone=everyone and not saving, cold=cold)
         if everyone and not miss:
             miss = self._silence(heartbeats, policy, cold=cold)
+        for each in heartbeats:
+            if not each.activity.starting:
+                del self.missed_starts[each.machine.id]
         if miss:
             self._missed_at = max([self._missed_at, *(each.step for each in heartbeats)])
         return miss
@@ -109,6 +115,8 @@ class Deadlines:
             for rank in heartbeat.activity.busy
         }
         if late:
+            starting = (x for x in heartbeats if x.activity.starting and late & {*x.activity.busy})
+            self.missed_starts.update(each.machine.id for each in starting)
             evict, self._blamed = late & self._blamed, late - self._blamed
             self._misses, self._silence_s = self._misses + 1, 0.0
             return MissedDeadline(
@@ -162,6 +170,7 @@ class Deadlines:
         self._silence_s = 0.0
         self.waiting_for = ""
         self._blamed.clear()
+        self.missed_starts.clear()
         self._blameless_s.clear()
         self._excused_s = 0.0
         self._stalls = 0

@@ -9,7 +9,7 @@ It keeps its place, and follows.
 `leavers.py` says when a member that answers may be left out.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -22,7 +22,7 @@ from samestep.core.reduce.spec import spell
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import first_job_id
 from samestep.protocol.layout import ranks_by_place
-from samestep.protocol.leader import carried
+from samestep.protocol.leader import carried, unstarted
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.leavers import Leavers, reason_to_stay
 from samestep.protocol.leader.proofs import least_trust, rank_to_restart
@@ -116,6 +116,9 @@ class RollCall:
             return None
         wanted, resize = self._term.wanted_machines, self._end.resize
         roster, now, old = self._roster, self._port.now(), self._job_machines
+        if self._term.stop_requested and (view := self._stop_without_unstarted()):
+            return view
+        roster.unstarted |= unstarted.to_leave_out(self._term, self._answers)
         machines = roster.choose_machines(old, wanted, resize=resize)
         if isinstance(machines, str):
             return self._wait_for_machines(machines)
@@ -211,23 +214,41 @@ class RollCall:
         return view.job_machines if view and self._members else ()
 
     def _wait_for_machines(self, what: str) -> View | None:
-        """A stop does not wait. The survivors get a view of their own, which runs no step."""
-        history, roster = self._history, self._roster
+        """A stop does not wait."""
         if self._term.stop_requested and not self._all_answered(set(self._members)):
             self._wait_for_answers(self._unanswered)
             return None
+        if self._term.stop_requested and (view := self._view_to_stop(what)):
+            return view
+        self._wait_for(what)
+        return None
+
+    def _stop_without_unstarted(self) -> View | None:
+        term, answers = self._term, self._answers
+        if not (stuck := unstarted.stuck(term, answers, unstarted.TO_STOP)):
+            return None
+        what = f"the workers of {stuck[0].machine.address}, which have not called `join`"
+        is_known = self._all_answered(set(self._members))
+        if is_known and (view := self._view_to_stop(what, {each.machine for each in stuck})):
+            return view
+        if unstarted.stuck(term, answers, unstarted.TO_GIVE_UP):
+            self._wait_for(what)
+        return None
+
+    def _view_to_stop(self, what: str, without: Collection[Machine] = ()) -> View | None:
+        """The survivors get a view of their own, which runs no step, if they can save the state."""
+        history, roster = self._history, self._roster
         answers = [each for each in self._answers if any(each.trust)]
-        survivors = tuple(each.machine for each in answers)
+        survivors = tuple(each.machine for each in answers if each.machine not in without)
         can_save = all(
             each.holds == history.cursor and not (each.loop.left or each.loop.owing)
             for each in answers
         )
-        if self._term.stop_requested and survivors and can_save and not history.finished:
+        if survivors and can_save and not history.finished:
             plan = plan_recovery(history, survivors, roster.heartbeats, roster.policy, patient=True)
             if plan and plan.source is StateSource.LIVE and plan.start == history.cursor > 0:
                 view, reason = self._view(survivors, plan), f"to stop without {what}"
                 return replace(view, stands_for=self._job_machines, reason=reason)
-        self._wait_for(what)
         return None
 
     def _dismissed(self, machines: tuple[Machine, ...], recovery: Recovery) -> list[Machine]:

@@ -45,6 +45,7 @@ class Roster:
         self._slow_at: dict[int, float] = {}  # When each agent last gave its place to a spare.
         self._newcomers: set[int] = set()  # Agents that came after the last sign of a live worker.
         self._leaving: set[int] = set()
+        self.unstarted: set[int] = set()  # See `unstarted.py`. They stay out until a step passes.
 
     def hear(self, heartbeat: Heartbeat, now: float) -> bool:
         """Returns False for a heartbeat that a newer one has overtaken."""
@@ -139,6 +140,10 @@ class Roster:
         Survivors keep their places. The number changes only with `resize`, or for lack of spares.
         """
         left_out = self._left_out(members, wanted, resize)
+        if self.unstarted:
+            without = self._fill(members, wanted, resize, left_out | self.unstarted)
+            if not isinstance(without, str):
+                return without
         if self._leaving:
             without = self._fill(members, wanted, resize, left_out | self._leaving)
             if not isinstance(without, str) and len(without) >= len(members):
@@ -183,7 +188,7 @@ class Roster:
     def step_passed(self, machines: Iterable[Machine], *, replay: bool) -> None:
         agents = (machine.id for machine in machines)
         self.links.passed(agents, self._now, self.policy.machine_timeout_s, replay=replay)
-        self.needs_checkpoint = False
+        self.needs_checkpoint, self.unstarted = False, set()
         self._silences.clear()
         self.keep_slow()
 

@@ -1,0 +1,40 @@
+"""What becomes of a machine whose new workers hold up a step, since they never call `join`.
+
+    They have missed    The job                             So
+    one deadline        is to stop                          the other machines save the state
+    two                 has `balance`                       a spare takes over, or it shrinks
+    five                is to stop, and needs that machine  it stops with no new checkpoint
+
+Each deadline is twice the one before, so five are about as long as a hang of all ranks gets.
+"""
+
+from collections.abc import Sequence
+
+from samestep.core.entries import Recover
+from samestep.core.messages.agents import Heartbeat
+from samestep.protocol.leader.term import Term
+
+TO_STOP, TO_LEAVE, TO_GIVE_UP = 1, 2, 5
+
+
+def stuck(term: Term, answers: Sequence[Heartbeat], misses: int) -> list[Heartbeat]:
+    """Those that have missed that many, and whose other workers have no pass left to run."""
+    return [
+        each
+        for each in answers
+        if each.activity.starting and term.deadlines.missed_starts[each.machine.id] >= misses
+        if not (each.loop.passing or each.loop.owing or each.loop.rewind)
+        if each.holds is None or each.holds == term.history.cursor
+    ]
+
+
+def to_leave_out(term: Term, answers: Sequence[Heartbeat]) -> set[int]:
+    """None is left out if the others are as slow to start, or would lack a state that it has."""
+    history, is_origin = term.history, term.roster.policy.recover is Recover.ORIGIN
+    if not (term.balances and history.cursor) or history.trial or is_origin:
+        return set()
+    leaving = stuck(term, answers, TO_LEAVE)
+    agents = {each.machine.id for each in leaving}
+    rest = [x for x in answers if x.machine.id not in agents and not x.activity.starting]
+    is_held = any(x.holds == history.cursor for x in rest) or all(x.holds is None for x in leaving)
+    return agents if rest and is_held else set()
