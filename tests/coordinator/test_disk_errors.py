@@ -12,7 +12,7 @@ from test_ledger_files import PAYLOADS, fill
 
 from samestep.protocol.consensus import Block, Outline, Write
 from samestep.storage.ledger import DATABASE, Ledger, read_log
-from tests.launcher.hosts import kill_all, steps_in
+from tests.launcher.hosts import Hosts, kill_all, steps_in
 
 SHARED = "--checkpoint-dir", "shared"
 
@@ -170,3 +170,18 @@ def test_a_checkpoint_whose_read_hangs_gives_way_to_an_older_one(shell):
     newest.unlink()
     os.mkfifo(newest)
     assert f"total {shell.total}," in shell.run(*run, shell.script).out
+
+
+@pytest.mark.slow
+def test_a_host_is_launched_again_while_the_shared_folder_hangs(shell, bad_disk):
+    hosts = Hosts(shell, "ab", *SHARED, *shell.endless)
+    steps = hosts.reach(5).committed_steps
+    (shell.folder / "hangs").touch()
+    old = hosts.commands[1].process
+    old.kill()
+    old.wait()
+    before = shell.status_when(lambda now: len(now.agents) == 1, hosts.target)
+    hosts.commands[1] = shell.start(*old.args, program=())
+    hosts.reach(max(steps, before.committed_steps) + 30)
+    (shell.folder / "hangs").unlink()
+    hosts.kill()

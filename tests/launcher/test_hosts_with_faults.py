@@ -1,0 +1,164 @@
+"""A host of `launch` that is cut off, late or behind neither ends the job nor misreports it."""
+
+import os
+import signal
+from contextlib import closing
+
+import pytest
+
+import samestep
+from samestep.client import Target
+from samestep.core.errors import UsageError
+from tests.faults.network import Network
+from tests.launcher.hosts import Hosts, kill_all
+
+pytestmark = pytest.mark.slow
+GATED = "--gate", "open"
+
+
+def with_hook(shell, text):
+    """The environment of a command whose processes all run this first."""
+    (shell.folder / "hook").mkdir()
+    (shell.folder / "hook/sitecustomize.py").write_text(text)
+    return {"PYTHONPATH": str(shell.folder / "hook")}
+
+
+def two_hosts(shell, *options):
+    """Returns a function that launches host 1 or 2, and the job's target."""
+    shell.environment["SAMESTEP_SECRET"] = shell.secret
+    address = shell.address()
+
+    def launch(number, *program, **keywords):
+        place = "--hosts", "127.0.0.[1-2]", "--host", f"127.0.0.{number}", "--dir", number
+        own = "--port", address.rpartition(":")[2], "--coordinators", 1, *options
+        return shell.start("launch", *place, *own, *program, **keywords)
+
+    return launch, Target(None, (address,), shell.secret.encode())
+
+
+LATE = """
+import os, sys, time
+if "launch" in sys.orig_argv:
+    from samestep.launcher.supervisor import Supervisor
+    supervise = Supervisor.supervise
+
+    def late(self):
+        open("waiting", "w").close()
+        while not os.path.exists("heard"):
+            time.sleep(0.02)
+        return supervise(self)
+
+    Supervisor.supervise = late
+"""
+
+
+def test_a_launch_that_is_older_than_a_stop_does_not_resume_the_job(shell):
+    launch, target = two_hosts(shell, "--spares", 1, "--deadline", 600)
+    late = launch(2, *shell.endless, env=with_hook(shell, LATE))
+    shell.until((shell.folder / "waiting").exists)
+    first = launch(1, *shell.endless)
+    shell.status_when(lambda now: now.committed_steps > 100, target)
+    first.signal(signal.SIGSTOP)  # So its coordinator outlives the stop.
+    stopped = target.stop(120)
+    (shell.folder / "heard").touch()
+    shell.until(lambda: late.process.poll() or not target.status(120).over)
+    assert target.status(120).last_halt == stopped.last_halt
+    assert late.process.poll() == 75
+    first.signal(signal.SIGCONT)
+    first.ends_with(75)
+
+
+IMPATIENT = """
+import sys
+if "launch" in sys.orig_argv:
+    from samestep.launcher import cluster
+    cluster._ALONE_S, leaderless = 60, cluster._OneMachine.leaderless
+
+    def a_minute_later(self):
+        if self.client.connected:
+            self._connected_at -= 61
+            open("waited", "a").write(".")
+        leaderless(self)
+
+    cluster._OneMachine.leaderless = a_minute_later
+"""
+
+
+def test_a_host_that_reaches_a_coordinator_waits_for_a_leader_without_limit(shell):
+    shell.environment["SAMESTEP_SECRET"] = shell.secret
+    network, waited = (
+        f"127.{1 + os.getpid() // 250 % 250}.{os.getpid() % 250}",
+        shell.folder / "waited",
+    )
+    place = "--hosts", f"{network}.[1-3]", "--host", f"{network}.1", "--dir", "a"
+    alone = shell.start("launch", *place, shell.script, env=with_hook(shell, IMPATIENT))
+    shell.until(lambda: alone.process.poll() or (waited.exists() and len(waited.read_text()) > 1))
+    assert alone.process.poll() is None
+    kill_all(shell, alone)
+
+
+def test_hosts_that_reach_only_the_followers_get_a_leader_that_they_reach(shell):
+    shell.environment["SAMESTEP_SECRET"] = shell.secret
+    with closing(Network(shell.folder / "network", coordinators=0)) as network:
+        hosts = [network.host(name) for name in "abcde"]
+        addresses = tuple(f"{hosts[at]}:{29610 + at}" for at in range(3))
+        target = Target(None, addresses, shell.secret.encode())
+
+        def launch(name):
+            place = "--hosts", ",".join(hosts), "--host", network.host(name), "--dir", name
+            options = "--spares", 1, "--machine-timeout", 3
+            program = *network.prefix_for(name), *shell.program
+            return shell.start("launch", *place, *options, *shell.endless, program=program)
+
+        launchers = [launch(name) for name in "abc"]
+        with network.reach():
+            status = shell.status_when(lambda now: len(now.agents) == 3, target)
+        network.cut("de", "abc"[[each.leader for each in status.coordinators].index(True)])
+        launchers += [launch(name) for name in "de"]
+        with network.reach():
+            shell.status_when(lambda now: now.committed_steps > 5, target)
+        kill_all(shell, *launchers)
+
+
+def test_a_host_whose_ledger_lagged_to_the_end_gives_no_older_state(shell):
+    hosts = Hosts(shell, "abc", "--deadline", 600, shell.script, *GATED)
+    hosts.reach(10)
+    status = shell.status_when(lambda now: all(x.pid for x in now.coordinators), hosts.target)
+    place = [each.leader for each in status.coordinators].index(False)
+    os.kill(status.coordinators[place].pid, signal.SIGSTOP)
+    (shell.folder / "open").touch()
+    hosts.commands[place - 1].ends_with(0)
+    os.kill(status.coordinators[place].pid, signal.SIGKILL)
+    hosts.ends_with(0)
+    with pytest.raises(UsageError, match="is behind"):
+        samestep.load_state(shell.folder / "abc"[place])
+    assert "is behind" in shell.run("verify", "--dir", "abc"[place], code=2).err
+    leader = "abc"[[each.leader for each in status.coordinators].index(True)]
+    assert shell.run("status", "--dir", leader, "--json").json["committed_steps"] == 20
+    Hosts(shell, "abc", shell.script).ends_with(0)
+
+
+FULL = """
+import errno, os, sys
+if "launch" in sys.orig_argv:
+    from samestep.launcher import run_folder
+    write = run_folder._write_file
+
+    def unless_full(*arguments):
+        if os.path.exists("open"):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write(*arguments)
+
+    run_folder._write_file = unless_full
+"""
+
+
+def test_a_host_whose_disk_has_filled_reports_the_jobs_end(shell):
+    launch, target = two_hosts(shell, "--deadline", 600)
+    first = launch(1, shell.script, *GATED, env=with_hook(shell, FULL))
+    last = launch(2, shell.script, *GATED)
+    shell.status_when(lambda now: now.committed_steps == 10, target)
+    (shell.folder / "open").touch()
+    assert "finished after 20 steps" in first.ends_with(0).out
+    last.ends_with(0)
+    assert not Target.of_run(shell.folder / "1").folder.note().launched
