@@ -86,6 +86,12 @@ class Client:
         return any(peer.connected for peer in self._peers)
 
     @property
+    def report(self) -> Report:
+        """The one that brought the last status."""
+        assert self._report is not None
+        return self._report
+
+    @property
     def stranger(self) -> str | None:
         """The last leader's address, if it was started with another list of coordinators."""
         if self._report is None:

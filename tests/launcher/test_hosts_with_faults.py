@@ -127,8 +127,6 @@ def test_a_host_whose_ledger_lagged_to_the_end_gives_no_older_state(shell):
     place = [each.leader for each in status.coordinators].index(False)
     os.kill(status.coordinators[place].pid, signal.SIGSTOP)
     (shell.folder / "open").touch()
-    hosts.commands[place - 1].ends_with(0)
-    os.kill(status.coordinators[place].pid, signal.SIGKILL)
     hosts.ends_with(0)
     with pytest.raises(UsageError, match="is behind"):
         samestep.load_state(shell.folder / "abc"[place])

@@ -34,6 +34,7 @@ from samestep.core.messages.evaluation import Ask
 from samestep.core.messages.status import (
     AT_THE_END,
     CoordinatorStatus,
+    Knock,
     Page,
     PageRequest,
     Presence,
@@ -64,7 +65,7 @@ _EXIT_ORDER_S = 5.0
 _REFUSAL_S = 5.0  # How long it tells every launcher that asks why it refuses, before it exits.
 _PAGE_ENTRIES = 512  # Few enough that commits and heartbeats pass between two pages.
 _READ_ENTRIES = 32
-_Inbound = Message | ToLeader | StatusRequest | PageRequest | StopRequest | ResizeRequest
+_Inbound = Message | ToLeader | StatusRequest | PageRequest | Knock | StopRequest | ResizeRequest
 
 
 def serve(
@@ -148,7 +149,9 @@ class Coordinator:
             address,
             lambda: self._leader,
             lambda: self._shared_name,
-            resuming=lambda: launched and self._halt_watch.age_s is None,
+            launched=launched,
+            halt_age_s=lambda: self._halt_watch.age_s,
+            entries=lambda: self._history.length,
         )
         self._last_sent: tuple[FromLeader | None, bytes] = None, b""
         self.replica = Replica(
@@ -363,6 +366,10 @@ class Coordinator:
                 elif self._copy:
                     link.send(Busy())  # Otherwise the agent would have a follower take over.
                 elif self._takeover.hear(message, self.replica.lead, self.now()):
+                    self.replica.challenge()
+            case Knock():
+                is_follower = leader is None and not self._copy
+                if is_follower and self._takeover.knock(message, self.replica.lead, self.now()):
                     self.replica.challenge()
             case Ask():
                 if leader is not None:

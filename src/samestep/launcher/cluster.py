@@ -5,11 +5,13 @@ few keep asking the leader for the job's status, so its load does not grow with 
 """
 
 import asyncio
+import logging
 import time
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
-from samestep.core.errors import Exit, UsageError, trying_to
+from samestep.core.errors import DataError, Exit, UsageError, trying_to
 from samestep.core.messages.status import Status
 from samestep.launcher.commands import Commands
 from samestep.launcher.handover import hand_over, heritages, leave_former_coordinators, note_company
@@ -22,10 +24,17 @@ from samestep.launcher.progress import Progress
 from samestep.launcher.renumber import note_new_name, renumber
 from samestep.launcher.run_folder import RunFolder
 from samestep.launcher.supervisor import RunResult, Supervisor
+from samestep.storage.archive import Archive
 from samestep.storage.run_files import Note
+from samestep.storage.tenancy import require_own_shared
+from samestep.system.event_loop import on_a_thread
 from samestep.system.lock import make_lock
+from samestep.system.paths import Location
+
+log = logging.getLogger(__name__)
 
 _POLL_S = 0.5
+_SHARED_S = 10.0  # A shared folder that is silent for so long has hung.
 # A machine gives up when it has reached no coordinator for this long.
 _ALONE_S = 600.0
 
@@ -65,6 +74,11 @@ def run_one_machine(
         remembered=remembered,
     )
     supervisor = _OneMachine(commands, place)
+    # With the same coordinators, nothing here needs the shared folder. They check it themselves.
+    is_same = not home.folders_of("coordinator") or home.note().elected == commands.addresses
+    if not asyncio.run(_answers(shared, _SHARED_S if is_same else None)):
+        log.warning("%s does not answer, so this host starts without looking at it", shared)
+        shared = None
     note = Note(
         commands.addresses,
         str(commands.secret_file) if commands.secret_file else None,
@@ -88,9 +102,24 @@ def run_one_machine(
             home.publish(note)
         end = supervisor.supervise()
         if commands.coordinators and end.status is not None:
-            home.publish(Note(commands.addresses))
+            home.note_end(end.entries)
     is_told = any(agent.has_spoken for agent in supervisor.agents.values())
     return end._replace(is_untold=not is_told and end.code not in (Exit.FINISHED, Exit.STOPPED))
+
+
+async def _answers(shared: Location | None, patience_s: float | None) -> bool:
+    """Raises `UsageError` if the folder is another user's."""
+
+    def look() -> None:
+        require_own_shared(shared)
+        if shared is not None:
+            with suppress(DataError):  # Whoever needs it says what is wrong.
+                Archive(shared).segments()
+
+    with suppress(TimeoutError):
+        await asyncio.wait_for(on_a_thread(look), patience_s)
+        return True
+    return False
 
 
 class _OneMachine(Supervisor):
@@ -137,8 +166,11 @@ class _OneMachine(Supervisor):
                 )
             if self.stopping and agent.has_stopped:  # The coordinators may have had SIGTERM too.
                 self.finish(RunResult(Exit.STOPPED, f"{agent} has stopped, and no leader answers"))
-        if time.monotonic() - self._connected_at > _ALONE_S:
-            self.finish(RunResult(Exit.UNAVAILABLE, f"no leader has answered for {_ALONE_S:.0f} s"))
+        if self.client.connected:
+            self._connected_at = time.monotonic()
+        elif time.monotonic() - self._connected_at > _ALONE_S:
+            reason = f"no coordinator has answered for {_ALONE_S:.0f} s"
+            self.finish(RunResult(Exit.UNAVAILABLE, reason))
 
     def open_progress(self) -> Progress:
         return Progress.open() if self._place == 0 else Progress(silent=True)

@@ -24,6 +24,7 @@ from samestep.launcher.unreadable import coordinators_to_start
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.rollback_guard import remove_note
 from samestep.storage.run_files import Note
+from samestep.storage.tenancy import require_own_shared
 from samestep.system.linux import die_with
 
 _POLL_S = 0.1  # How often the leader is asked for the job's status.
@@ -43,6 +44,7 @@ def run_job(
     if before and coordinators not in (None, before):
         raise UsageError(f"{folder} has {before} coordinators, and their number cannot change")
     shared, remembered = home.choose_shared(options.checkpoint_dir)
+    require_own_shared(shared)
     options = replace(options, checkpoint_dir=shared)
     refuse_ledgers_left_behind(home, shared)
     retire_outdated_ledgers(home, shared)

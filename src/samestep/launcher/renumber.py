@@ -104,5 +104,5 @@ def _job_of(folder: Path) -> int:
 
 def history_of(files: RunFiles) -> History | None:
     with suppress(CorruptLedger):
-        return files.history() if files.ledgers() else None
+        return files.history(may_be_behind=True) if files.ledgers() else None
     return None

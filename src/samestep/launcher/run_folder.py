@@ -15,11 +15,10 @@ from samestep.core.errors import DataError, UsageError
 from samestep.core.os_text import storable
 from samestep.storage.ledger import read_log
 from samestep.storage.run_files import Note, RunFiles
-from samestep.storage.tenancy import require_own_shared
 from samestep.system.atomic import replacing
 from samestep.system.lock import is_locked, lock_folder, show_lock
 from samestep.system.paths import Location, locate
-from samestep.system.trusted_files import refuse_links, require_own
+from samestep.system.trusted_files import open_no_link, refuse_links, require_own
 
 _LOCK_PATIENCE_S = 3.0  # The processes of a run that was killed take a moment to exit.
 
@@ -65,7 +64,6 @@ class RunFolder(RunFiles):
     def choose_shared(self, given: Location | None) -> tuple[Location | None, bool]:
         """The --checkpoint-dir in force, and whether it is only remembered from an earlier run."""
         before, given = self.shared(), given and locate(given)
-        require_own_shared(given or before)
         if given is None:
             if original := self.original():
                 raise UsageError(
@@ -100,7 +98,7 @@ class RunFolder(RunFiles):
         note = self.note()
         note.checkpoint_dir, note.home = (str(shared), str(self.path)) if shared else (None, None)
         if elected:
-            note.elected, note.successors = elected, []
+            note.elected, note.successors, note.ended_with = elected, [], 0
         self._write(note)
 
     def leave_behind(self, successors: list[str]) -> None:
@@ -113,14 +111,30 @@ class RunFolder(RunFiles):
         note.checkpoint_dir, note.elected = old.checkpoint_dir, old.elected or old.coordinators
         note.home = str(former) if former and old.checkpoint_dir else None
         note.inode, note.successors = self.path.stat().st_ino, old.successors
+        note.ended_with = old.ended_with
         self._write(note)
+
+    def note_end(self, entries: int) -> None:
+        """Records that a launched job has halted. A full disk must not change its result."""
+        note = msgspec.structs.replace(self.note(), launched=False, ended_with=entries)
+        note.secret_file = None  # Otherwise it would be taken for the place of a run's folder.
+        try:
+            self._write(note)
+        except OSError:
+            with suppress(OSError), open(self._note, "r+b", opener=open_no_link) as file:
+                file.write(_encoded(note))  # That takes no new block.
+                file.truncate()
 
     def _is_at(self, path: Path) -> bool:
         return path.resolve() == self.path.resolve()
 
     def _write(self, note: Note) -> None:
         if note != self.note():
-            _write_file(self._note, msgspec.json.encode(note.with_paths(storable)), 0o644)
+            _write_file(self._note, _encoded(note), 0o644)
+
+
+def _encoded(note: Note) -> bytes:
+    return msgspec.json.encode(note.with_paths(storable))
 
 
 def _write_file(path: Path, content: bytes, mode: int) -> None:

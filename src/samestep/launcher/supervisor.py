@@ -9,6 +9,7 @@ agents name that halt, so that one which it restarts after the next is not taken
 import asyncio
 import logging
 import os
+import secrets
 import signal
 import sys
 import time
@@ -22,7 +23,7 @@ from typing import NamedTuple, NoReturn
 from samestep.client import Client, NoLeader
 from samestep.core.errors import Exit, without_traceback
 from samestep.core.messages.agents import StopRequest
-from samestep.core.messages.status import Status
+from samestep.core.messages.status import HaltInfo, Knock, Status
 from samestep.core.os_text import as_given
 from samestep.launcher.commands import Commands
 from samestep.launcher.processes import Processes
@@ -55,6 +56,7 @@ class RunResult(NamedTuple):
     reason: str
     status: Status | None = None  # None unless a halt in the ledger ended the run.
     is_untold: bool = False  # Whether it is a failure that no agent here has printed.
+    entries: int = 0  # The length of the ledger at that halt.
 
     def report(self) -> None:
         if self.reason != "finished":
@@ -111,6 +113,8 @@ class Supervisor(ABC):
         self._saw_leader = False
         self._now = SteadyClock()
         self._committed, self._job = 0, ""
+        self._id = secrets.randbits(63)
+        self._began_at = self._asked_at = time.monotonic()
 
     def supervise(self) -> RunResult:
         """Returns when the job is over for this machine, and every process of it is gone."""
@@ -207,6 +211,8 @@ class Supervisor(ABC):
         """Polls the leader until the job halts. Meanwhile it replaces agents and shows progress."""
         first = None if self._fresh else await self._status()
         earlier = first.last_halt if first else None
+        if first and first.over and earlier and self._began_before_halt:
+            return self._finish_by(earlier, first)
         self.commands = replace(self.commands, after_halt=earlier.time if earlier else 0.0)
         self.meet_leader(first)
         self.ensure_agents(self.commands.machines)
@@ -216,7 +222,7 @@ class Supervisor(ABC):
             status = await self._status()
             self._note(status)
             if (halt := status.last_halt) is not None and halt != earlier:
-                return self.finish(RunResult(halt.code, halt.reason, status))
+                return self._finish_by(halt, status)
             for agent in exited:
                 code, agent.unexplained = agent.unexplained, None
                 if code:
@@ -229,6 +235,15 @@ class Supervisor(ABC):
                 self.ensure_agents(status.wanted_machines)
             self._progress.show(status)
             await self.pause()
+
+    @property
+    def _began_before_halt(self) -> bool:
+        """Then it belongs to the run that has ended, however late it has first heard a leader."""
+        age_s = self.client.report.halt_age_s
+        return age_s is not None and age_s < self._asked_at - self._began_at
+
+    def _finish_by(self, halt: HaltInfo, status: Status) -> None:
+        self.finish(RunResult(halt.code, halt.reason, status, entries=self.client.report.entries))
 
     def _settle_shared(self, leaders: str) -> None:
         """Gives agents the leader's shared folder, unless this machine has one of its own."""
@@ -248,6 +263,7 @@ class Supervisor(ABC):
         patience_s = max(_PATIENCE_S, 3 * self.client.repeat_s)  # A later answer is dropped.
         stopping_s = 0.0
         while True:
+            self._asked_at = time.monotonic()
             try:
                 status = await self.client.status(patience_s, full=False)
                 if not (why := self._other_job(status)):
@@ -259,6 +275,9 @@ class Supervisor(ABC):
                     self.finish(RunResult(Exit.USAGE, refusals[0]))
                 else:
                     self._progress.wait(str(error))
+                if not self.agents and not all(each.pid for each in error.coordinators):
+                    timeout_s = self.commands.options.machine_timeout
+                    self.client.send(Knock(self._id, timeout_s, 3 * patience_s))
                 self.leaderless()
                 stopping_s += patience_s * self.stopping
                 self._stop_alone(stopping_s)

@@ -58,6 +58,8 @@ def verify_job(
         )
     ledger = LedgerReader.decode(copies.longest())
     history = ledger.history
+    if home:
+        home.require_whole(history.length)
 
     def checkpoints() -> str:
         if checkpoint_dir is not None:

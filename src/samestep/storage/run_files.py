@@ -13,7 +13,7 @@ both a run's folder and its shared checkpoint folder.
 
 import os
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -45,6 +45,7 @@ class Note(msgspec.Struct):
     elected: list[str] = []  # The coordinators of the last run that had a leader.
     inode: int | None = None  # Of the folder in which `coordinators` were noted.
     successors: list[str] = []  # The coordinators with which the job has left the ledgers here.
+    ended_with: int = 0  # How many entries the leader had when it last told this host of a halt.
 
     def with_paths(self, convert: Callable[[str], str]) -> "Note":
         paths = {key: getattr(self, key) for key in ("secret_file", "checkpoint_dir", "home")}
@@ -156,7 +157,22 @@ class RunFiles:
         own = [self.path / FOLDER, *sorted(self.path.glob(f"agent-*/{FOLDER}"))]
         return Checkpoints([shared, *own] if (shared := self.shared()) else own)
 
-    def payloads(self) -> Iterable[bytes]:
+    def payloads(self) -> Iterator[bytes]:
+        """The job's entries. Raises `UsageError` at their end if the job is known to have more."""
+        count = 0
+        for payload in self.payloads_at_hand():
+            count += 1
+            yield payload
+        self.require_whole(count)
+
+    def require_whole(self, entries: int) -> None:
+        if entries < self.note().ended_with - 1:  # A sound coordinator may miss the halt itself.
+            raise UsageError(
+                f"the ledger in {self.given} is behind, since its coordinator missed the job's "
+                "last steps. Give the --dir on another coordinator's host, or the shared folder"
+            )
+
+    def payloads_at_hand(self) -> Iterable[bytes]:
         """The entries of the ledger that an election among the coordinators here would adopt.
 
         The shared folder's copy wins if it continues that ledger, as it does when the job has
@@ -194,9 +210,11 @@ class RunFiles:
             )
         return copy
 
-    def history(self) -> History:
+    def history(self, *, may_be_behind: bool = False) -> History:
         history = History()
-        for index, payload in enumerate(self.payloads()):
+        for index, payload in enumerate(
+            self.payloads_at_hand() if may_be_behind else self.payloads()
+        ):
             history.apply(index, entries.decode(payload))
         return history
 

@@ -119,6 +119,16 @@ class Report(Record, frozen=True, tag=True):
     serial: int
     leader: str
     status: Status
+    entries: int = 0  # The length of the ledger.
+    halt_age_s: float | None = None  # None unless this coordinator was there at the last halt.
+
+
+class Knock(Record, frozen=True, tag=True):
+    """From a launcher that can start no agent, since it does not reach the leader."""
+
+    caller: int
+    machine_timeout_s: float
+    next_in_s: float  # The next one comes sooner than this, unless a leader has answered.
 
 
 class PageRequest(Record, frozen=True, tag=True):

@@ -2,7 +2,7 @@
 
 An agent sends heartbeats to the followers only while the leader does not answer it. The leader
 would see a silent machine and wait for ever, and no election would come, since the leader still has
-its majority.
+its majority. A launcher knocks in its agent's place, since it starts none before a leader answers.
 
 Of the followers that hear such an agent, the next after the leader in the ring of addresses goes
 first. So the lead moves round that ring, and cannot pass a coordinator that hears every agent.
@@ -11,6 +11,7 @@ first. So the lead moves round that ring, and cannot pass a coordinator that hea
 from collections.abc import Iterable
 
 from samestep.core.messages.agents import Heartbeat
+from samestep.core.messages.status import Knock
 from samestep.protocol.consensus import Lead
 from samestep.protocol.history import History
 
@@ -31,19 +32,24 @@ class Takeover:
         That is two time-outs or more. By then a spare would have replaced it if there were one, so
         a new leader interrupts no step.
         """
+        view, policy, machine = self._history.view, heartbeat.policy, heartbeat.machine
+        is_member = not view or bool(self._history.halt) or machine in view.machines
+        gap_s = _GAP_HEARTBEATS * policy.heartbeat_s
+        call = Knock(machine.id, policy.machine_timeout_s, gap_s)
+        return self.knock(call, lead, now, is_member=is_member)
+
+    def knock(self, call: Knock, lead: Lead | None, now: float, *, is_member: bool = False) -> bool:
         if lead is None:
             return False
-        view, policy, agent = self._history.view, heartbeat.policy, heartbeat.machine.id
-        leader, first, latest = self._calls.get(agent, (lead.address, now, now))
-        if leader != lead.address or latest < now - _GAP_HEARTBEATS * policy.heartbeat_s:
+        leader, first, latest = self._calls.get(call.caller, (lead.address, now, now))
+        if leader != lead.address or latest < now - call.next_in_s:
             first = now
-        is_member = not view or bool(self._history.halt) or heartbeat.machine in view.machines
         is_needed = lead.lacks_machines or (is_member and lead.is_heard)
         if not is_needed:  # It waits only for its turn once it is.
-            first = max(first, now - _TIMEOUTS * policy.machine_timeout_s)
+            first = max(first, now - _TIMEOUTS * call.machine_timeout_s)
         turn = (self._ring.index(self._me) - self._ring.index(lead.address) - 1) % len(self._ring)
-        due = is_needed and now - first > (_TIMEOUTS + turn / 2) * policy.machine_timeout_s
-        self._calls[agent] = lead.address, now if due else first, now
+        due = is_needed and now - first > (_TIMEOUTS + turn / 2) * call.machine_timeout_s
+        self._calls[call.caller] = lead.address, now if due else first, now
         return due
 
     def forget(self, agent: int) -> None:

@@ -1,0 +1,17 @@
+# A host that still reached a coordinator gave up after ten minutes
+
+**Found by** an independent test of the core under faults.
+
+**How it showed.** Two of three coordinators' hosts were down for over ten minutes. The third exited 69, which
+ended the last coordinator and its workers. The manual says that only a machine that reaches no coordinator gives
+up.
+
+**Cause.** The time of the last contact was renewed only between two statuses, and never while the launcher waited
+for one.
+
+**Fix.** It is renewed during that wait too.
+
+**Test.** `test_a_host_that_reaches_a_coordinator_waits_for_a_leader_without_limit` in
+`tests/launcher/test_hosts_with_faults.py`, which moves the launcher's clock.
+
+**Cost.** A coordinator's host that is started after its job has ended waits until it is stopped.
