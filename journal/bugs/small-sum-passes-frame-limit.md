@@ -7,8 +7,10 @@
 
 **Cause.** A payload was limited to 64 MiB.
 
-**Fix.** The limit is gone, so the 32 bits of the length allow 4 GiB. It guarded nothing, since a length bears a code that only a holder of the secret can make.
+**Fix.** A payload may take 1 GiB, like a message. A sum that could need more runs on the data threads, whose chunks have no limit.
 
-**Test.** `test_a_payload_may_hold_a_subtree_from_each_of_hundreds_of_machines`.
+**Attempt that failed.** With no limit, a length of 4 GiB was waited for, and 10,000 machines could still pass the length's 32 bits.
 
-**Cost.** None.
+**Tests.** `test_a_payload_may_hold_a_subtree_from_each_of_hundreds_of_machines` and `test_a_sum_whose_payload_may_outgrow_a_frame_runs_on_the_data_threads`.
+
+**Cost.** Past 256 machines, some small sums wake a data thread.

@@ -5,10 +5,14 @@ from collections import Counter
 
 import pytest
 
+from samestep.core.entries import Machine, StateSource, View
 from samestep.core.reduce import tree
 from samestep.core.reduce.schedule import Router
+from samestep.core.reduce.spec import Spec
 from samestep.core.reduce.teams import Schedule, form
+from samestep.protocol.layout import MachineLayout
 from samestep.protocol.leader.routing import candidates
+from samestep.protocol.member.plans import Plans
 
 MIB = 1 << 20
 
@@ -105,3 +109,11 @@ def test_teams_are_described_for_the_status():
     assert str(form(Schedule(8), ("",) * 5)) == "one team of 5"
     assert str(form(Schedule(8), tuple("aaabb"))) == "2 teams of 2 to 3"
     assert str(form(Schedule(8), ("",) * 32)) == "4 teams of 8, nested"
+
+
+@pytest.mark.parametrize(("count", "large"), [(512, False), (10_000, True)])
+def test_a_sum_whose_payload_may_outgrow_a_frame_runs_on_the_data_threads(count, large):
+    machines = tuple(Machine(n, f"host:{n}", 3, "", "ab"[n % 2]) for n in range(count))
+    view = View(1, machines, 0, StateSource.FRESH, None, (), (), (), "", 0)
+    spec = Spec("", "key", "sum", "bfloat16", (65_000,), False, (), 0, 3 * count)
+    assert Plans(MachineLayout(view, 0, 3 * count)).plan(spec).large == large

@@ -220,7 +220,7 @@ class DataPath:
                 reduction.receive(chunk, payload)
             except Garbled as garbled:
                 agent = self._agent
-                agent.after(0, agent.member.damaged, chunk.view, chunk.step, garbled.sender.id)
+                agent.after(0, agent.member.damaged, (chunk.view, chunk.step), garbled.sender.id)
         else:
             self._early.append((chunk, payload))
 

@@ -22,7 +22,7 @@ from samestep.system.zstd import zstd
 from samestep.transport.seal import CODE_BYTES, Seal
 
 MAX_MESSAGE_BYTES = 1 << 30
-"""A commit names all of its step's keys, which may take 800 MB."""
+"""A commit names all of its step's keys, which may take 800 MB. A payload has this limit too."""
 
 Place = Callable[[Any, int], memoryview]
 """Given a message and the size of its payload, returns the memory to receive the payload in."""
@@ -100,8 +100,8 @@ class Parser:
                     _require(header, self.seal.header(header[:_LENGTHS_BYTES]))
                 size, payload_bytes, _ = _HEADER.unpack(header)
                 compressed, size = divmod(size, _COMPRESSED)
-                if size > MAX_MESSAGE_BYTES:
-                    raise BadFrame(f"a message of {size} bytes is over the limit")
+                if max(size, payload_bytes) > MAX_MESSAGE_BYTES:
+                    raise BadFrame(f"a frame of {size + payload_bytes} bytes is over the limit")
                 end = at + _HEADER.size + size + (CODE_BYTES if self.seal else 0)
                 if end > len(view):
                     self.awaited_bytes = size
