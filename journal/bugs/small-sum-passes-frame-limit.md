@@ -13,4 +13,4 @@
 
 **Tests.** `test_a_payload_may_hold_a_subtree_from_each_of_hundreds_of_machines` and `test_a_sum_whose_payload_may_outgrow_a_frame_runs_on_the_data_threads`.
 
-**Cost.** Past 256 machines, some small sums wake a data thread.
+**Cost.** On hundreds of machines, some small sums wake a data thread.

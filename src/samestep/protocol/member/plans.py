@@ -13,8 +13,8 @@ from samestep.protocol.layout import MachineLayout
 
 _MAX_PLANS = 4096
 LARGE_BYTES = 1 << 20  # Reading and writing less than this takes no longer than waking a thread.
-# A payload may hold a row for each leaf, up to four times as wide as the result, and a frame 1 GiB.
-_FRAMED_BYTES = 256 << 20
+_FRAME_BYTES = 1 << 30
+_WIDEST_PARTIAL = 8  # The bytes to which a narrower element may grow.
 _FAN_OUT = 8
 
 Parts = Mapping[Span, Bytes]
@@ -90,7 +90,8 @@ class Plans:
             routes += router.routes(elements, how.itemsize, salt, shares)
             balanced |= by_shares
         inputs = 1 if spec.copies else -(-spec.leaves // len(places))
-        rows = 1 if spec.copies else spec.leaves
+        # A payload may hold a row for each leaf.
+        most = size if spec.copies else spec.leaves * max(size, how.elements * _WIDEST_PARTIAL)
         return Plan(
             spec=spec,
             machines=machines,
@@ -100,7 +101,7 @@ class Plans:
             combiner=how,
             balanced=balanced,
             team=router.team,
-            large=size * (inputs + 1) >= LARGE_BYTES or size * rows >= _FRAMED_BYTES,
+            large=size * (inputs + 1) >= LARGE_BYTES or most > _FRAME_BYTES,
             to_tell=[machines[place] for place in _to_tell(spans, me)],
         )
 
