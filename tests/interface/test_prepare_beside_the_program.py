@@ -2,7 +2,9 @@
 
 import asyncio
 import os
+import signal
 import socket
+import subprocess
 import time
 from collections import Counter, OrderedDict, UserDict, defaultdict, namedtuple
 from concurrent.futures import ThreadPoolExecutor
@@ -213,3 +215,13 @@ def test_prepare_may_use_a_pool_of_threads_that_the_program_has_used():
         assert pool.submit(abs, -1).result() == 1
         with preparing(lambda part: pool.submit(abs, -part.slot).result(60)) as value:
             assert [value(0, slot) for slot in range(8)] == list(range(8))
+
+
+def test_a_program_that_prepare_starts_can_be_terminated():
+    def prepare(_part):
+        child = subprocess.Popen(["sleep", "20"])
+        child.terminate()
+        return child.wait()
+
+    with preparing(prepare) as value:
+        assert value(0) == -signal.SIGTERM

@@ -75,4 +75,5 @@ class Means:
             np.copyto(as_array(vector), total)
             vector.div_(self._weight)
         else:
-            np.divide(total, self._weight, out=as_array(vector))
+            with np.errstate(all="ignore"):  # The program may have asked NumPy to raise.
+                np.divide(total, self._weight, out=as_array(vector))

@@ -204,7 +204,8 @@ def _serve(
         set_apart()
         # A batch scheduler signals every process, and the worker may need one more step.
         for number in signal.SIGTERM, signal.SIGINT:
-            signal.signal(number, signal.SIG_IGN)
+            signal.signal(number, lambda *_: None)  # A child would inherit SIG_IGN.
+            signal.siginterrupt(number, False)
         if torch := imported_torch():
             torch.set_num_threads(1)  # OpenMP's threads do not survive a fork.
         while request := link.recv(_REQUEST.size):
