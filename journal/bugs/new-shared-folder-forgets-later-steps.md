@@ -14,6 +14,9 @@ Three cases stay as they were, since there the user means to leave that history:
 history, and a ledger that has diverged, for which a new `--checkpoint-dir` is the stated remedy. A former folder that cannot be read is
 passed over with a warning, because that may be the reason for the move.
 
+The first version also followed a folder that had only been given by mistake, to a start that was interrupted, and so took up another job
+(`test_a_folder_that_was_given_by_mistake_is_no_former_one`).
+
 **Not chosen.** Copying the history's files in the launcher, which writes to a folder that is not yet claimed, and leaves half a history if it is cut
 short. Refusing in the launcher, which cannot tell this from a ledger that lags behind its fellows.
 

@@ -14,6 +14,9 @@ check by names. Each launcher marks its ledgers with the addresses among which t
 coordinators the mark, and the ids of the ledgers on that host which have the same mark and no more entries. The best ledger needs a
 majority with its mark, or with its last term, which covers a kill before the marking. Otherwise `launch` exits 2, and no ledger changes.
 
+With a shared folder a minority may go on. It may then lack the last seconds, as the folder may, so the leader appends a `TakeUp`, and a killed job
+without `slots` keeps its world size (`test_only_most_ledgers_show_that_a_killed_job_may_change_its_size`).
+
 | Not chosen | Why |
 | --- | --- |
 | Refuse after the election | By then the stale ledger has been copied and has a higher term. It would outvote the last commit of the others |

@@ -78,6 +78,7 @@ class Client:
         self._serial = 0
         self._present: dict[str | None, CoordinatorStatus] = {}
         self._their_peers: dict[str | None, tuple[str, ...]] = {}
+        self._sees_history: dict[str | None, bool] = {}
         self._report: Report | None = None
         self._accepted: Accepted | None = None
 
@@ -100,13 +101,18 @@ class Client:
         leader = self._report.leader
         return leader if self._their_peers.get(leader, ours) != ours else None
 
+    @property
+    def leader_sees_history(self) -> bool:
+        """Whether the last `status` came from a leader that knew of a shared history."""
+        return bool(self._report and self._sees_history.get(self._report.leader))
+
     async def status(self, timeout_s: float, *, full: bool = True) -> Status:
         """The job as it was at some moment during this call. `full` adds the lists of processes.
 
         Once the job has halted while this client was connected, it is the job as it was then.
         """
         self._serial += 1
-        self._present, self._report = {}, self._end
+        self._present, self._sees_history, self._report = {}, {}, self._end
         await self._ask(StatusRequest(self._serial, full), lambda: self._report, timeout_s)
         assert self._report is not None
         # Wait briefly for the other coordinators. Only a paused one uses up this time, since a dead
@@ -165,6 +171,7 @@ class Client:
         else:
             self._present[message.coordinator.address] = message.coordinator
             self._their_peers[message.coordinator.address] = message.peers
+            self._sees_history[message.coordinator.address] = message.sees_history
         self._news.set()
 
     def _all_present(self) -> bool:

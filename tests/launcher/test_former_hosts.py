@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 import samestep
+from samestep.client import NoLeader
 from samestep.core.errors import UsageError
 from tests.launcher.hosts import Hosts, entries_in, steps_in
 from tests.launcher.test_histories import SHARED, ledgers, run_without
@@ -107,3 +108,30 @@ def test_a_ledger_that_was_moved_away_stays_there(shell):
     Hosts(shell, "A", "--until", 10, shell.script).ends_with(75)
     assert entries_in(bad) == before
     assert len(shell.run("status", "--dir", "A", "--json").json["coordinators"]) == 3
+
+
+def test_a_killed_job_resumes_though_one_host_has_anothers_former_address(shell):
+    confirmed = run_without(shell, "ABC", 2)
+    Hosts(shell, "BDE", "--until", confirmed + 5, *shell.endless, disks="ABC").ends_with(75)
+
+
+def test_a_host_that_was_away_after_a_stop_does_not_elect_alone(shell):
+    first = Hosts(shell, "AB", "--until", 3, shell.script)
+    first.ends_with(75)
+    Hosts(shell, "B", "--until", 9, shell.script).ends_with(75)
+    newest = entries_in(shell.folder / "B")
+    hosts = [address.partition(":")[0] for address in first.target.addresses[:2]]
+    launch = "launch", "--hosts", ",".join(hosts), "--until", 12, "--host"
+    early = shell.start(*launch, hosts[0], "--dir", "A", shell.script)
+
+    def waits_for_the_other():
+        try:
+            first.target.status(2)
+        except NoLeader as error:
+            return "0 of those in reach can vote" in str(error)
+        pytest.fail("it has elected a leader")
+
+    shell.until(waits_for_the_other)
+    shell.run(*launch, hosts[1], "--dir", "B", shell.script, code=75)
+    early.ends_with(75)
+    assert entries_in(shell.folder / "A")[: len(newest)] == newest

@@ -14,6 +14,7 @@ import pytest
 from samestep import load_state
 from samestep.client import Target
 from samestep.core.errors import DataError, UsageError
+from samestep.launcher.run_folder import RunFolder
 from samestep.storage import claims, tenancy
 from samestep.storage.archive import Archive
 from samestep.storage.claims import FolderClaim
@@ -440,3 +441,50 @@ def test_a_spare_with_another_folder_saves_in_the_jobs(shell):
     assert load_state(shell.folder / "shared")["total"] == shell.total
     assert not (shell.folder / "other").exists()
     kill_all(shell, coordinator, first)
+
+
+@slow
+@pytest.mark.parametrize(("hosts", "code"), [("CD", 2), ("CB", 75)])
+def test_only_most_ledgers_show_that_a_killed_job_may_change_its_size(shell, hosts, code):
+    script, shared = shell.folder / "no_slots.py", shell.folder / "shared"
+    script.write_text(Path(shell.script).read_text().replace("slots=4, ", ""))
+    job = Hosts(shell, "ABC", *SHARED, script, "--gate", "open")
+    copies = shared, *(shell.folder / f"{x}/coordinator-{at}" for at, x in enumerate("ABC"))
+    job.reach(10)
+    shell.until(lambda: Archive(shared).length() and all(steps_in(x) == 10 for x in copies))
+    job.kill()
+    job = Hosts(shell, hosts, *SHARED, "--until", 12, script)
+    said = job.commands[0].ends_with(code).err
+    job.kill()
+    assert ("would now get other bits" in said) == (code == 2)
+
+
+@slow
+def test_a_folder_that_was_given_by_mistake_is_no_former_one(shell):
+    shell.run(*run("other", "--coordinators", 1, *SHARED, "--until", 9), shell.script, code=75)
+    RunFolder(shell.folder / "run").remember(shell.folder / "shared")  # As before a Ctrl-C.
+    options = "--coordinators", 1, "--checkpoint-dir", "new", "--until", 3
+    shell.run(*run("run", *options), shell.script, code=75)
+    assert steps_in(shell.folder / "new") == 3
+
+
+@slow
+@pytest.mark.parametrize("blind", [0, 1], ids=["coordinator", "agent"])
+def test_a_host_whose_share_is_not_mounted_takes_no_part(shell, blind):
+    """The path leads through the working folder, which stands in for a mount."""
+    options = "--coordinators", 1, "--checkpoint-dir", "/proc/self/cwd/shared"
+    first = Hosts(shell, "AB", *options, "--until", 5, shell.script)
+    first.ends_with(75)
+    (unmounted := shell.folder / "unmounted").mkdir()
+    hosts = [address.partition(":")[0] for address in first.target.addresses[:2]]
+    common = "launch", "--hosts", ",".join(hosts), "--secret-file", shell.folder / "secret"
+    mounts = [shell.folder, unmounted] if blind else [unmounted, shell.folder]
+    launches = [
+        shell.start(
+            *common, "--host", host, "--dir", shell.folder / name, *options, shell.script, cwd=mount
+        )
+        for host, name, mount in zip(hosts, "AB", mounts, strict=True)
+    ]
+    assert "Mount it" in launches[blind].ends_with(2).err
+    kill_all(shell, *launches)
+    assert not list(unmounted.iterdir())

@@ -275,6 +275,8 @@ class Coordinator:
             await asyncio.sleep(_REFUSAL_S)
             raise
         self._refusal = ""
+        if self.replica.had_minority and not self._job_is_running():
+            await copy.note_doubt(self.replica.append)
         if self._history.halt:
             await copy.share_halt(insist=False)  # The last leader may have died first.
         self._become_leader(term)
@@ -378,7 +380,8 @@ class Coordinator:
                 self._watchers.listeners.add(link)
             case StatusRequest():
                 own = self._own_status()
-                link.send(Presence(message.serial, own, self._peers))
+                has_history = bool(self._copy and self._copy.saved)
+                link.send(Presence(message.serial, own, self._peers, has_history))
                 self.replica.confirm(partial(self._watchers.add, link, message))
             case PageRequest(start):
                 link.send(Page(start, fill_block(self._payloads_from(start)), self._learned))

@@ -86,6 +86,10 @@ class Replica:
     def lead(self) -> Lead | None:
         return self._node.lead
 
+    @property
+    def had_minority(self) -> bool:
+        return self._node.had_minority
+
     def outbid(self, term: int) -> None:
         self._run(self._node.outbid, term)
 

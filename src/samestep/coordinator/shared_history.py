@@ -204,10 +204,7 @@ class SharedHistory:
         # These two share a block, since a ledger with only the first would seem to lack nothing.
         pages.append([last] if is_whole else [last, entries.encode(TakeUp())])
         for page in pages:
-            goal = self._ledger.learned + len(page)
-            append(page)
-            while self._ledger.learned < goal:
-                await asyncio.sleep(0.001)
+            await self._append_page(page, append)
         # A fork always starts from the shared folder, which is its own, so it needs no warning.
         own = self._shared.own
         if source not in (own, *own.parents):
@@ -215,6 +212,18 @@ class SharedHistory:
             log.warning(
                 "taking up the shared folder's history, at step %d%s", self._history.cursor, lack
             )
+
+    async def note_doubt(self, append: Callable[[list[bytes]], None]) -> None:
+        """A ledger that comes without its fellows may lack the last seconds, as the folder may."""
+        history = self._history
+        if history.view and not history.halt and not history.may_lack_commits:
+            await self._append_page([entries.encode(TakeUp())], append)
+
+    async def _append_page(self, page: list[bytes], append: Callable[[list[bytes]], None]) -> None:
+        goal = self._ledger.learned + len(page)
+        append(page)
+        while self._ledger.learned < goal:
+            await asyncio.sleep(0.001)
 
     async def _bring_checkpoints(self) -> None:
         """Copies those that the job keeps from its former shared folders. Raises `UsageError`."""

@@ -13,10 +13,12 @@ from pathlib import Path
 
 from samestep.core.errors import DataError, Exit, UsageError, trying_to
 from samestep.core.messages.status import Status
+from samestep.core.os_text import as_given
 from samestep.launcher.commands import Commands
 from samestep.launcher.handover import hand_over, heritages, leave_former_coordinators, note_company
 from samestep.launcher.hosts import await_own_name
 from samestep.launcher.logs import log_as
+from samestep.launcher.mounts import require_leaders_folder, require_ledgers_folder
 from samestep.launcher.occupancy import occupy
 from samestep.launcher.options import AgentOptions, check_coordinator_count
 from samestep.launcher.outdated import retire_outdated_ledgers
@@ -91,6 +93,8 @@ def run_one_machine(
         home.refuse_if_used(home.path, home.path / f"agent-{place}", *ledgers)
         with trying_to(f"use {home.path}"):
             make_lock(home.path)
+        if commands.coordinators:
+            require_ledgers_folder(home, shared)
         note_new_name(home, names, place)
         retire_outdated_ledgers(home, shared)
         leave_former_coordinators(home, names[place], commands.addresses, shared)
@@ -130,6 +134,13 @@ class _OneMachine(Supervisor):
         self._place = place
         self._agent_started = False
         self._connected_at = time.monotonic()
+
+    async def first_status(self) -> Status:
+        first, shared = await super().first_status(), self.commands.options.checkpoint_dir
+        is_leaders = isinstance(shared, Path) and str(shared) == as_given(first.checkpoint_dir)
+        if is_leaders and self.client.leader_sees_history:
+            await require_leaders_folder(Path(str(shared)))
+        return first
 
     def meet_leader(self, first: Status | None) -> None:
         self.commands = commands = replace(self.commands, heritages={})

@@ -32,9 +32,11 @@ def leave_former_coordinators(
     new_hosts, old_hosts = _hosts(now), _hosts(former)
     if host in new_hosts and set(new_hosts).isdisjoint(_hosts(note.successors)):
         refuse_ledgers_left_behind(home, shared)
-    if former == now:
-        return
     # The job may go on without a ledger that is left here, which must then not vote at its return.
+    # After a stop it may have done so without this host, and then only a shared history would tell.
+    own = [home.path / f"coordinator-{at}" for at, each in enumerate(new_hosts) if each == host]
+    if former == now and (not own or _is_shared(shared) or not any(map(_has_halted, own))):
+        return
     for address, old_host in zip(former, old_hosts, strict=True):
         if old_host == host:
             remove_note(address)
@@ -54,8 +56,7 @@ def heritages(
             if (log := read_log(folder)).position.term:
                 logs[folder] = _company_of(folder), log.position, log.database_id.hex()
     is_exempt = not former  # Deleting the note is how a user accepts the ledgers as they are.
-    with suppress(DataError):
-        is_exempt = is_exempt or (bool(logs) and _has_history(shared))
+    is_exempt = is_exempt or (bool(logs) and _is_shared(shared))
     # A stopped job may shrink to any of its hosts, and may lose one that had several ledgers.
     old_hosts = set(_hosts(former))
     is_stop_enough = set(_hosts(now)) < old_hosts or len(old_hosts) < len(former)
@@ -116,7 +117,7 @@ def _company_of(folder: Path) -> str:
 
 
 def _has_halted(ledger: Path) -> bool:
-    with suppress(DataError):
+    with suppress(DataError, UsageError):
         return RunFiles(ledger).history().halt is not None
     return False
 
@@ -127,6 +128,13 @@ def _hosts(addresses: Sequence[str]) -> list[str]:
 
 def _lost_majority(former: Sequence[str], now: Sequence[str]) -> bool:
     return 2 * sum(each not in _hosts(now) for each in _hosts(former)) > len(former)
+
+
+def _is_shared(shared: Location | None) -> bool:
+    """Like `_has_history`, for a start that need not fail with the folder."""
+    with suppress(DataError):
+        return _has_history(shared)
+    return False
 
 
 def _has_history(shared: Location | None) -> bool:

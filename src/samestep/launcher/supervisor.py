@@ -148,6 +148,9 @@ class Supervisor(ABC):
     @abstractmethod
     def open_progress(self) -> Progress: ...
 
+    async def first_status(self) -> Status:
+        return await self._status()
+
     def meet_leader(self, first: Status | None) -> None:
         """Called before any agent starts. A fresh job does not wait for a status."""
         self._settle_shared(as_given(first.checkpoint_dir) if first else "")
@@ -209,7 +212,7 @@ class Supervisor(ABC):
 
     async def _follow(self) -> None:
         """Polls the leader until the job halts. Meanwhile it replaces agents and shows progress."""
-        first = None if self._fresh else await self._status()
+        first = None if self._fresh else await self.first_status()
         earlier = first.last_halt if first else None
         if first and first.over and earlier and self._began_before_halt:
             return self._finish_by(earlier, first)

@@ -126,9 +126,17 @@ class RunFiles:
         return not is_inside and not _is_same(self._place_beside(shared, former), self.path)
 
     def former_shared(self, now: Location | None) -> Location | None:
-        """The shared folder of the last run, if `now` is another."""
-        before = self.shared()
-        return None if before == now else before
+        """The shared folder of the last run, if `now` is another.
+
+        One that was given to a start which never had a leader may be any job's, and does not count.
+        """
+        if (before := self.shared()) in (None, now):
+            return None
+        with suppress(DataError, OSError):
+            has_claim = any(FolderClaim(agent).owner() for agent in self.path.glob("agent-*/"))
+            if has_claim or any(read_log(each).position.length for each in self.ledgers()):
+                return before
+        return None
 
     def _place_beside(self, shared: Location, former: Path) -> Path:
         """Where the folder that ran at `former` is, if it and `shared` have kept their places."""

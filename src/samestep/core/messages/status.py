@@ -111,6 +111,7 @@ class Presence(Record, frozen=True, tag=True):
     serial: int
     coordinator: CoordinatorStatus
     peers: tuple[str, ...] = ()  # The addresses of all its job's coordinators, sorted.
+    sees_history: bool = False  # Whether it leads, and knows of a history in the shared folder.
 
 
 class Report(Record, frozen=True, tag=True):

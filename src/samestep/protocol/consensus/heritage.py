@@ -10,23 +10,32 @@ from collections.abc import Collection
 from samestep.protocol.consensus.messages import PeerStatus
 
 
+def is_minority(everyone: Collection[PeerStatus]) -> bool:
+    """Whether the log that all these coordinators would adopt may lack commits."""
+    best = _best(everyone)
+    if best[0].position.length <= 1 or not all(each.heritage for each in best):
+        return False
+    return all(2 * len(_fellows(each, everyone)) <= len(everyone) for each in best)
+
+
 def shortfall(everyone: Collection[PeerStatus]) -> str | None:
-    """Why the log that all these coordinators would adopt may lack commits, if it may."""
-    longest = max(each.position.length for each in everyone)
-    # Only a log's last entry can be outvoted, and terms order the logs that come that near.
-    position = max(each.position for each in everyone if each.position.length >= longest - 1)
-    best = [each for each in everyone if each.position == position]
-    if position.length <= 1 or any(not each.heritage or each.heritage.suffices for each in best):
-        return None
-    found = max(len(_fellows(each, everyone)) for each in best)
-    if 2 * found > len(everyone):
+    """Why all these coordinators may not elect, if they may not."""
+    best = _best(everyone)
+    if not is_minority(everyone) or any(each.heritage and each.heritage.suffices for each in best):
         return None
     return (
         f"the ledger of {min(each.sender for each in best)} may lack commits, since the first "
-        f"hosts have only {found} of the job's last {len(everyone)} ledgers. Put the hosts with "
+        f"hosts have only a minority of the job's last {len(everyone)} ledgers. Put the hosts with "
         "the others among the first of --hosts. To go on from this ledger, delete run.json in "
         "its host's --dir"
     )
+
+
+def _best(everyone: Collection[PeerStatus]) -> list[PeerStatus]:
+    """Only a log's last entry can be outvoted, and terms order the logs that come that near."""
+    longest = max(each.position.length for each in everyone)
+    position = max(each.position for each in everyone if each.position.length >= longest - 1)
+    return [each for each in everyone if each.position == position]
 
 
 def _fellows(best: PeerStatus, everyone: Collection[PeerStatus]) -> set[str]:

@@ -12,7 +12,7 @@ from random import Random
 from typing import NamedTuple, Protocol
 
 from samestep.protocol.consensus.election import Candidate, promise_of
-from samestep.protocol.consensus.heritage import shortfall
+from samestep.protocol.consensus.heritage import is_minority, shortfall
 from samestep.protocol.consensus.lineage import Lineage
 from samestep.protocol.consensus.log import Log, LogDisk, Write
 from samestep.protocol.consensus.messages import (
@@ -91,6 +91,7 @@ class Node:
         self.lacks_machines = False  # The listener sets this, for the followers to know.
         self._me, self._host, self._listener, self._random = me, host, listener, random
         self.heritage = heritage  # Only until the present coordinators have had a leader.
+        self.had_minority = False  # Whether it stood without most of the job's last ledgers.
         self._reported = 0
         self._promise: Promise | None = None
         self._held_back: list[bytes] = []
@@ -337,11 +338,15 @@ class Node:
         return self.peers.can_elect(votes) and not self._shortfall()
 
     def _shortfall(self) -> str | None:
+        return shortfall(everyone) if (everyone := self._starting_anew()) else None
+
+    def _starting_anew(self) -> list[PeerStatus]:
+        """Every coordinator's status, if all are there and they have no majority of voters."""
         peers, others = self.peers, self.peers.reachable.values()
         voters = self.log.voter + sum(status.voter for status in others)
         if voters >= peers.majority or len(others) < len(peers.others):
-            return None
-        return shortfall([self._status(None), *others])
+            return []
+        return [self._status(None), *others]
 
     def _rank(self) -> int:
         """How many peers should stand first. A longer log has less to copy, and ties go by name."""
@@ -349,6 +354,8 @@ class Node:
         return sum((s.position, self._me) > (position, s.sender) for s in self.peers.free())
 
     def _campaign(self) -> None:
+        if everyone := self._starting_anew():
+            self.had_minority = is_minority(everyone)
         self.role = Candidate(self.log, self.peers, self.lineage, self.boot, self._host.send)
 
     def _start_over(self) -> None:
@@ -377,7 +384,7 @@ class Node:
         self._held_back = []
         self._confirming.clear()
         if self.leading:
-            self.leading = False
+            self.leading = self.had_minority = False
             self._listener.follow()
 
     def _announce(self) -> None:
