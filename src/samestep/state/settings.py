@@ -29,6 +29,7 @@ from samestep.state.tree import (
     is_array,
     items_of,
 )
+from samestep.state.weak import weak
 
 _DEEPEST, _MOST_ITEMS = 6, 200
 _LARGEST_BYTES = 1 << 20  # A larger array may be a mapped data set, and is known by its shape.
@@ -58,7 +59,7 @@ def setting_of(value: Any) -> Setting:
 
 def reference(value: Any) -> Callable[[], Any]:
     """It is weak if it can be, so that what training has replaced frees its memory."""
-    return weakref.ref(value) if type(value).__weakrefoffset__ else lambda: value
+    return weak(value) if type(value).__weakrefoffset__ else lambda: value
 
 
 def settings_of(attributes: dict[str, Any]) -> dict[str, Setting]:

@@ -4,7 +4,6 @@ A run may be abandoned or repeated, so it changes nothing in the state. It retur
 `PendingUpdate`, which is applied once the step has committed.
 """
 
-import weakref
 from collections.abc import Callable
 from itertools import compress
 from typing import Any
@@ -15,6 +14,7 @@ from torch import Tensor, nn
 
 from samestep.core.errors import UsageError
 from samestep.device import cuda
+from samestep.state.weak import Reference, weak
 from samestep.torch import sums
 from samestep.torch.buckets import Sender, plan_buckets
 from samestep.torch.buffers import Buffers, Changes, Values
@@ -53,14 +53,14 @@ class Body:
         self.model, self.loss, self.state = model, loss, state
         self.graphs = GraphCheck(steps)
         self.unshared = UnsharedLeaves()
-        self._last_listed: list[weakref.ref[Tensor]] = []
+        self._last_listed: list[Reference] = []
 
     def begin(self, inventory: Inventory) -> None:
         """No gradient outlives its step, even if the loop has taken its tensor out of the state."""
         for reference in self._last_listed:
             if (tensor := reference()) is not None:
                 tensor.grad = None
-        self._last_listed = list(map(weakref.ref, inventory.names))
+        self._last_listed = list(map(weak, inventory.names))
 
     def __call__(self, step: Step) -> PendingUpdate:
         first = _Pass(self, step, "torch.", None)

@@ -7,7 +7,6 @@ gradients, since a rank cannot know what tensors the others met. So each gets a 
 
 import sys
 import traceback
-import weakref
 from collections.abc import Container, Iterable
 from functools import partial
 from typing import Any
@@ -15,13 +14,14 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from samestep.state.weak import Reference, weak
 from samestep.torch.placeholders import Placeholder
 
 
 class UnsharedLeaves:
     def __init__(self) -> None:
         # Weak, since an input dies with its slot.
-        self._leaves: weakref.WeakValueDictionary[int, Tensor] = weakref.WeakValueDictionary()
+        self._leaves: dict[int, Reference] = {}
 
     def find(self, loss: Tensor, trainable: Container[Tensor]) -> None:
         nodes: list[Any] = [loss.grad_fn] if loss.grad_fn else []
@@ -29,28 +29,33 @@ class UnsharedLeaves:
         for node in nodes:
             leaf = getattr(node, "variable", None)
             if isinstance(leaf, Tensor) and leaf not in trainable:
-                self._leaves[id(leaf)] = leaf
+                self.add([leaf])
             for earlier, _ in node.next_functions:
                 if earlier is not None and earlier not in seen:
                     seen.add(earlier)
                     nodes.append(earlier)
 
     def add(self, leaves: Iterable[Tensor]) -> None:
-        self._leaves.update({id(leaf): leaf for leaf in leaves})
+        self._leaves.update({id(leaf): weak(leaf) for leaf in leaves})
 
     def clear_gradients(self) -> None:
-        for leaf in self._leaves.values():
+        for leaf in self._living():
             leaf.grad = None
 
     def set_placeholders(self, trainable: Container[Tensor]) -> None:
-        for leaf in self._leaves.values():
+        for leaf in self._living():
             if leaf not in trainable:  # It may have been added to an optimizer since it was found.
                 leaf.grad = Placeholder.on(
-                    torch.empty_like(leaf), partial(_not_added_up, weakref.ref(leaf))
+                    torch.empty_like(leaf), partial(_not_added_up, weak(leaf))
                 )
 
+    def _living(self) -> list[Tensor]:
+        leaves = {key: x for key, each in self._leaves.items() if (x := each()) is not None}
+        self._leaves = {key: self._leaves[key] for key in leaves}
+        return list(leaves.values())
 
-def _not_added_up(leaf: weakref.ref[Tensor]) -> str:
+
+def _not_added_up(leaf: Reference) -> str:
     return (
         f"the loop uses the gradient of {_name(leaf())}, which is not in the model that the loop "
         "was given, nor trained by an optimizer in the job's state. So the ranks have not added "

@@ -6,7 +6,6 @@ restore rebuilds it first. A parameter is known by the name that it had at `join
 moved since. A new one is known by "+" and its present name.
 """
 
-import weakref
 from collections.abc import Iterator
 from typing import Any
 
@@ -14,6 +13,7 @@ from samestep.state.contents import Content
 from samestep.state.tensors import is_module, is_optimizer, is_trainable
 from samestep.state.torch import modules
 from samestep.state.tree import child_name, is_stateful
+from samestep.state.weak import Reference, weak
 
 Record = dict[str, Any]
 
@@ -22,14 +22,14 @@ class Structure:
     def __init__(self, parts: list[Content], code: dict[str, Any]) -> None:
         """`code` has the objects and functions that a snapshot of the state meets."""
         self._code = {name: _identity(value) for name, value in code.items()}
-        self._first: dict[str, weakref.ref[Any]] = {}  # Modules and parameters.
+        self._first: dict[str, Reference] = {}  # Modules and parameters.
         self._models: dict[str, modules.Model] = {}
         self._names = {part.name for part in parts}
         known: set[int] = set()
         for name, value in self._members(parts):
             if id(value) not in known:
                 known.add(id(value))
-                self._first[name] = weakref.ref(value)
+                self._first[name] = weak(value)
                 if is_module(value):
                     self._models[name] = modules.Model(value)
         self._began = self._describe(parts)
