@@ -8,6 +8,7 @@ import pytest
 from samestep.core.errors import UsageError
 from samestep.state.state import State, decode
 from samestep.worker.seeding import seed_generators
+from tests.state.test_identities import Holder
 
 torch = pytest.importorskip("torch")
 prune = pytest.importorskip("torch.nn.utils.prune")
@@ -469,6 +470,52 @@ class SecondStage(Program):
             self.begin_stage(0.01)
         if step == 3:
             self.optimizer.add_param_group({"params": self.model[3].parameters()})
+
+
+class ChannelsLastIsChosenLater(Program):
+    """torch chooses a convolution's kernel even by the strides of axes of length 1."""
+
+    def prepare(self):
+        self.values["stem"] = self.stem = nn.Sequential(nn.Conv2d(1, 4, 3), nn.Conv2d(4, 4, 1))
+        self.values["early"] = {}
+
+    def change(self, step):
+        if step in (1, 4):
+            form = torch.channels_last if step == 1 else torch.contiguous_format
+            self.stem.to(memory_format=form)
+        if step == 2:
+            self.values["early"] = copy.deepcopy(self.stem.state_dict())
+
+    def loss(self):
+        tensors = *self.stem.parameters(), *self.values["early"].values()
+        return super().loss() + sum(sum(each.stride()) for each in tensors)
+
+
+class ChannelsLastWeightsAreRebound(ChannelsLastIsChosenLater):
+    def prepare(self):
+        super().prepare()
+        self.stem.to(memory_format=torch.channels_last)
+        self.first = self.stem[0].weight.data
+
+    def change(self, step):
+        for each in self.stem.parameters() if step else ():
+            each.data = each.data.clamp(-1, 1) if step > 2 else each.data.clone()
+
+
+class KeptStateDictsHaveTheirVersions(Program):
+    """Some layers load a dict that has none as one of an older torch."""
+
+    def prepare(self):
+        self.values |= {"best": None, "first": self.model.state_dict(), "keeper": Holder(None)}
+
+    def change(self, step):
+        if step in (1, 3):
+            self.values["keeper"].held = copy.deepcopy(self.model.state_dict())
+            self.values["best" if step == 1 else "first"] = copy.deepcopy(self.model.state_dict())
+
+    def loss(self):
+        kept = self.values["best"], self.values["first"], self.values["keeper"].held
+        return super().loss() + len(repr([getattr(each, "_metadata", None) for each in kept]))
 
 
 def run(kind, saved=None, start=0):

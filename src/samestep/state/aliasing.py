@@ -9,6 +9,7 @@ the snapshot's record says otherwise. The record is empty for most states, and h
     left    name -> whether anything, on any rank, may refer to the home that it has left.
     orders  name -> its axes from the slowest to the fastest, where that has changed.
     resized name -> True, if `ndarray.resize` has changed its size, and taken its home along.
+    strides name -> a tensor's strides, where those of its axes of length 1 need restoring.
 
 Homes are followed only for arrays that began with another name or another reference, and for
 the tensors of objects. Nothing can tell what became of the others. A rank may have references that
@@ -16,6 +17,7 @@ the others lack, so each announces its own with its first vote. The ledger keeps
 all ranks follow those arrays from that commit on, which precedes the loop's first pass.
 """
 
+import math
 import sys
 import weakref
 from collections.abc import Callable, Collection, Iterable
@@ -119,6 +121,7 @@ class Aliasing:
         shared = {name for group in overlapping(arrays) if len(group) > 1 for name in group}
         self._orders = {name: order_of(array) for name, array in arrays.items()}
         self._skews = {name: skew_of(array) for name, array in arrays.items()}
+        self._strides = {name: (array.shape, array.strides) for name, array in arrays.items()}
         self._gapped = {
             name: place_of(array)._replace(address=0)
             for name, array in arrays.items()
@@ -204,8 +207,27 @@ class Aliasing:
                 if order != self._orders.get(name)
                 or (name in self._gapped and is_dense(arrays[name]))
             },
+            "strides": {
+                name: array.strides
+                for name, array in arrays.items()
+                if name not in views and self._needs_strides(name, array, name in at_home)
+            },
         }
         return {key: value for key, value in record.items() if value}
+
+    def _needs_strides(self, name: str, array: NDArray[Any], at_home: bool) -> bool:
+        """Whether a restore might give other strides to a tensor's axes of length 1.
+
+        They place no element, but tell torch which kernel to use, as for `channels_last`.
+        """
+        if 1 not in array.shape or storage_of(array) is None:
+            return False
+        shape, first = self._strides.get(name, (None, None))
+        if shape == array.shape and first != array.strides:
+            return True
+        stays = shape == array.shape and (at_home or name not in self._homes)
+        usual = (math.prod(array.shape[axis + 1 :]) * array.itemsize for axis in range(array.ndim))
+        return not stays and array.strides != tuple(usual)
 
     def _has_new_skew(self, name: str, array: NDArray[Any]) -> bool:
         return skew_of(array) != self._skews.get(name, 0)

@@ -10,6 +10,7 @@ from samestep.core.errors import UsageError
 from samestep.device.arrays import on_device
 from samestep.state.addresses import MemoryPlace, place_of
 from samestep.state.aliasing import Arrays
+from samestep.state.attributes import give
 from samestep.state.bulk import copy_changed, scan_all
 from samestep.state.contents import array_holders
 from samestep.state.identities import fits, refill
@@ -39,7 +40,7 @@ class Restorer(Builder):
     `targets` already hold the saved values, and `sources` are the program's arrays as they were
     before the restore. `first_places` maps each later place of a container or a generator to its
     first. `claims` has the one to fill at a first place, and `reserved` the ids of all that may be
-    filled only so.
+    filled only so. `attributes` are those of the dict at each place.
     """
 
     def __init__(
@@ -51,9 +52,10 @@ class Restorer(Builder):
         first_places: dict[str, str],
         claims: dict[str, Any],
         reserved: set[int],
+        attributes: dict[str, dict[str, Any]],
     ) -> None:
         super().__init__(arrays)
-        self._targets, self._sources = targets, sources
+        self._targets, self._sources, self._attributes = targets, sources, attributes
         self._first_places, self._claims, self._reserved = first_places, claims, reserved
         self._by_place: dict[tuple[MemoryPlace, bool], Any] = {}
         for name, source in sources.items():
@@ -76,12 +78,14 @@ class Restorer(Builder):
             # The object gets a copy, since it may clear its own before it reads this one.
             if hasattr(current, "_metadata") and type(built) is type(current):
                 built._metadata = current._metadata  # The layers' versions, which loading consults.
+            give(built, self._attributes.get(place))
             return built
         if first not in self.made:
             target = self._claims.get(first)
             if target is None and is_generator and id(current) not in self._reserved:
                 self._reserved.add(id(target := current))
             self.made[first] = refill(target, built) if fits(target, built) else built
+            give(self.made[first], self._attributes.get(place))
         return self.made[first]
 
     def build_array(self, stored: str, source: NDArray[Any], tensor: bool) -> Any:
@@ -169,6 +173,28 @@ class Restorer(Builder):
             old.data = new.detach()
         else:
             holder[key] = new
+
+
+def restride(loaded: Flattener, strides: dict[str, list[int]]) -> None:
+    """Gives each named tensor's axes of length 1 these strides, which are in bytes."""
+    others = set(map(id, loaded.code.values()))
+    in_objects: dict[str, dict[MemoryPlace, list[int]]] = {}
+    for name in strides.keys() & loaded.sources.keys():
+        _restride(loaded.sources[name], strides[name])
+        if name in loaded.owners:  # It may only have listed a detached tensor.
+            place = place_of(array_of(loaded.sources[name], name))
+            in_objects.setdefault(loaded.owners[name], {})[place] = strides[name]
+    for owner, by_place in in_objects.items():
+        for holder, key in array_holders(loaded.code[owner], others):
+            with suppress(UsageError):  # It is unreadable.
+                _restride(holder[key], by_place.get(place_of(array_of(holder[key], owner))))
+
+
+def _restride(tensor: Any, strides: list[int] | None) -> None:
+    if strides is not None and is_tensor(tensor):
+        axes = zip(tensor.shape, tensor.stride(), strides, strict=True)
+        steps = [new // tensor.itemsize if length == 1 else old for length, old, new in axes]
+        tensor.data = tensor.data.as_strided(tensor.shape, steps)
 
 
 def is_mutable(node: Node) -> bool:

@@ -22,6 +22,7 @@ from samestep.device import cuda
 from samestep.device.arrays import on_device
 from samestep.state import safetensors_file
 from samestep.state.aliasing import Aliasing, Arrays, Kinds, views_of
+from samestep.state.attributes import Attributes
 from samestep.state.bulk import scan_all
 from samestep.state.contents import Content, parts
 from samestep.state.identities import Identities
@@ -29,7 +30,7 @@ from samestep.state.mapped_files import MappedFiles
 from samestep.state.objects import Objects
 from samestep.state.old_sharing import still_shared
 from samestep.state.outside.guard import Guard
-from samestep.state.restore import Restorer
+from samestep.state.restore import Restorer, restride
 from samestep.state.sets import settle_sets
 from samestep.state.tensors import is_module, is_optimizer, is_tensor
 from samestep.state.torch import modules
@@ -70,6 +71,7 @@ class State:
         # Training may add keys and grow arrays, so a snapshot's contents cannot show whether it
         # came from another program. How the state began can, so every snapshot carries that.
         self._declared = _outline(self.values, "")
+        self._attributes = Attributes(flat)
         flat.odd_floats.clear()
         flat.arrays.clear()  # `Aliasing` counts the references to each array.
         flat.mutable.clear()
@@ -215,6 +217,7 @@ class State:
             first_places=record.get("containers", {}),
             claims=self._identities.claims(record),
             reserved=self._identities.followed(),
+            attributes=self._attributes.wanted(record.get("attributes", {})),
         )
         # A `load_state_dict` that copies in place must not reach memory that the state has left.
         restorer.rebind(self._flatten()[1], memory.get("left", {}).keys(), saved)
@@ -224,7 +227,9 @@ class State:
             restorer.build(tree, self.values)
         self._identities.rejoin(record, self._flatten()[1], restorer.made)
         restorer.rebind(self._flatten()[1], self.memory.placed(memory), saved)
-        for optimizer in optimizers if "orders" not in memory else ():
+        if "strides" in memory:
+            restride(self._flatten()[1], memory["strides"])
+        for optimizer in () if memory.keys() & {"orders", "strides"} else optimizers:
             lay_out_like_parameters(optimizer)
         for module in filter(is_module, objects):
             module.apply(modules.apply_masks)
@@ -234,6 +239,7 @@ class State:
         self.modes.follow(found)
         record = {"layout": self._layout.describe(found, flat.code), "modes": self.modes.saved()}
         record |= {"objects": self._objects.describe(), **self._identities.describe(flat)}
+        record["attributes"] = self._attributes.describe(flat)
         if self._guard is not None:
             self._guard.check()
         if self._files is not None:
