@@ -49,3 +49,10 @@ its count of references shows that nothing else does.
 and copy lists, generators and objects. It restores each at every step, and again from the restored
 worker, and compares values and identities. It fails on d97963f, as do 11 of the 12 written programs
 beside it.
+
+## The property tests
+
+`test_any_graph_survives_a_restore_at_any_step` rebinds, shares, swaps and copies lists, generators and objects.
+`tests/state/test_random_models.py` adds a model to that state. It replaces, swaps, shares and wraps layers, ties weights, changes
+settings, modes and optimizers, and sometimes makes a change that must be refused in its pass. It restores each step into a fresh
+program, and compares the graphs and all later steps. On d97963f all of its 24 seeds fail, and 19 with the model's changes alone.

@@ -13,7 +13,7 @@ inside objects whose arrays were stored once. A new snapshot says `parted` whene
 
 **Test.** `test_equal_copies_in_an_older_checkpoint_stay_apart_if_it_shows_that` and the test after it, in
 `tests/state/test_older_snapshots.py`. The earlier test of two names had a list whose arrays were copies, which
-0.3.0 would not have written for one list, so it now holds plain values.
+0.3.0 would not have written for one list, so its array is now stored once.
 
 **Cost.** None. An object's list of plain values that had parted under 0.3.0, and was equal again, still becomes
 one.

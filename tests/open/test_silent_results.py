@@ -4,7 +4,7 @@ from copy import deepcopy
 
 import pytest
 
-from samestep.state.state import State
+from samestep.state.state import State, decode
 from tests.launcher.hosts import Hosts
 from tests.state.test_identities import Holder
 from tests.state.test_older_snapshots import snapshot
@@ -28,3 +28,22 @@ def test_an_objects_equal_list_in_an_older_checkpoint_stays_apart():
 
     State(values := made(lambda each: each)).restore(snapshot(State(made(deepcopy))))
     assert values["log"] is not values["inside"].held
+
+
+@pytest.mark.xfail(reason="later-ranks-first-array", strict=True)
+def test_an_objects_first_tensor_that_one_rank_keeps_outlives_a_restore_from_another():
+    torch = pytest.importorskip("torch")
+    theirs, ours = (torch.nn.LayerNorm(1) for _ in range(2))
+    first = ours.weight.data
+    donor, keeper = State({"model": theirs}), State({"model": ours})
+    for each in donor, keeper:
+        each.follow(keeper.memory.unannounced())
+    theirs.weight.data = theirs.weight.data + 1
+    keeper.restore(snapshot(donor))
+    assert first.item() == 1
+
+
+@pytest.mark.xfail(reason="state-dict-metadata-lost", strict=True)
+def test_a_loaded_model_has_its_layers_versions():
+    model = pytest.importorskip("torch").nn.BatchNorm1d(1)
+    assert hasattr(decode(snapshot(State({"model": model})))["model"], "_metadata")
