@@ -163,8 +163,8 @@ LINK_BUGS = {
     "only the last bad links count": (BadLinks.note, "earlier | self._failed_in | ", ""),
     "a spare that is cut off is a donor": (Roster.within_reach, ", files=()", ""),
     "damage names no link": (Heartbeats.damaged, "self._link_failed(machine, ", "self.abort("),
-    "a spare's calls bring no takeover": (Takeover.hear, "lead.lacks_machines or", ""),
-    "a fixed wait for a takeover": (Takeover.hear, " - self._ring.index(lead.address) - 1", ""),
+    "a spare's calls bring no takeover": (Takeover.knock, "lead.lacks_machines or", ""),
+    "a fixed wait for a takeover": (Takeover.knock, " - self._ring.index(lead.address) - 1", ""),
     "only the leader's peers take over": (Node.lead, "else reachable.values()", "else ()"),
 }
 
