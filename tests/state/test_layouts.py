@@ -518,6 +518,19 @@ class KeptStateDictsHaveTheirVersions(Program):
         return super().loss() + len(repr([getattr(each, "_metadata", None) for each in kept]))
 
 
+class SettingsThatTorchDoesNotList(Program):
+    def prepare(self):
+        self.values["attention"] = self.attention = nn.MultiheadAttention(2, 1)
+        self.values["criterion"] = self.criterion = nn.SmoothL1Loss()
+
+    def change(self, step):
+        if step == 2:
+            self.attention.dropout, self.criterion.beta = 0.25, 0.5
+
+    def loss(self):
+        return super().loss() + self.attention.dropout + self.criterion.beta
+
+
 def run(kind, saved=None, start=0):
     """The snapshot before each step, and that step's loss."""
     program = kind()

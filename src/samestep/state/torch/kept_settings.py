@@ -4,6 +4,7 @@ from typing import Any
 
 from samestep.state.contents import parts
 from samestep.state.tensors import imported_torch, is_module
+from samestep.state.torch.modules import setting_names
 
 
 class KeptSettings:
@@ -16,7 +17,7 @@ class KeptSettings:
             (layer, key, getattr(layer, key))
             for root in roots
             for layer in root.modules()
-            for key in ("training", *getattr(type(layer), "__constants__", ()))
+            for key in ("training", *setting_names(type(layer)))
             if key == "training" or key in vars(layer)
         ]
 

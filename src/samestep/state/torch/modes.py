@@ -20,7 +20,7 @@ from samestep.core.messages.agents import Layers, LayerSettings
 from samestep.state import settings
 from samestep.state.contents import Content
 from samestep.state.tensors import is_module
-from samestep.state.torch.modules import unrestorable
+from samestep.state.torch.modules import setting_names, unrestorable
 from samestep.state.tree import Builder, child_name
 
 Settings = dict[str, dict[str, Any]]  # By the name of the module, and then of the attribute.
@@ -138,8 +138,7 @@ class Modes:
         found = {}
         for name, module, root in self._modules():
             own = vars(module)
-            # torch's layers list their constructor's settings in `__constants__`.
-            keys = getattr(type(module), "__constants__", ())
+            keys = setting_names(type(module))
             found[name] = {key: _kept(own[key]) for key in keys if key in own}
             found[name] |= {"training": module.training, _CLASS: type(module).__name__}
             # A snapshot's tree lists frozen parameters only for a module that is not inside another

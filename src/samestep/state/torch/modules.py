@@ -18,6 +18,15 @@ from samestep.state.tree import Builder, class_name, is_array
 Description = dict[str, Any]
 
 _FIELDS = ("_parameters", "_buffers", "_modules")
+# The settings that torch's layers leave out of `__constants__`, other than sizes and functions.
+_UNLISTED = {
+    "BCEWithLogitsLoss": ("reduction",),
+    "CTCLoss": ("zero_infinity",),
+    "CrossMapLRN2d": ("alpha", "beta", "k"),
+    "KLDivLoss": ("log_target",),
+    "MultiheadAttention": ("dropout", "add_zero_attn"),
+    "SmoothL1Loss": ("beta",),
+}
 
 
 class Model:
@@ -229,11 +238,17 @@ def apply_masks(module: Any) -> None:
         hook(module, ())
 
 
+def setting_names(kind: type) -> tuple[str, ...]:
+    """A layer's own settings, such as a dropout's `p`."""
+    own = (each.__name__ for each in kind.__mro__ if each.__module__.startswith("torch.nn."))
+    return *getattr(kind, "__constants__", ()), *(k for x in own for k in _UNLISTED.get(x, ()))
+
+
 def unsaved_attributes(module: Any) -> dict[str, Any]:
     """Its attributes and caches that no snapshot holds, less the last pass's activations."""
     if type(module).get_extra_state is not imported_torch().nn.Module.get_extra_state:
         return {}  # It may save any of them.
-    constants, tensor = getattr(type(module), "__constants__", ()), imported_torch().Tensor
+    constants, tensor = setting_names(type(module)), imported_torch().Tensor
     return {
         key: value
         for key, value in _attributes(module).items()
