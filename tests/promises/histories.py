@@ -1,8 +1,9 @@
 """One job through many starts, from several run folders that have one shared folder.
 
 Between starts a ledger may be emptied or put back to an older copy, and some starts have another
-seed. Only the commands and the folders' bytes are looked at. Whatever is done, the job has one
-history, which only grows, and the shared folder has all of it after each stop.
+seed. A start may be killed, or meet a second one. Only the commands and the folders' bytes are
+looked at. Whatever is done, the job has one history, which only grows, and the shared folder has
+all of it after each stop.
 """
 
 import argparse
@@ -12,22 +13,66 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
+from contextlib import contextmanager, suppress
 from pathlib import Path
+
+import psutil
 
 from .cluster import Broken
 from .observer import SAMESTEP
 from .short_jobs import expect
 
 PROGRAM = """
-import sys, samestep
+import os, sys, time, samestep
 
 data, state = samestep.Manifest.from_counts([503]), {"total": 0.0}
 with samestep.join(data, seed=int(sys.argv[1]), global_batch=12, steps=99, state=state) as job:
     for step, sums in job.map_reduce(lambda part: {"root": part.ids.sum() ** 0.5}):
         state["total"] += float(sums["root"])
+        with job.unhurried():
+            while os.path.exists(f"hold-{step.number}"):
+                open("held", "w").close()
+                time.sleep(0.02)
 """
 PATIENCE_S = 300
-EVENTS = "resume", "new folder", "earlier folder", "other seed", "old ledger", "empty ledger"
+EVENTS = (
+    *("resume", "new folder", "earlier folder", "other seed", "old ledger", "empty ledger"),
+    *("kill", "kill and move", "double start"),
+)
+
+
+def run_line(home, until, workers, seed=1):
+    options = "--checkpoint-dir", "shared", "--workers", workers, "--no-self-test"
+    return "run", "--dir", home, *options, "--until", until, "job.py", seed
+
+
+def wait_for(condition, what):
+    due = time.monotonic() + PATIENCE_S
+    while not condition():
+        expect(time.monotonic() < due, f"{what} never came")
+        time.sleep(0.05)
+
+
+def kill(launcher):
+    """As a power cut would. No process may see another die, or start one anew."""
+    if launcher.poll() is not None:
+        return
+    launcher.suspend()
+    victims = [launcher, *launcher.children(recursive=True)]
+    for act in psutil.Process.suspend, psutil.Process.kill:
+        for each in victims:
+            with suppress(psutil.NoSuchProcess):
+                act(each)
+    launcher.wait()
+    wait_for(lambda: all(map(_is_dead, victims)), "the end of the killed processes")
+
+
+def _is_dead(process):
+    """A zombie's other threads may still hold its locks."""
+    with suppress(psutil.NoSuchProcess):
+        return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
+    return True
 
 
 class Job:
@@ -45,8 +90,30 @@ class Job:
         return done.stdout
 
     def run(self, home, until, *, workers, seed=1, code=75):
-        options = "--checkpoint-dir", "shared", "--workers", workers, "--no-self-test"
-        self.call("run", "--dir", home, *options, "--until", until, "job.py", seed, code=code)
+        self.call(*run_line(home, until, workers, seed), code=code)
+
+    @contextmanager
+    def held(self, home, until, *, workers):
+        """Yields a run that waits in a pass, with `until - 1` steps that the shared folder has."""
+        gate, held = self.folder / f"hold-{until - 2}", self.folder / "held"
+        gate.touch()
+        line = [*SAMESTEP, *map(str, run_line(home, until, workers))]
+        with (self.folder / "held.log").open("w") as log:
+            process = psutil.Popen(line, cwd=self.folder, stdout=log, stderr=log)
+        try:
+            wait_for(lambda: held.exists() or process.poll() is not None, "the gate")
+            expect(held.exists(), f"a run exited {process.poll()} before its gate")
+            wait_for(lambda: self.steps("shared") == until - 1, "the shared folder's commits")
+            self.digests[until - 2] = self.digest(home, until - 2)
+            yield process
+            gate.unlink()
+            expect(process.wait(PATIENCE_S) in (75, -9), "the run that was held did not stop")
+        finally:
+            kill(process)
+            held.unlink(missing_ok=True)
+
+    def steps(self, where):
+        return json.loads(self.call("status", "--dir", where, "--json"))["committed_steps"]
 
     def shared_bytes(self):
         files = (path for path in (self.folder / "shared").rglob("*") if path.is_file())
@@ -57,7 +124,7 @@ class Job:
 
     def check_stop(self, home, steps):
         for where in home, "shared":
-            found = json.loads(self.call("status", "--dir", where, "--json"))["committed_steps"]
+            found = self.steps(where)
             expect(found == steps, f"{where} has {found} steps after a stop at {steps}")
         self.digests[steps - 1] = self.digest(home, steps - 1)
 
@@ -89,7 +156,19 @@ def judge(folder, seed, events):
                 expect(job.shared_bytes() == before, "a refused run wrote to the shared folder")
                 continue
             steps += 3
-            job.run(home, steps, workers=1 + number % 3)
+            workers = 1 + number % 3
+            if event == "double start":
+                with job.held(home, steps, workers=workers):
+                    for second in home, f"second-{number}":
+                        job.run(second, steps + 3, workers=workers, code=2)
+            elif event.startswith("kill"):
+                with job.held(home, steps, workers=workers) as launcher:
+                    kill(launcher)
+                if event == "kill and move":
+                    homes.append(home := f"run-{number}")
+                job.run(home, steps, workers=workers)
+            else:
+                job.run(home, steps, workers=workers)
             job.check_stop(home, steps)
             if not (folder / f"first-{home}").exists():
                 shutil.copytree(folder / home, folder / f"first-{home}")
