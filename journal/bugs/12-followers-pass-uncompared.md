@@ -23,6 +23,7 @@ recalled machine had missed. To do harm it would also have to fetch that step fr
 It costs a newcomer the rest of one step. Waiting for its next heartbeat would not do: with frequent checkpoints every step may recall.
 
 **Test.** `test_a_newcomer_gets_no_state_during_a_step_that_recalls_another`. The referee used to refuse any vote without a pass while a machine followed,
-which a recall makes legal. It now refuses such a vote if any of those followers has an earlier state, or gets one later in that view.
+which a recall makes legal. That rule cannot come back, so it has that one exception: every follower must be held back with no state. And none of them may
+get an earlier state afterwards, in any view, unless the whole job goes back before that step.
 
 **The fix that was not made.** A follower could refuse such results and ask another machine. With two machines there is no other, and it would start afresh and lose its passes.

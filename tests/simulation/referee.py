@@ -61,7 +61,7 @@ class Referee:
         self._computed = {}  # By view and step, the ranks for which an agent has voted.
         self._voters = {}  # Likewise their workers, and whether each has digested its state.
         self._followed, self._last_votes = set(), {}
-        self._passless = {}  # By view and follower, the last step that had a vote without a pass.
+        self._passless = {}  # By follower, the last step that had a vote without a pass.
         self._applied = {}
         self._began = {}  # The last step whose body each worker has begun.
         self._finishers = set()
@@ -82,6 +82,10 @@ class Referee:
                 self.passes.committed(entry.step, history.view, balance=self._job.start.balance)
             case View():
                 self.passes.viewed(entry)
+                if entry.source is not StateSource.LIVE:  # All run the passes from there again.
+                    self._passless = {
+                        x: at for x, at in self._passless.items() if at <= entry.start
+                    }
                 self._world.events[f"View from {entry.source.name}"] += 1
                 self._world.events["slow machine swapped"] += "stayed slow" in entry.reason
                 self._world.events["replay from the origin"] += (
@@ -177,7 +181,7 @@ class Referee:
     def entered(self, worker):
         step, task = worker.step, worker.go.assignment
         require(step <= self.history.cursor, f"{worker.address} is past the cursor")
-        self._require_no_pass_to_compare(worker.agent, worker.agent.member.context.view.number)
+        self._require_no_pass_to_compare(worker.agent)
         if task.action is Action.FINISH:
             require(step == self._finished_at == self._job.end, "left the loop early")
             took_break = worker.left or self.history.broke_at is None or self.history.view.unproven
@@ -220,10 +224,12 @@ class Referee:
         following = agent.member.context.attempt.layout.following
         if following and vote.step > self.history.origin and not vote.findings.layers:
             self._world.events["vote without a pass, beside a follower"] += 1
-            self._passless.update({(vote.view, each): vote.step for each in following})
+            unheld = set(following).difference(agent.member.context.directive.held_back)
+            require(not unheld, f"{agent.address} supplies a step, and missed its pass")
+            self._passless.update(dict.fromkeys(following, vote.step))
             for follower in self._job.agents():
                 if follower.machine.id in following:
-                    self._require_no_pass_to_compare(follower, vote.view)
+                    self._require_no_pass_to_compare(follower)
         is_back = agent.machine.id in agent.member.context.view.behind
         self._world.events["follower taken back"] += is_back
         self.following(x for x in agent.member.context.local_workers.all if x.absent and x.step)
@@ -235,9 +241,9 @@ class Referee:
             if worker.run and worker.run.done
         )
 
-    def _require_no_pass_to_compare(self, agent, view):
+    def _require_no_pass_to_compare(self, agent):
         """A machine that missed a pass may supply that step only to those that miss it too."""
-        step = self._passless.get((view, agent.machine.id), 0)
+        step = self._passless.get(agent.machine.id, 0)
         early = any(
             x.since is not None and x.since < step for x in agent.member.context.local_workers.all
         )
