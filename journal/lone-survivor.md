@@ -10,7 +10,8 @@ must live on, and a correct program must not replay minutes of work for one kill
 | Restart the survivor too, and replay | Exact for the state. It loses the variables, which once turned a stop into another model |
 | Let the new worker replay alone while the survivor waits, and then compare | Exact. But every kill in a job of two workers would replay from the checkpoint at half the speed, for any size of state, and under `balance` the job must go on meanwhile. One rank would also hold all slots in a job that does not balance. Not built |
 | Compare every job's states at every step | Every job pays for a case that takes all workers but one to die at once |
-| Compare at every step where one fault can leave one worker, and replay if several faults did | Kept |
+| Compare at every step where one fault can leave one worker, and replay if several faults did | It left the last pass uncompared. Kept for two machines and for `balance` |
+| Replay from the last compared state, with a recording in the survivor's place | Kept. See the last section |
 
 One fault is a worker or a machine. So that means two workers, or two machines of which one has a single
 worker. A resize to one machine waits for a comparison as well.
@@ -18,16 +19,16 @@ worker. A resize to one machine waits for a comparison as well.
 After several faults the survivor is given up only if its state has gone a step or more uncompared, and
 if some machine has a checkpoint. The job then goes on as if all had died.
 
-## The cost
+## The cost of comparing at every step
 
 One digest of the state at each step, on each of the two workers. It took 5 ms of processor time for
 32 MiB of float32, and 34 ms for 512 MiB, as the median of nine on a busy machine.
 
-## What is left
+## What that left
 
 `recover-origin.md` called a comparison at every step exact, and it is not. A rank reports its state with
 its vote on the next step. If the only other rank dies before that, the survivor's last pass has been
-seen by nobody else. Only the second option closes that, or `--recover origin`. It takes a program that
+seen by nobody else. Only another run of that pass closes that. It takes a program that
 breaks the second rule in just that pass, and in none before.
 
 Under `balance`, one worker may go on alone for many steps, as the manual promises. If all who could
@@ -48,7 +49,28 @@ The first option was built for every lone survivor, with or without `balance`: t
 That trades one silent case for a likelier one, and charges every correct job of two workers, so it was undone. Under `balance` it would also end
 the promise that a killed worker is covered.
 
-One way is left that would be exact and replay nothing. In such a job each worker keeps a snapshot from before its last pass, and the agent keeps that
-step's results. A new worker gets the older state, runs that pass as a follower would, and is then compared. A snapshot took 4 ms of processor time for 32 MiB and 38 ms for
-512 MiB, which is about what the digest takes, and the state's memory again. It was not built: only a job with `balance` can follow, and a replaced rank would run a
-pass again that it may have ended. Under `balance` the snapshot would have to last, with all later results, until the new worker has started.
+## The recording
+
+Some other rank has to run each pass that nobody has compared, and the survivor must not. The question was who
+computes the survivor's slots meanwhile.
+
+| Option, weighed and not built unless kept | Outcome |
+| --- | --- |
+| The new worker computes all slots | It breaks a body that expects one part, or data that only its own rank has |
+| The agent keeps each step's results, and the new worker follows | Only a job with `balance` can follow, and a group's result may never have reached the survivor's machine |
+| The agent keeps the survivor's contributions and findings, and gives them again | Kept. It keeps them for a retry anyway. The replay is then an ordinary one, on one machine or two, and the ledger checks it |
+
+A worker sends its state with its digests, before its vote, so no commit has a comparison without its copy. A recording
+ends after one step for each MiB of state, after 4 MiB of contributions, or at any other comparison. So a small state, or one
+with large sums, replays one pass. Two machines still compare at every step, since a lost one may get no successor.
+
+At first the replay counted as the new worker's proof. That would have dropped the witness from every job of two workers,
+and with it a check of the step at hand. The new worker now stays untested until it stands where the survivor does.
+
+In the replay a new worker runs a pass that no other rank is in. It does not wait at meetings, and it is not late,
+as a long pass on all ranks is not.
+
+A copy took 4 ms of processor time for 32 MiB and 38 ms for 512 MiB, which is about what the digest takes.
+
+Under `balance` the copy would have to last, with all later results, until the new worker had started, and that worker would run
+every pass since. The steps would go on from a state that nobody has compared, and so would checkpoints. It was not built.

@@ -5,23 +5,22 @@
 **How it showed.** With 32 MiB of state, rank 0 of two changed it alone at step 5, and rank 1 was
 killed in step 8. The job exited 0 with that change on both ranks.
 
-**Cause.** A large state is compared only every few steps, and any live state was copied.
+**Cause.** Any live state was copied. A large state is compared only every few steps, and no state's
+last pass has been compared, since a rank reports it with its vote on the next step.
 
-**Fix.** Where one fault can leave one worker, states are compared at every step, and so they are
-before a resize to one machine. If several faults leave one worker whose state was not just
-compared, the job replays from a checkpoint. **It is not mended** for a change in the very pass in
-which the only other rank dies, nor under `balance` while one worker goes on alone. See
-`../lone-survivor.md`.
+**Fix.** Where one fault can leave one worker, new workers get the last state that was compared. They
+replay the steps since, while a recording contributes for the survivor, and are then compared with it.
+If several faults leave one worker whose state has gone a step uncompared, the job replays from a checkpoint.
+States are also compared before a resize to one machine. `../lone-survivor.md` has the design, and two attempts that fell short.
 
-**Test.** `test_drift_is_not_lost_by_a_copy`, in `tests/interface/test_proofs.py`, and the three
-tests of comparisons in `tests/simulation/test_checkpoint_stories.py`. The outside check's allowance
-went from 64 steps to that one pass.
+**Test.** `test_a_change_in_the_pass_in_which_the_other_rank_dies_is_not_copied` and `test_drift_is_not_lost_by_a_copy`, in
+`tests/interface/test_proofs.py`, `tests/simulation/test_survivor_stories.py`, and the simulator's `pairs` scenario.
+The outside check no longer excuses a drift in a job of two workers without `balance`.
 
-**Cost.** A job of two workers hashes its state at every step.
+**Cost.** Such a job copies its state whenever it compares it, and holds up to two copies more. A new worker runs
+the last pass again, or up to 64 if the state is large and the sums are small.
 
-**The case's own check** cannot confirm this fix, and exits 2. It insists that the kill of step 8
-happens, but the job now stops for the drift at step 6, with exit 4, which is what it asks for.
-
-**What is left** is shown by two expected failures in `tests/open/test_remainders.py`:
-`test_a_change_in_the_pass_in_which_the_other_rank_dies_is_not_copied` and `test_a_change_by_a_worker_that_goes_on_alone_is_not_copied`.
-A replay for every lone survivor mended the first, and was undone, since it let lost variables pass that the survivor exposes.
+**What is left.** Under `balance` a survivor goes on alone, and its state is the job's.
+`test_a_change_by_a_worker_that_goes_on_alone_is_not_copied`, in `tests/open/test_remainders.py`, is an expected failure.
+A change in the very last pass is also kept if several faults leave one worker at once, if the survivor's rank or
+the world size changes, or if the other machine is swapped for a spare.

@@ -50,7 +50,7 @@ def test_a_state_that_drifts_in_the_last_step(make):
 def test_an_optimizer_left_out_of_the_state(make):
     job = make(machines=2, program={"flaw": "forgotten"})
     job.kill(job.hold("computing", 5, 1).pid)
-    assert job.ends(Exit.NOT_REPRODUCIBLE, "such as an optimizer").committed_steps == 6
+    assert job.ends(Exit.NOT_REPRODUCIBLE, "such as an optimizer").committed_steps == 5
 
 
 @slow

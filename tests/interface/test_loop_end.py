@@ -122,7 +122,7 @@ def test_one_iterator_serves_one_loop(shell):
 
 def test_a_pass_that_a_kill_cuts_short_is_reported(shell):
     write(shell, loop="if (n, job.rank) == (6, 0): die_once()")
-    assert "rank 0 may not have finished the loop's pass for step 6" in run(shell).err
+    assert "rank 0 may not have finished the loop's pass for step 6" in run(shell, workers=3).err
 
 
 @slow

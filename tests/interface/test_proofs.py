@@ -288,10 +288,10 @@ DRIFT = "if (n, job.rank) == (10, 1): state['large'][-1] = 1\n"
 
 
 @slow
-@pytest.mark.parametrize(("workers", "step"), [(3, 64), (2, 11)])
-def test_drift_in_a_large_state_is_found_within_64_steps(shell, workers, step):
+@pytest.mark.parametrize(("machines", "workers", "step"), [(1, 3, 64), (1, 2, 64), (2, 1, 11)])
+def test_drift_in_a_large_state_is_found_within_64_steps(shell, machines, workers, step):
     write(shell, before=LARGE, loop=DRIFT, steps=200)
-    error = run(shell, workers=workers, code=4).err
+    error = run(shell, "--machines", machines, workers=workers, code=4).err
     assert f"step {step}: the state's key 'large' differs" in error
 
 
@@ -304,17 +304,36 @@ def test_drift_is_not_lost_by_a_copy(shell, workers, recover):
 
 
 @slow
+@pytest.mark.parametrize("machines", [1, 2])
+@pytest.mark.parametrize("before", ["", LARGE], ids=["small", "large"])
+def test_a_change_in_the_pass_in_which_the_other_rank_dies_is_not_copied(shell, before, machines):
+    loop = """
+        if (n, job.rank) == (5, 0): state["w"] += 100
+        if (n, job.rank) == (5, 1): die_once()
+    """
+    write(shell, before=before, loop=loop)
+    error = run(shell, "--machines", machines, workers=2 // machines, code=4).err
+    assert "before step 6: the state's key 'w' differs between rank 0 and rank 1" in error
+
+
+@slow
 def test_a_lone_survivor_is_kept_and_replays_nothing(shell):
-    loop = "print('pass', n, job.rank)\nif (n, job.rank) == (8, 1): die_once()"
+    loop = """
+        open(f"passes-{job.rank}", "a").write(f"{n}{'r' * step.replayed} ")
+        if (n, job.rank) == (8, 1): die_once()
+    """
     write(shell, before=LARGE, loop=loop)
-    done = run(shell)
-    assert (result(done), done.out.count("pass")) == (12, 2 * 12)
+    assert result(run(shell)) == 12
+    assert [(shell.folder / f"passes-{rank}").read_text() for rank in (0, 1)] == [
+        "0 1 2 3 4 5 6 7 8 9 10 11 ",
+        "0 1 2 3 4 5 6 7 8 2r 3r 4r 5r 6r 7r 8 9 10 11 ",
+    ]
 
 
 @slow
 def test_a_lone_survivor_shows_what_the_other_rank_lost(shell):
     loop = """
-        if n >= 5 and next(calls) == 12: state["w"] += 1
+        if n >= 3 and next(calls) == 12: state["w"] += n
         if n == 3: job.checkpoint("early")
         if (n, job.rank) == (9, 1): die_once()
     """

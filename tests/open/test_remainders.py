@@ -8,17 +8,6 @@ pytestmark = pytest.mark.slow
 RUN = "run", "--coordinators", 1, "--dir"
 
 
-@pytest.mark.xfail(reason="07-lone-survivor-drift", strict=False)  # The kill races with a vote.
-def test_a_change_in_the_pass_in_which_the_other_rank_dies_is_not_copied(shell):
-    loop = """
-        if (n, job.rank) == (5, 0): state["w"] += 100
-        if (n, job.rank) == (5, 1): die_once()
-    """
-    write(shell, loop=loop)
-    job = shell.start(*RUN, "run", "--workers", 2, "train.py")
-    assert job.process.wait() == 4 or result(job) == 12
-
-
 @pytest.mark.xfail(reason="07-lone-survivor-drift", strict=True)
 def test_a_change_by_a_worker_that_goes_on_alone_is_not_copied(shell):
     before = """

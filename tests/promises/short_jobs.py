@@ -209,7 +209,8 @@ def is_lone_survivor(plan, fired):
     others = ranks - {plan["odd rank"]}
     if plan.get("balance"):  # A follower, or a worker that is starting, is compared only later.
         return others <= set().union(*killed.values())
-    return killed[turn] == others  # No other rank lived to report the state after that pass.
+    is_recorded = len(ranks) == 2  # A new worker then replays that pass.
+    return killed[turn] == others and not is_recorded
 
 
 def judge(folder, plan):

@@ -78,8 +78,8 @@ def test_a_drift_in_the_pass_that_the_only_other_rank_dies_in_is_not_copied(tmp_
 LONE_SURVIVOR = draw(2624299, KINDS)  # Rank 1 drifts in the pass in which rank 0's agent is killed.
 
 
-def test_a_lone_survivors_drift_gives_the_model_of_ranks_that_all_made_that_change(tmp_path):
-    judge(tmp_path, LONE_SURVIVOR)
+def test_a_lone_survivors_drift_stops_the_job(tmp_path):
+    assert judge(tmp_path, LONE_SURVIVOR) == 4
 
 
 @pytest.mark.parametrize("options", [EXACT, ("--machines", 3), ("--workers", 2)], ids=str)
@@ -101,7 +101,11 @@ def test_that_drift_stops_the_job_under_recover_origin_or_with_a_second_survivor
         ("before the update", 10, 3_000_000, False),
     ],
 )
-def test_a_drift_is_excused_only_in_the_very_pass_of_the_fault(point, step, ballast, alone):
-    drift = plan("drift", 2, (point, step, "worker", 0)) | {"odd rank": 1, "ballast": ballast}
-    assert is_lone_survivor(drift, [(0, 0)]) == alone
-    assert not is_lone_survivor(drift, [])
+def test_a_drift_is_excused_only_in_the_very_pass_of_two_faults(point, step, ballast, alone):
+    def drift(workers):
+        strike = point, step, "worker", 0
+        return plan("drift", workers, strike) | {"odd rank": 1, "ballast": ballast}
+
+    assert is_lone_survivor(drift(3), [(0, 0), (0, 2)]) == alone
+    assert not is_lone_survivor(drift(3), [(0, 0)])
+    assert not is_lone_survivor(drift(2), [(0, 0)])

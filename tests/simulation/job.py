@@ -14,7 +14,7 @@ from samestep.core.reduce import schedule, teams
 from samestep.protocol import layout
 from samestep.protocol.leader import cover, pace
 from samestep.protocol.leader.routing import candidates, search, slice_shares
-from samestep.protocol.member import exchange, plans, state_transfer
+from samestep.protocol.member import exchange, plans, recording, state_transfer
 from samestep.protocol.member.following import parcels
 
 from . import program
@@ -297,13 +297,14 @@ def shrunk(random):
     return stack
 
 
-def simulate(world, *, balance=False, alone=False):
+def simulate(world, *, balance=False, alone=False, pair=False):
     """With `balance` the job always balances, and is long and patient enough to be followed.
 
-    With `alone` it has one machine, whose workers are killed one at a time.
+    With `alone` it has one machine, whose workers are killed one at a time. With `pair`
+    one fault can leave a single worker.
     """
     random = world.random
-    machines = 1 if alone else random.choice([1, 2, 2, 3, 3, 4, 6])
+    machines = 1 if alone else random.choice([1, 2] if pair else [1, 2, 2, 3, 3, 4, 6])
     patience = 5 if balance else 1
     policy = Policy(
         machines,
@@ -316,7 +317,12 @@ def simulate(world, *, balance=False, alone=False):
         recover=Recover.ORIGIN if random.random() < 0.1 else Recover.LATEST,
     )
     sizes = random.choice([[1, 1, 2, 3], [1, 1, 2, 3], [2]])  # A swap needs equal sizes.
-    with shrunk(random):
+    if pair:
+        sizes = [2] if machines == 1 else random.choice([[1], [1], [1, 1, 2]])
+    with shrunk(random) as limits:
+        if pair:
+            bytes_a_step = random.choice([1, 1 << 20])
+            limits.enter_context(patch.object(recording, "_STATE_BYTES_A_STEP", bytes_a_step))
         job = Job(
             world,
             coordinators=random.choice([1, 3, 3, 3, 5]),
@@ -331,7 +337,7 @@ def simulate(world, *, balance=False, alone=False):
         job.unseeded = random.random() < 0.3 and not job.start.settings.stateless
         job.splits_grad = random.random() < 0.3
         job.start = replace(
-            job.start, balance=balance or (bool(job.slots) and random.random() < 0.5)
+            job.start, balance=balance or (bool(job.slots) and not pair and random.random() < 0.5)
         )
         job.homes[f"a{random.randrange(machines)}"].slowness = random.choice([1, 2, 3, 3])
         job.habits = program.Habits(

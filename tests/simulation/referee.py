@@ -87,6 +87,7 @@ class Referee:
                         x: at for x, at in self._passless.items() if at <= entry.start
                     }
                 self._world.events[f"View from {entry.source.name}"] += 1
+                self._world.events["lone survivor ahead"] += bool(entry.ahead)
                 self._world.events["slow machine swapped"] += "stayed slow" in entry.reason
                 self._world.events["replay from the origin"] += (
                     exact and entry.start < history.cursor

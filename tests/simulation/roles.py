@@ -86,7 +86,8 @@ class Agent(Process):
 
     def _check_workers(self):
         context = self.member.context
-        kept = {x.step + len(x.backlog) for x in context.local_workers.all if x.can_donate}
+        holders = (each for each in context.local_workers.all if each.can_donate)
+        kept = {each.step + len(each.backlog) - each.ahead for each in holders}
         require(kept <= {context.step}, f"{self.address} kept a worker of another step")
 
     def _note_vote(self):

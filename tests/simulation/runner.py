@@ -11,6 +11,7 @@ SCENARIOS = {
     "job": job.simulate,
     "followers": partial(job.simulate, balance=True),
     "alone": partial(job.simulate, balance=True, alone=True),
+    "pairs": partial(job.simulate, pair=True),
     "forks": forks.simulate,
     "links": links.simulate,
 }

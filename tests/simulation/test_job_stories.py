@@ -140,7 +140,7 @@ def test_a_checkpoint_read_that_hangs_gives_way_to_another_copy():
 
 
 def test_a_disputed_steps_results_do_not_prove_the_next_worker_that_forgets():
-    job = job_at_step_three(machines=2, spares=0)
+    job = job_at_step_three(machines=3, spares=0)
     world, history = job.world, job.referee.history
     job.habits.forgets, agent = "compute", job.agents()[1]
     agent.local_workers[0].crash()

@@ -157,14 +157,15 @@ def test_a_follower_in_a_replay_knows_which_passes_have_run_before():
     assert world.run(20, lambda: history.cursor == 13 or job.ended()) and not job.ended()
 
 
-def test_a_worker_that_dies_between_its_vote_and_the_commit_is_reported():
-    job = job_at(5)
+@pytest.mark.parametrize(("workers", "start", "lost"), [((1, 1, 1), 6, (1,)), ((1, 1), 5, ())])
+def test_a_pass_lost_between_the_vote_and_the_commit_is_reported_or_run(workers, start, lost):
+    job = job_at(5, workers=workers)
     agent, history = agent_at(job, 1), job.referee.history
     leader = leader_of(job).leader
     assert job.world.run(5, lambda: leader.term.directive.step == 5 and leader._appended_at)
     agent.exited(agent.local_workers[0], "was killed")
     assert job.world.run(20, lambda: history.view.number > 1)
-    assert (history.view.start, history.view.cut_short) == (6, (1,))
+    assert (history.view.start, history.view.cut_short) == (start, lost)
 
 
 def test_a_resize_waits_for_a_worker_that_follows_alone():

@@ -46,6 +46,7 @@ MUST_HAPPEN = {
         *("slots added by a worker that lingered", "proof by a follower"),
     },
     "alone": {"proof by a follower", "update by a worker that follows alone", "failed proof"},
+    "pairs": {"lone survivor ahead", "Break", "shared update", "new world size"},
     "forks": {"fork", "fork at the end", "commit without every rank", "Halt with STOPPED"},
     "links": {
         *("takeover", "damaged payload", "new world size", "View from CHECKPOINT"),
@@ -68,6 +69,7 @@ _QUICKLY_FOUND = {
             ("job", 1, 3000),
             ("followers", 0, 900),
             ("alone", 0, 450),
+            ("pairs", 0, 450),
             ("forks", 0, 300),
             ("links", 0, 600),
         ]
@@ -85,7 +87,7 @@ def test_every_promise_holds(scenario, first):
 
 
 @pytest.mark.parametrize(
-    ("scenario", "seed"), [("job", 32107625), ("job", 17571359), ("links", 2081)]
+    ("scenario", "seed"), [("job", 32107625), ("job", 17571359), ("links", 2081), ("pairs", 249)]
 )
 def test_a_seed_that_once_failed(scenario, seed):
     run_seed(scenario, seed)

@@ -10,6 +10,7 @@ from samestep.core.messages.workers import (
     Admit,
     Began,
     Committed,
+    Compared,
     Contribution,
     Donate,
     Donation,
@@ -221,6 +222,8 @@ class Worker(Process):
         )
         busy_us = round(self.job.compute_s * self.agent.home.slowness * 1e6)
         state = {"weights": checksum(self.state)} if due else {}
+        if due and go.records:
+            self._say(Compared(go.run), self.state)
         work = self._work_digests(task, held)
         layers = {} if self._names is None else {"the loop": LayerSettings(frozenset(), {})}
         self._say(Done(go.run, Findings(state, (), self._names, work, layers=layers), 0, busy_us))

@@ -152,6 +152,7 @@ class View(Record, frozen=True, tag=2):
     shared: str = ""  # The shared folder, if the leader has found one.
     # If the view only saves the survivors' state for a stop, the machines of the job as a whole.
     stands_for: tuple[Machine, ...] = ()
+    ahead: int = 0  # The step at which a lone survivor waits for the replay of new workers.
 
     @property
     def job_machines(self) -> tuple[Machine, ...]:

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from samestep.core.errors import JobFailed, UsageError
 from samestep.core.messages.agents import Action
-from samestep.core.messages.workers import Admit, Go, Left, PassFailed
+from samestep.core.messages.workers import Admit, Compared, Go, Left, PassFailed
 from samestep.core.order.order import Order
 from samestep.core.reduce.work import Work
 from samestep.data.feed import Feed
@@ -181,7 +181,8 @@ class Loop:
     def _attempt(self, body: Body, step: Step, run: BodyRun, go: Go) -> Any:
         """Returns what the body returned, once the step is committed."""
         session, self_check, value, work = self._session, self.self_check, None, None
-        session.snapshots.expect(self_check.snapshot_size if go.saves_soon else 0)
+        gives_soon = go.saves_soon or (go.records and go.check)
+        session.snapshots.expect(self_check.snapshot_size if gives_soon else 0)
         # For a checkpoint, only the worker that gave its state checks that the body left it
         # unchanged. A change on any other rank shows later, when the ranks compare digests.
         thorough = go.thorough or (go.save and session.donated_step == step.number)
@@ -200,6 +201,8 @@ class Loop:
             self_check.look_outside(surely=thorough or go.save)
             why = "A body may run twice"
             now = self_check.require_unchanged("the body", why) if thorough else self_check.look()
+            if go.records:
+                session.queue(Compared(go.run), self._state.snapshot(session.snapshots.allocate))
         busy_s = time.perf_counter() - self._resumed_at - session.waited_s
 
         def computed() -> bool:

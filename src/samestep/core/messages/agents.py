@@ -264,6 +264,7 @@ class LoopProgress(Record, frozen=True):
     passing: tuple[int, ...] = ()  # Ranks that are in a pass.
     owing: bool = False  # A worker that follows alone has passes that it has yet to begin.
     since: int | None = None  # The earliest step from which a worker here has run every pass.
+    recorded_from: int | None = None  # If one worker alone has `holds`. See `member.recording`.
 
 
 class Following(Record, frozen=True):

@@ -52,6 +52,7 @@ class Go(Record, frozen=True, tag=True):
     likely: Span = (0, 0)  # and those that are worth reading ahead.
     save: bool = False  # A checkpoint is made of this step's state.
     saves_soon: bool = False  # This worker is likely to be asked for its state before long.
+    records: bool = False  # If it digests the state, it is to send that as `Compared`.
 
 
 class Result(Record, frozen=True, tag=True):
@@ -121,6 +122,12 @@ class Waiting(Record, frozen=True, tag=True):
     may_contribute: bool = False  # Another thread may yet do so.
 
 
+class Compared(Record, frozen=True, tag=True):
+    """Comes with the state whose digests the run's `Done` will have."""
+
+    run: int
+
+
 class Done(Record, frozen=True, tag=True):
     run: int
     findings: Findings
@@ -157,6 +164,6 @@ class Crashing(Record, frozen=True, tag=True):
 
 
 ToWorker = Go | Slots | Result | Committed | Donate | Admit | ExitOrder | Grant | Answer | Met
-OfRun = Contribution | SlotClaim | Waiting | Done
+OfRun = Contribution | SlotClaim | Waiting | Compared | Done
 OfLoop = Began | Meet | Left | PassFailed
 FromWorker = Joined | OfRun | OfLoop | Donation | Unhurried | Ending | Crashing | Wanted | Evaluated

@@ -15,6 +15,13 @@ from samestep.protocol.leader.term import Term
 from samestep.protocol.tally import Tally
 
 
+def _without_waits(heartbeats: list[Heartbeat]) -> list[Heartbeat]:
+    """Ranks that are busy in a pass lag no other, since there is none that runs it now."""
+    if not any({*x.loop.passing} & {*x.activity.busy} for x in heartbeats):
+        return heartbeats
+    return [replace(x, activity=replace(x.activity, unhurried=True)) for x in heartbeats]
+
+
 class Monitor:
     def __init__(self, term: Term, view: View) -> None:
         self.fault = ""  # The first reason why this view cannot go on.
@@ -149,6 +156,8 @@ class Monitor:
         self, heartbeats: list[Heartbeat], *, everyone: bool, saving: bool
     ) -> None:
         term, cold = self._term, self._view.source is not StateSource.LIVE
+        if term.directive.step <= self._view.ahead > 0:  # New workers run a survivor's old passes.
+            heartbeats = _without_waits(heartbeats)
         if miss := term.deadlines.review(
             heartbeats, term.roster.policy, everyone=everyone, cold=cold, saving=saving
         ):

@@ -67,6 +67,11 @@ def _about_entry(history: History, entry: Entry) -> Iterator[str]:
                 f"no checkpoint before that of step {entry.start} is left, so the restored "
                 "workers cannot prove themselves on a replay"
             )
+        case View() if entry.ahead:
+            yield (
+                "one worker is left, so its state must be compared with a replay. New workers "
+                f"run the loop's pass for step {spell(range(entry.start, entry.ahead))} again"
+            )
         case View() if entry.cut_short:
             yield _about_lost_passes(history, entry)
         case View() if entry.source is not StateSource.LIVE and history.cursor > history.origin:

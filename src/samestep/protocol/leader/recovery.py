@@ -10,7 +10,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat, Trust
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
-from samestep.protocol.layout import may_leave_one
+from samestep.protocol.layout import may_leave_one, ranks_by_place
 from samestep.protocol.leader import carried
 from samestep.protocol.leader.proofs import least_trust
 from samestep.protocol.old_runs import would_lack_modes
@@ -30,6 +30,7 @@ class Recovery(NamedTuple):
     needy: tuple[int, ...]
     restores: bool
     unproven: bool = False
+    ahead: int = 0
 
     @property
     def is_initial(self) -> bool:
@@ -181,6 +182,8 @@ def plan_recovery(
     comparable = history.cursor and history.first_start and history.first_start.code
     initial = history.checkpoints.get(0) if comparable else None
     if live >= 0:
+        if (compared := _recorded_from(history, live, machines, heartbeats)) is not None:
+            return plan(compared, StateSource.LIVE, None, holders)._replace(ahead=live)
         # A live state of step 0 may be a fresh one that nobody has compared with the ledger yet.
         expected = initial.digest if initial and live == 0 else None
         return plan(live, StateSource.LIVE, expected, holders)
@@ -206,11 +209,30 @@ def plan_recovery(
     return plan(0, StateSource.FRESH, initial.digest if initial else None, [machines[0]])
 
 
+def _recorded_from(
+    history: History, live: int, machines: Sequence[Machine], heartbeats: Mapping[int, Heartbeat]
+) -> int | None:
+    """The step from which new workers are to replay, to be compared with a lone survivor.
+
+    Its recording is of no use if the ranks' slots change. A step on trial has just been compared.
+    """
+    view = history.view
+    if view is None or live <= history.checks.step or history.trial:
+        return None
+    members = (heartbeats[each.id] for each in view.machines if each.id in heartbeats)
+    survivor, *others = (each for each in members if each.holds == live)
+    new = replace(view, machines=tuple(machines))
+    if others or new.world_size != view.world_size:
+        return None
+    was, now = (ranks_by_place(x)[x.machines.index(survivor.machine)] for x in (view, new))
+    return survivor.loop.recorded_from if was == now else None
+
+
 def _is_uncompared(history: History, live: int, heartbeats: Mapping[int, Heartbeat]) -> bool:
     """Whether several faults have left one worker, whose state has not been compared for a while.
 
-    If one fault can do that, states are compared at every step. With `balance`, one worker may go
-    on alone in any case.
+    If one fault can do that, the survivor has a recording. With `balance`, one worker may go on
+    alone in any case.
     """
     view, balances = history.view, history.start and history.start.balance
     if view is None or balances or view.world_size == 1 or may_leave_one(view):

@@ -202,7 +202,7 @@ class RollCall:
             policy=roster.policy,
             planned=self._end.planned and self._members.keys() <= roster.heartbeats.keys(),
             cut_short=self._cut_short(machines, recovery.start)
-            if recovery.source is StateSource.LIVE and recovery.start
+            if recovery.source is StateSource.LIVE and recovery.start and not recovery.ahead
             else (),
             behind=behind,
         )

@@ -139,7 +139,7 @@ class Running:
         """
         term, cover, step = self._term, self._cover, self._term.directive.step + 1
         self._learn_from_step()
-        term.unbegun = step
+        term.unbegun = step if step > self._view.ahead else None
         if work := self._tally.findings.work:
             for agent in self._unproven_followers():
                 term.port.send(agent, KnownWork(step - 1, work))
@@ -286,6 +286,7 @@ class Running:
         decisive = step + 1 in history.evaluations or step + 1 == history.left_at
         # But in `samestep replay` no pass is the job's own, and none may write over its files.
         rerun = policy.replay_from is not None
+        ended = max(history.checks.step, self._view.ahead - 1)  # All have ended the passes below.
         cover, routing = self._cover, term.routing_choice.routing
         return Directive(
             term.directive.term,
@@ -301,9 +302,10 @@ class Running:
             check=policy.keeps(step)
             or self._nears_stop
             or self._narrows
+            or (step == self._self_test_step and not term.balances)
             or term.recorded_state(step) is not None
             or (term.balances and cover.must_check(step)),
-            pass_done=rerun or (step < history.checks.step and not decisive),
+            pass_done=rerun or (step < ended and not decisive),
             last=step == history.limit,
             needs_witness=witnessed,
             witness=self._witness if witnessed else None,
@@ -326,7 +328,7 @@ class Running:
         term.deadlines.passed(term.directive.step, now - self._opened_at, term.roster.policy)
         term.roster.step_passed(self._cover.contributors, replay=term.directive.replayed)
         if term.directive.action is Action.RUN:
-            self._untested = False
+            self._untested &= term.directive.step < self._view.ahead
             if term.directive.witness is not None or term.directive.check:
                 self._cover.proved((term.directive.term, term.directive.serial + 1))
             term.pace.learn(

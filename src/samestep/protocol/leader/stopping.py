@@ -38,14 +38,16 @@ class Stopping:
         """`checked` says that every rank digested its state at the step before, if it had one."""
         term, history, until = self._term, self._term.history, self._term.roster.policy.until
         first = step == self._view.start
-        if self.saved is not None or (until is not None and step >= until):
+        if step < self._view.ahead:  # The survivor's recording can only run these steps.
+            self.closes = False
+        elif self.saved is not None or (until is not None and step >= until):
             self._save_or_close(step)
         elif not term.stop_requested:
             self.closes = False
         elif step == history.cursor:
             # The step before a stop gets a checkpoint, unless it was a replay.
             is_saved = first or not term.directive.replayed or term.recorded_state(step)
-            self.closes = checked and bool(is_saved)
+            self.closes = (checked and bool(is_saved)) or step == self._view.ahead > 0
         elif step <= history.checks.provable or (first and self._view.source != StateSource.LIVE):
             self._save_or_close(step)
 

@@ -57,12 +57,13 @@ class Assignments:
         witness: bool,
         fresh: bool,
         once: bool,
+        records: bool,
     ) -> list[Worker]:
         """Starts the body on each worker at this step that needs a new run, and returns those.
 
         With `witness`, one trusted worker of this machine takes part in the directive's proof.
         `fresh` means that the attempt is only now beginning. With `once`, it raises `WouldRepeat`
-        and starts nothing if a worker has run this step's body before.
+        and starts nothing if a worker has run this step's body before. `records` is as in `Go`.
         """
         workers, dealer, now = self._local_workers.all, self._local_workers.dealer, self._port.now()
         self._latest = directive
@@ -78,8 +79,14 @@ class Assignments:
         world_size = layout.world_size
         # The leader cannot know at which step a worker that has followed alone will enter.
         enters = any(x.trust is Trust.UPDATE_UNTESTED and not x.absent for x in workers)
-        check = directive.check or enters or layout.may_leave_one
-        self._lingers, must_check = directive.lingers, claims and fresh and check
+        # A recording can wait for a worker's successor, but a lost machine may never get one.
+        recording = self._local_workers.recording
+        can_wait = len(layout.view.machines) == 1 and recording and not recording.is_full
+        meets_survivor = step == layout.view.ahead > 0
+        check = directive.check or enters or meets_survivor
+        check |= layout.may_leave_one and not (records and can_wait)
+        self._lingers = directive.lingers
+        must_check = (claims or meets_survivor) and fresh and check
         due: list[tuple[Worker, Assignment]] = []
         kept: list[tuple[Worker, Assignment]] = []
         for worker in workers:
@@ -123,6 +130,8 @@ class Assignments:
             # At a new step, the leader asks for a check if it may ask for a checkpoint next.
             may_save = directive.save or (directive.check and not directive.replayed)
             go = Go(self._runs, assignment, check, is_new, save=may_save)
+            if records and worker is workers[0]:
+                go = replace(go, records=True)
             if donors and worker is donors[0]:
                 go = replace(go, saves_soon=True)
             if claims:

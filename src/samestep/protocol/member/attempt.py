@@ -132,6 +132,8 @@ class Attempt:
         """Sends the worker its results. They are held back until now so as to wake it less."""
         assert worker.run is not None
         ready, self._undelivered[worker.local_rank] = self._undelivered[worker.local_rank], []
+        if worker.ahead:
+            return
         fresh = [result for result in ready if not result.names <= worker.run.delivered]
         for result in fresh:
             worker.run.note_delivery(result.names)
@@ -223,7 +225,7 @@ class Attempt:
             tuple(contributed.items()),
             tuple((name, tuple(ranks)) for name, ranks in awaited.items()),
             returned=tuple(worker.rank for worker in workers if worker.run and worker.run.done),
-            exited=tuple(worker.rank for worker in workers if worker.exited or worker.left),
+            exited=tuple(worker.rank for worker in workers if worker.exited or worker.left_here),
             awaiting_state=self._is_short
             or any(x.run.lingering if x.run else not x.exited for x in workers),
             held=held,

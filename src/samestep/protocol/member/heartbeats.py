@@ -7,6 +7,7 @@ a steady rate, and also at once when something happens that the leader should ac
 from samestep.core.entries import Machine, Policy
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import (
+    Action,
     Activity,
     ExitOrder,
     Following,
@@ -178,16 +179,18 @@ class Heartbeats:
         context, local_workers = self._context, self._context.local_workers
         workers = local_workers.all
         lagging = context.follows and local_workers.have_state
+        is_roll_call = context.directive.action is Action.WAIT
         return LoopProgress(
             cut_short=tuple(local_workers.cut_short),
             rewind=local_workers.rewind,
             looping=lagging or any(worker.looping for worker in workers),
-            left=any(worker.left for worker in workers),
-            all_left_at=context.step if workers and all(each.left for each in workers) else None,
+            left=any(x.left_here or (x.left and is_roll_call) for x in workers),
+            all_left_at=context.step if workers and all(x.left_here for x in workers) else None,
             exited=bool(workers) and not self.failure and all(each.exited for each in workers),
             passing=tuple(each.rank for each in workers if each.in_pass and not each.exited),
             owing=any(each.backlog for each in workers),
             since=min((x.since for x in workers if x.trust and x.since is not None), default=None),
+            recorded_from=local_workers.recorded_from,
         )
 
     def _catching_up(self) -> bool:

@@ -16,6 +16,7 @@ from samestep.protocol.agreement import require_same
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.leader.proofs import Evidence
 from samestep.protocol.member.dealer import Dealer
+from samestep.protocol.member.recording import Recording
 from samestep.protocol.member.worker import Worker
 from samestep.protocol.ports import Workers
 from samestep.protocol.tally import largest
@@ -34,6 +35,7 @@ class LocalWorkers:
         self.needs_parts = False  # The program's body has failed on a follower, for lack of a part.
         self.late_metrics: LateMetrics = {}  # They go with the next vote.
         self.admits_absent = False  # Whether a new worker may follow alone.
+        self.recording: Recording | None = None
         self._processes = processes
         self._started = False
         self._world_size = 0
@@ -64,6 +66,19 @@ class LocalWorkers:
         """The step whose state a trusted worker of this machine could donate."""
         return next((each.step for each in self.all if each.can_donate and each.trusted), None)
 
+    @property
+    def recorded_from(self) -> int | None:
+        """The step from which others could replay up to `holds`, if one worker alone has that."""
+        if self.recording is None:
+            return None
+        holders = [each for each in self.all if each.can_donate and each.trusted]
+        is_covered = len(holders) == 1 and self.recording.covers(holders[0])
+        return self.recording.start if is_covered else None
+
+    @property
+    def any_ahead(self) -> bool:
+        return any(worker.ahead for worker in self.all)
+
     def slots_of(self, worker: Worker) -> Spans:
         """The worker's slots. With `balance`, this includes the unclaimed rest of its share."""
         if worker.run is None or worker.run.assignment.shared is None:
@@ -75,10 +90,15 @@ class LocalWorkers:
 
         `continuous` means that this machine's state is known to be the job's.
         """
+        for worker in self.all:
+            worker.set_ahead(0)
+        if view.world_size != self._world_size or [x.rank for x in self.all] != [*ranks]:
+            self._begin_recording(None)
+        is_recorded = view.ahead == self.holds and self.recorded_from == step
         self._world_size = view.world_size
         self.rewind &= view.source is StateSource.LIVE
         # A view that goes back runs the lost passes again.
-        goes_on = view.source is StateSource.LIVE and view.start > 0
+        goes_on = view.source is StateSource.LIVE and view.start > 0 and not view.ahead
         self.cut_short = self.cut_short.difference(view.cut_short) if goes_on else set()
         if not self.all or not ranks:
             self._start_all(ranks)
@@ -98,7 +118,10 @@ class LocalWorkers:
                 if worker.backlog:  # It runs the passes that it owes under the rank that it had.
                     usable &= worker.rank == rank and view.source is StateSource.LIVE
                     usable &= len(view.machines) == 1
-                fits = keeps and worker.step + len(worker.backlog) == step and usable
+                if is_recorded and worker.trusted and worker.step == view.ahead:
+                    worker.set_ahead(view.ahead - step)
+                at = worker.step + len(worker.backlog) - worker.ahead
+                fits = keeps and at == step and usable
             if not fits and worker.step is not None and (worker.in_pass or worker.step < step):
                 lost.add(worker.rank)
             worker.take_rank(rank)
@@ -124,7 +147,7 @@ class LocalWorkers:
         """Kills all the workers, and starts no others."""
         for worker in self.all:
             self._processes.kill(worker.local_rank)
-        self.all = []
+        self.all, self.recording = [], None
         self.cut_short.clear()
         self.rewind = False
 
@@ -175,6 +198,23 @@ class LocalWorkers:
         self.rewind |= worker.in_pass and (worker.failed or not killed)
         self.replace(worker, show_stack=show_stack)
         return story
+
+    def record(self, step: int, voters: list[Worker], *, wanted: bool) -> None:
+        """Call when `step` is committed, before they move on."""
+        runs = [worker.run for worker in voters if worker.run]
+        is_compared = all(run.done and run.done.findings.state for run in runs)
+        state = next((run.state for run in runs if run.state is not None), None)
+        if not wanted:
+            self._begin_recording(None)
+        elif is_compared and state is not None and not self.any_ahead:
+            self._begin_recording(Recording(step, state))
+        if self.recording is not None:
+            self.recording.add([worker for worker in voters if not worker.ahead])
+
+    def _begin_recording(self, recording: Recording | None) -> None:
+        self.recording = recording
+        for worker in self.all:
+            worker.forget_runs()
 
     def keep_metrics(self, step: int, dones: list[Done]) -> None:
         """A follower has no vote, so it keeps what its workers report of the pass for `step`."""

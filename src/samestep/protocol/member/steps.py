@@ -13,6 +13,7 @@ from samestep.core.messages.workers import Committed
 from samestep.core.reduce.spec import Name
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import MachineLayout, among_contributors
+from samestep.protocol.member import recording
 from samestep.protocol.member.assignments import WouldRepeat
 from samestep.protocol.member.attempt import Attempt
 from samestep.protocol.member.backlog import Backlog
@@ -43,11 +44,16 @@ class Steps:
         self._checkpoints = CheckpointWriter(context, heartbeats)
         self._plans: Plans | None = None
         self._earlier: dict[Name, Outcome] = {}  # What any attempt at this step has produced.
+        self._earlier_ahead: tuple[int, dict[Name, Outcome]] = 0, {}  # See `View.ahead`.
 
     def begin_view(self, view: View, step: int, *, continuous: bool) -> None:
         """The machine goes on from `step`. `continuous` means that its state is the job's."""
         if not continuous or view.source is StateSource.FRESH:
             self._earlier = {}
+        if not continuous or view.source is not StateSource.LIVE:
+            self._earlier_ahead = 0, {}
+        elif self._context.step == view.ahead > 0:
+            self._earlier_ahead = view.ahead, self._earlier
         self._plans = None
         self._begin_step(step)
         self.supplier.begin_view()
@@ -64,6 +70,7 @@ class Steps:
             attempt.deliver(worker)
         assert attempt.vote is not None
         alone.keep(self._context, attempt.for_followers, attempt.vote)
+        local_workers.record(attempt.step, done, wanted=self._records)
         self._move_on(done, attempt.for_followers, attempt.vote.findings, voted=True)
         if not replayed:
             local_workers.progressed(attempt.vote)
@@ -102,6 +109,12 @@ class Steps:
             self._run(view, context.place)
         self.peers.retry_early()
 
+    @property
+    def _records(self) -> bool:
+        context = self._context
+        view, start = context.view, context.local_workers.start
+        return bool(view and recording.is_wanted(view, context.me.workers, start, context.policy))
+
     def _follow(self, view: View) -> None:
         context, follower = self._context, self.follower
         follower.require_loop()
@@ -130,8 +143,16 @@ class Steps:
         start = context.local_workers.start  # A new leader's first directive has no `counts`.
         if start and start.balance and context.view and context.view.machines[1:]:
             self.supplier.keep(step, results, found)
+        ahead = [worker for worker in workers if worker.ahead]
+        workers = [worker for worker in workers if not worker.ahead]
+        # The survivor is still to be their witness, and to be compared with them.
+        is_proof = voted and not (context.view and step < context.view.ahead)
         for worker in workers:
-            worker.commit(step, voted=voted)
+            worker.commit(step, voted=is_proof)
+            if ahead:  # The survivor has had this step's meetings.
+                worker.pass_alone()
+        for worker in ahead:
+            worker.set_ahead(worker.ahead - 1)
         # Ending the attempt first frees the workers' buffers, which the next message gives back.
         self._begin_step(step + 1)
         for worker in workers:
@@ -143,6 +164,8 @@ class Steps:
             context.attempt.close()
         if step != context.step:
             self._earlier = {}
+            if step == self._earlier_ahead[0]:
+                self._earlier, self._earlier_ahead = self._earlier_ahead[1], (0, {})
         context.step, context.attempt, context.transfer = step, None, None
         self._port.data.move_to(context.view.number if context.view else 0, step)
         self._port.step_began()
@@ -216,6 +239,7 @@ class Steps:
                 fresh=context.attempt is None,
                 # What the first run has changed outside `state` would stay for the second.
                 once=context.policy.recover is Recover.ORIGIN,
+                records=self._records,
             )
         except WouldRepeat as repeat:
             for worker in repeat.workers:

@@ -92,6 +92,9 @@ class Worker:
         self.since: int | None = None  # The step at which it was admitted.
         self.absent = False  # It is new, and the current step does not wait for it.
         self.run: WorkerRun | None = None
+        self.past: list[WorkerRun] = []  # Its latest committed runs. See `recording`.
+        self.ahead = 0  # By how many steps. While it is, `run` is the one of `past` for this step.
+        self._parked: WorkerRun | None = None
         self.ran: int | None = None  # The last step whose body it has begun.
         self.backlog: deque[Owed] = deque()  # The steps by which it is behind its own machine,
         self.late_run: WorkerRun | None = None  # and its run of the first of them.
@@ -127,6 +130,23 @@ class Worker:
         if ran and voted:
             self.weigh(Evidence.MATCHED if self.run.computes else Evidence.IDLED)
         self.step, self.run, self.alone = step + 1, None, False
+
+    def record_run(self) -> WorkerRun:
+        assert self.run is not None
+        self.run.state = None
+        self.past.append(self.run)
+        return self.run
+
+    def forget_runs(self) -> None:
+        self.past = []
+
+    def set_ahead(self, steps: int) -> None:
+        """Its machine is this many steps behind it. Its own run goes on meanwhile."""
+        own, self.ahead = self.own_run, steps
+        self.run, self._parked = (self.past[-steps], own) if steps else (own, None)
+
+    def pass_alone(self) -> None:
+        self.alone = True
 
     def owe(self, step: Owed) -> None:
         self.backlog.append(step)
@@ -229,6 +249,10 @@ class Worker:
     # What follows from all of that.
 
     @property
+    def own_run(self) -> WorkerRun | None:
+        return self._parked if self.ahead else self.run
+
+    @property
     def joining(self) -> bool:
         return self.phase is Phase.JOINING and not self.exited
 
@@ -250,6 +274,11 @@ class Worker:
     @property
     def left(self) -> bool:
         return self.phase is Phase.LEFT
+
+    @property
+    def left_here(self) -> bool:
+        """Whether it left the loop at its machine's current step, or before."""
+        return self.left and not self.ahead
 
     @property
     def finished(self) -> bool:

@@ -6,6 +6,7 @@ from samestep.core.messages.evaluation import Evaluated, Wanted
 from samestep.core.messages.meeting import Meet
 from samestep.core.messages.workers import (
     Began,
+    Compared,
     Contribution,
     Crashing,
     Donation,
@@ -79,7 +80,7 @@ class WorkerRouter:
         context = self._context
         context.note_progress()
         match message:
-            case Contribution() | Waiting() | Done():
+            case Contribution() | Waiting() | Compared() | Done():
                 self._from_body(worker, message, data)
             case SlotClaim():
                 context.assignments.claim(worker, message)
@@ -119,15 +120,15 @@ class WorkerRouter:
                 worker.note_crash(message)
 
     def _from_body(
-        self, worker: Worker, message: Contribution | Waiting | Done, data: Bytes
+        self, worker: Worker, message: Contribution | Waiting | Compared | Done, data: Bytes
     ) -> None:
-        run = worker.run or worker.late_run
-        if run is None or not run.note(message, data):
+        run = worker.own_run or worker.late_run
+        if run is None or not run.note(message, data) or isinstance(message, Compared):
             return
         now, patience_s = self._context.port.now(), LATE_DEADLINES * self._context.policy.deadline_s
         if message.may_contribute if isinstance(message, Waiting) else run.contributes_until > now:
             run.contributes_until = now + patience_s
-        if worker.run and (attempt := self._context.attempt):
+        if worker.run and not worker.ahead and (attempt := self._context.attempt):
             attempt.from_body(worker, message, data)
         elif worker.late_run or self._context.follows:
             self._steps.advance()

@@ -10,7 +10,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from samestep.core.messages.workers import Assignment, Contribution, Done, Slots, Waiting
+from samestep.core.messages.workers import Assignment, Compared, Contribution, Done, Slots, Waiting
 from samestep.core.reduce import packing
 from samestep.core.reduce.combine import Bytes
 from samestep.core.reduce.spec import Name, Spec
@@ -32,6 +32,7 @@ class WorkerRun:
     waiting: Name | None = None  # The result that it is waiting for.
     threaded: bool = False  # See `Waiting`.
     contributes_until: float = -inf  # Until when its other threads may yet contribute.
+    state: Bytes | None = None  # See `Compared`.
     done: Done | None = None
     witnesses: bool = False
     parcel_from: int | None = None  # For a follower, the agent whose results it has been sent.
@@ -41,13 +42,15 @@ class WorkerRun:
         """Whether it has any slots to compute, either its own or those of a proof."""
         return bool(self.slots) or self.assignment.proof is not None
 
-    def note(self, message: Contribution | Waiting | Done, data: Bytes) -> bool:
+    def note(self, message: Contribution | Waiting | Compared | Done, data: Bytes) -> bool:
         """Returns False if the message is from an abandoned run, or awaits a delivered result."""
         if message.run != self.number:
             return False
         match message:
             case Contribution():
                 self.contributions.append((message, data))
+            case Compared():
+                self.state = data
             case Done():
                 self.done, self.waiting = message, None
                 if self.witnesses:
