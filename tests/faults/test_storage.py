@@ -111,6 +111,16 @@ def test_an_agent_exits_though_its_disk_hangs(make, fault_free):
     assert "the checkpoint folder does not answer" in job.log("agent-1")
 
 
+def test_a_full_disk_beside_a_hung_one_is_named(make, fault_free):
+    job = make(machines=2, deadline=1)
+    (disk := SmallDisk(job, "agent-0")).fill()
+    trap = job.hold("writing", 12, "agent-1")
+    assert job.ends(Exit.FAILED, "No space left on device").committed_steps == 12
+    trap.release()
+    disk.make_room()
+    assert job.start().result() == fault_free(job)
+
+
 class SmallShm(Cluster):
     def prefix_for(self, name):
         mount = 'mount -t tmpfs -o size=64k tmpfs /dev/shm && exec "$@"'

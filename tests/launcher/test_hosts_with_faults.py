@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 from contextlib import closing
 
 import pytest
@@ -97,29 +98,6 @@ def test_a_host_that_reaches_a_coordinator_waits_for_a_leader_without_limit(shel
     kill_all(shell, alone)
 
 
-def test_hosts_that_reach_only_the_followers_get_a_leader_that_they_reach(shell):
-    shell.environment["SAMESTEP_SECRET"] = shell.secret
-    with closing(Network(shell.folder / "network", coordinators=0)) as network:
-        hosts = [network.host(name) for name in "abcde"]
-        addresses = tuple(f"{hosts[at]}:{29610 + at}" for at in range(3))
-        target = Target(None, addresses, shell.secret.encode())
-
-        def launch(name):
-            place = "--hosts", ",".join(hosts), "--host", network.host(name), "--dir", name
-            options = "--spares", 1, "--machine-timeout", 3
-            program = *network.prefix_for(name), *shell.program
-            return shell.start("launch", *place, *options, *shell.endless, program=program)
-
-        launchers = [launch(name) for name in "abc"]
-        with network.reach():
-            status = shell.status_when(lambda now: len(now.agents) == 3, target)
-        network.cut("de", "abc"[[each.leader for each in status.coordinators].index(True)])
-        launchers += [launch(name) for name in "de"]
-        with network.reach():
-            shell.status_when(lambda now: now.committed_steps > 5, target)
-        kill_all(shell, *launchers)
-
-
 def test_a_host_whose_ledger_lagged_to_the_end_gives_no_older_state(shell):
     hosts = Hosts(shell, "abc", "--deadline", 600, shell.script, *GATED)
     hosts.reach(10)
@@ -160,3 +138,114 @@ def test_a_host_whose_disk_has_filled_reports_the_jobs_end(shell):
     assert "finished after 20 steps" in first.ends_with(0).out
     last.ends_with(0)
     assert not Target.of_run(shell.folder / "1").folder.note().launched
+
+
+class Cabled:
+    """Hosts in network namespaces of their own, of which the first three have the coordinators."""
+
+    def __init__(self, shell, network, names, *arguments):
+        self._shell, self._network, self._arguments = shell, network, arguments
+        self._hosts = [network.host(name) for name in names]
+        addresses = tuple(f"{self._hosts[at]}:{29610 + at}" for at in range(3))
+        self._target, self.launchers = Target(None, addresses, shell.secret.encode()), {}
+
+    def launch(self, names):
+        for name in names:
+            place = "--hosts", ",".join(self._hosts), "--host", self._network.host(name)
+            program = *self._network.prefix_for(name), *self._shell.program
+            line = "launch", *place, "--dir", name, *self._arguments
+            self.launchers[name] = self._shell.start(*line, program=program)
+
+    def status_when(self, condition):
+        with self._network.reach():
+            return self._shell.status_when(condition, self._target)
+
+    def leader(self):
+        coordinators = self.status_when(bool).coordinators
+        return "abc"[[each.leader for each in coordinators].index(True)]
+
+
+@pytest.fixture
+def network(shell):
+    shell.environment["SAMESTEP_SECRET"] = shell.secret
+    with closing(Network(shell.folder / "network", coordinators=0)) as network:
+        yield network
+        kill_all(shell, *shell.commands)
+
+
+def test_hosts_that_reach_only_the_followers_get_a_leader_that_they_reach(shell, network):
+    hosts = Cabled(shell, network, "abcde", "--spares", 1, "--machine-timeout", 3, *shell.endless)
+    hosts.launch("abc")
+    hosts.status_when(lambda now: len(now.agents) == 3)
+    network.cut("de", hosts.leader())
+    hosts.launch("de")
+    hosts.status_when(lambda now: now.committed_steps > 5)
+
+
+def test_sigterm_on_a_host_that_reaches_only_the_followers_stops_the_job(shell, network):
+    hosts = Cabled(shell, network, "abcd", "--spares", 1, "--deadline", 600, *shell.endless)
+    hosts.launch("abc")
+    hosts.status_when(lambda now: now.committed_steps > 5)
+    hosts.launch("d")
+    hosts.status_when(lambda now: len(now.agents) == 4)
+    network.cut("d", hosts.leader())
+    hosts.launchers["d"].signal(signal.SIGTERM)
+    assert "stopped after" in hosts.launchers["a"].ends_with(75).out
+
+
+def test_an_agent_that_restarts_while_its_host_has_no_route_waits_for_one(shell, network):
+    hosts = Cabled(shell, network, "abcd", *shell.endless)
+    hosts.launch("abcd")
+    status = hosts.status_when(lambda now: now.committed_steps > 5)
+    (agent,) = (each for each in status.agents if each.address.startswith(network.host("d") + ":"))
+    cable = *network.prefix_for("d"), "ip", "link", "set", "eth0"
+    subprocess.run([*cable, "down"], check=True)
+    os.kill(agent.pid, signal.SIGKILL)
+    shell.until(lambda: "there is no route" in hosts.launchers["d"].err)
+    steps = hosts.status_when(bool).committed_steps
+    subprocess.run([*cable, "up"], check=True)
+    hosts.status_when(lambda now: now.committed_steps > steps + 5)
+
+
+SLOW_TO_LEAVE = """
+import os, time, samestep
+
+data = samestep.Manifest.from_counts([10**6])
+try:
+    with samestep.join(data, seed=1, global_batch=8, state=None) as job:
+        for _ in job.map_reduce(lambda part: time.sleep(0.02) or {"count": 1}):
+            pass
+finally:
+    open("leaving", "w").close()
+    while not os.path.exists("go"):
+        time.sleep(0.02)
+"""
+COUNTS_ITS_WAITS = """
+import sys
+if "launch" in sys.orig_argv:
+    from samestep.launcher.cluster import _OneMachine
+    leaderless = _OneMachine.leaderless
+
+    def counted(self):
+        leaderless(self)
+        if not any(agent.pid for agent in self.agents.values()) and self._saw_leader:
+            print("waits alone", flush=True)
+
+    _OneMachine.leaderless = counted
+"""
+
+
+def test_a_coordinators_host_that_is_resized_away_and_cut_off_stays(shell, network):
+    (shell.folder / "train.py").write_text(SLOW_TO_LEAVE)
+    shell.environment |= with_hook(shell, COUNTS_ITS_WAITS)
+    hosts = Cabled(shell, network, "abc", "--deadline", 600, "train.py")
+    hosts.launch("abc")
+    hosts.status_when(lambda now: now.committed_steps > 5)
+    program = *network.prefix_for("a"), *shell.program
+    shell.run("resize", "--dir", "a", "--machines", 2, "--timeout", 120, program=program)
+    shell.until((shell.folder / "leaving").exists)
+    network.cut("c", "ab")
+    (shell.folder / "go").touch()
+    last = hosts.launchers["c"]
+    shell.until(lambda: last.process.poll() is not None or last.out.count("waits alone") > 1)
+    assert last.process.poll() is None

@@ -181,3 +181,15 @@ def test_a_replaced_rank_0_ends_the_export_that_it_has_begun(shell, wakes):
         (shell.folder / "ended").touch()
     job.ends_with(0)
     assert model.read_text() == "whole"
+
+
+def test_a_first_shared_folder_gets_the_files_of_agents_that_are_not_started(shell):
+    write_program(shell)
+    run = "run", "--dir", "run", "--coordinators", 1, "--keep-every", 10
+    shell.run(*run, "--until", 25, "train.py", code=75)
+    shutil.copytree(shell.folder / "run/agent-0", shell.folder / "run/agent-7")
+    for step in 0, 10:
+        (file,) = shell.folder.glob(f"run/agent-0/checkpoints/step-{step:012}-*")
+        file.unlink()
+    shell.run(*run, "--checkpoint-dir", "shared", "train.py")
+    shell.run("verify", "--dir", "shared")
