@@ -19,3 +19,5 @@ stops a resume by name. It breaks the rules, and is left to the comparison of re
 **What failed.** Two other ways were weighed and not built. Asking that the old table be a prefix of the new one
 misses the length that is kept beside it, and caches of masks. Sampling before and after each body would show who
 made a change, but a cache changes in few steps, and the search runs in few.
+
+The ordinary program `recurrent`, which caches a mask, was expected to need its cache. It is now among those that resume without.

@@ -1,6 +1,7 @@
 """What a job says that it has saved is there, and its program gets the time to save its own."""
 
 import os
+import re
 import shutil
 import signal
 import textwrap
@@ -188,8 +189,9 @@ def test_a_first_shared_folder_gets_the_files_of_agents_that_are_not_started(she
     run = "run", "--dir", "run", "--coordinators", 1, "--keep-every", 10
     shell.run(*run, "--until", 25, "train.py", code=75)
     shutil.copytree(shell.folder / "run/agent-0", shell.folder / "run/agent-7")
+    own = shell.folder / "run/agent-0/checkpoints"
     for step in 0, 10:
-        (file,) = shell.folder.glob(f"run/agent-0/checkpoints/step-{step:012}-*")
+        (file,) = (x for x in own.iterdir() if re.match(rf"step-0*{step}-", x.name))
         file.unlink()
     shell.run(*run, "--checkpoint-dir", "shared", "train.py")
     shell.run("verify", "--dir", "shared")

@@ -40,7 +40,8 @@ CARRIED = {  # What the job names. No other program is warned at.
     "torch_by_hand": "running",
     "trainer_class": "the count in enumerate()",
 }
-ONLY_SHOWN = {"epochs_by_groupby", "progress_bar", "trainer_class"}  # They resume without it.
+# They resume without it, since it is only shown or is a layer's cache.
+HARMLESS = {"epochs_by_groupby", "progress_bar", "recurrent", "trainer_class"}
 
 
 def words_and_numbers(text):
@@ -104,7 +105,7 @@ def test_a_program_is_its_plain_twin_and_faults_change_no_bit(shell, name):
             assert_same_text(*((run.folder / path).read_text() for run in (unbroken, twin)))
     lists = ", ".join(re.findall(r"the program carries (.*) from one pass", done.err))
     assert ", ".join(sorted(lists.replace("`", "").split(", "))) == CARRIED.get(name, "")
-    assert ("it will not resume without" in done.err) == (name in CARRIED.keys() - ONLY_SHOWN)
+    assert ("it will not resume without" in done.err) == (name in CARRIED.keys() - HARMLESS)
 
     broken.run("--until", 11, env={"DIE_AT": "6"}, code=75)
     assert (broken.folder / "died").exists()

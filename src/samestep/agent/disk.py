@@ -20,6 +20,7 @@ from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.claims import FolderClaim, claim_shared
 from samestep.system.atomic import write_durably
 from samestep.system.event_loop import SerialThread
+from samestep.system.lock import is_locked
 from samestep.system.paths import Location, locate
 from samestep.transport.memory import Bytes, allocate
 
@@ -169,15 +170,25 @@ class BackgroundDisk:
         """Copies what was saved before the job had its shared folder, whose history names it."""
         if not self._shares or self._has_shared:
             return
+        known = self._with_idle_agents()
         try:
-            for step, digest in self._shelf.checkpoints.only_in_later_folders(job=self.job):
-                if self._shelf.checkpoints.sound_copy(step, digest):
+            for step, digest in known.only_in_later_folders(job=self.job):
+                if known.sound_copy(step, digest):
                     self._make_claims()
-                    state = self._shelf.checkpoints.load(step, digest, allocate)
+                    state = known.load(step, digest, allocate)
                     self._shelf.checkpoints.save(step, state, job=self.job)
             self._has_shared = True
         except DataError as error:
             log.warning("an earlier checkpoint is not yet in the shared folder: %s", error)
+
+    def _with_idle_agents(self) -> Checkpoints:
+        """A smaller run does not start the agents whose folders lie beside this one's."""
+        assert self._shared is not None
+        home, idle = self._own.parent, []
+        with suppress(OSError, DataError):
+            beside = (each for each in home.parent.glob("agent-*/") if not is_locked(each))
+            idle = [each / FOLDER for each in beside if FolderClaim(each).owner() == self.job]
+        return Checkpoints([self._shared, self._own, *idle])
 
     def _note_old_drafts(self) -> None:
         with suppress(DataError):

@@ -23,7 +23,7 @@ from samestep.agent.home import take_home
 from samestep.agent.network import TcpNetwork
 from samestep.agent.workers import WorkerProcesses
 from samestep.core.entries import Machine, Policy
-from samestep.core.errors import Exit, without_traceback
+from samestep.core.errors import DISMISSAL, DISMISSED, Exit, without_traceback
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Process
 from samestep.core.os_text import as_given
 from samestep.protocol.member.member import Member
@@ -38,6 +38,7 @@ from samestep.system.paths import Location
 from samestep.system.polling import BusyPoll
 from samestep.transport import memory
 from samestep.transport.memory import Bytes
+from samestep.transport.tcp import await_route
 
 log = logging.getLogger(__name__)
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
@@ -62,12 +63,14 @@ def serve(
     began_at: float,
     origin: Process,
     quiet_end: bool,
-) -> Exit:
+) -> int:
     """Runs until the leader sends an exit order, and returns that order's code.
 
     `origin` has what its launcher says, if it has one.
     """
     lock_folder(folder, f"{folder} is in use by another agent; give each one a folder of its own")
+    if origin.after_halt is not None:  # Its launcher has reached the coordinators before.
+        await_route(coordinators)
     memory.raise_descriptor_limit()
     # Chunks come and go all the time. Keep their memory, rather than fault it in at every step.
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):  # musl has none.
@@ -76,7 +79,7 @@ def serve(
 
     notice = Notice()
 
-    async def main() -> Exit:
+    async def main() -> int:
         loop = asyncio.get_running_loop()
         loop.set_default_executor(ThreadPoolExecutor(_HELPER_THREADS, "helper"))
         data = ThreadedDataPath(loop, secret, policy.machine_timeout_s)
@@ -134,7 +137,7 @@ class Agent:
 
     async def serve(
         self, me: Machine, policy: Policy, began_at: float, origin: Process, *, quiet_end: bool
-    ) -> Exit:
+    ) -> int:
         self._member = member = Member(self, me, policy)
         self.workers.connect(member)
         self.data.connect(member)
@@ -162,7 +165,8 @@ class Agent:
             self._loop.add_signal_handler(signal.SIGINT, self._hurry)
             await self.workers.close(exit_order)
             await self._close_disk(exit_order)
-        return exit_order.code
+        is_launched = origin.after_halt is not None
+        return DISMISSED if is_launched and exit_order.reason == DISMISSAL else exit_order.code
 
     async def _close_disk(self, exit_order: ExitOrder) -> None:
         """A disk that hangs must not keep the agent. Cutting a write leaves only a draft."""

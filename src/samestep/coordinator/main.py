@@ -34,6 +34,7 @@ from samestep.core.messages.evaluation import Ask
 from samestep.core.messages.status import (
     AT_THE_END,
     CoordinatorStatus,
+    FarStop,
     Knock,
     Page,
     PageRequest,
@@ -65,7 +66,9 @@ _EXIT_ORDER_S = 5.0
 _REFUSAL_S = 5.0  # How long it tells every launcher that asks why it refuses, before it exits.
 _PAGE_ENTRIES = 512  # Few enough that commits and heartbeats pass between two pages.
 _READ_ENTRIES = 32
-_Inbound = Message | ToLeader | StatusRequest | PageRequest | Knock | StopRequest | ResizeRequest
+_Inbound = (
+    Message | ToLeader | StatusRequest | PageRequest | Knock | FarStop | StopRequest | ResizeRequest
+)
 
 
 def serve(
@@ -385,12 +388,16 @@ class Coordinator:
                 self.replica.confirm(partial(self._watchers.add, link, message))
             case PageRequest(start):
                 link.send(Page(start, fill_block(self._payloads_from(start)), self._learned))
-            case StopRequest(job=job) | ResizeRequest(job=job) if self._is_other_job(job):
+            case StopRequest(job=job) | FarStop(job=job) | ResizeRequest(job=job) if (
+                self._is_other_job(job)
+            ):
                 pass
             case StopRequest():
                 if leader is not None:
                     leader.request_stop()
                     link.send(Accepted())
+            case FarStop():
+                self._hear_far_stop(message)
             case ResizeRequest():
                 if leader is not None and leader.term.roster.heartbeats:
                     self._resizers.append(link)
@@ -410,6 +417,14 @@ class Coordinator:
         elif not self._is_outbidding:
             self._is_outbidding = True
             self.replica.confirm(partial(self.replica.outbid, heartbeat.heard[0]))
+
+    def _hear_far_stop(self, stop: FarStop) -> None:
+        halt, lead = self._history.last_halt, self.replica.lead
+        if self._leader is None:
+            if lead and not stop.is_passed_on:
+                self.replica.send(lead.address, replace(stop, is_passed_on=True))
+        elif stop.after_halt == (halt.time if halt else 0.0):
+            self._leader.request_stop()
 
     def _is_other_job(self, job: str) -> bool:
         return job not in ("", f"{self._history.job:016x}")

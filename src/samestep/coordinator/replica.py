@@ -146,7 +146,7 @@ class Replica:
 
     # The node's host.
 
-    def send(self, address: str, message: Message) -> None:
+    def send(self, address: str, message: object) -> None:
         peer = self._peer_links.get(address)
         if peer:
             peer.send(message)

@@ -38,6 +38,11 @@ class Exit(IntEnum):
     INTERRUPTED = 130
 
 
+DISMISSAL = "the job was resized, and this machine left it"
+DISMISSED = 80
+"""A launcher's agent then exits with this in place of 0, which would say that the job is over."""
+
+
 @contextmanager
 def trying_to(what: str) -> Iterator[None]:
     """Turns an OSError into a `DataError` that says what could not be done."""

@@ -11,7 +11,7 @@ from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
-from samestep.core.errors import DataError, Exit, UsageError, trying_to
+from samestep.core.errors import DISMISSAL, DataError, Exit, UsageError, trying_to
 from samestep.core.messages.status import Status
 from samestep.core.os_text import as_given
 from samestep.launcher.commands import Commands
@@ -132,7 +132,6 @@ class _OneMachine(Supervisor):
     def __init__(self, commands: Commands, place: int) -> None:
         super().__init__(commands, fresh=False)
         self._place = place
-        self._agent_started = False
         self._connected_at = time.monotonic()
 
     async def first_status(self) -> Status:
@@ -151,11 +150,10 @@ class _OneMachine(Supervisor):
         super().meet_leader(first)
 
     def ensure_agents(self, machines: int) -> None:
-        if not self._agent_started:
-            self._agent_started = True
+        if not self._has_started:
             self.start_agent(self._place)
         elif not self.agents and not self.commands.coordinators:
-            self.finish(RunResult(Exit.FINISHED, "the job was resized, and this machine left it"))
+            self.finish(RunResult(Exit.FINISHED, DISMISSAL))
 
     async def pause(self) -> None:
         while True:
@@ -170,8 +168,10 @@ class _OneMachine(Supervisor):
 
     def leaderless(self) -> None:
         for agent in self.agents.values():
-            # An agent exits with such a code when the leader has told it how the job ended.
-            if agent.unexplained in list(Exit):
+            if agent.is_dismissed:
+                if not self.commands.coordinators:
+                    self.finish(RunResult(Exit.FINISHED, DISMISSAL))
+            elif agent.unexplained in list(Exit):  # The leader has told it how the job ended.
                 self.finish(
                     RunResult(Exit(agent.unexplained), f"{agent} has ended, and so has the job")
                 )

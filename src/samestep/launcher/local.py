@@ -101,11 +101,8 @@ class _WholeJob(Supervisor):
 class _CallersJob(_WholeJob):
     """Runs the job of a program that had no launcher. Its one agent cannot be started again."""
 
-    _has_begun = False
-
     def ensure_agents(self, machines: int) -> None:
-        if not self._has_begun:
-            self._has_begun = True
+        if not self._has_started:
             self.start_agent(next(iter(self._savers), 0))
 
     def restart(self, service: Service, code: int) -> None:

@@ -21,9 +21,9 @@ from math import inf
 from typing import NamedTuple, NoReturn
 
 from samestep.client import Client, NoLeader
-from samestep.core.errors import Exit, without_traceback
+from samestep.core.errors import DISMISSED, Exit, without_traceback
 from samestep.core.messages.agents import StopRequest
-from samestep.core.messages.status import HaltInfo, Knock, Status
+from samestep.core.messages.status import FarStop, HaltInfo, Knock, Status
 from samestep.core.os_text import as_given
 from samestep.launcher.commands import Commands
 from samestep.launcher.processes import Processes
@@ -85,6 +85,7 @@ class Service:
     # The exit code of an agent that left by its own choice. The leader's next status shows whether
     # the job has halted, the agent was dismissed, or it must be restarted.
     unexplained: int | None = None
+    is_dismissed: bool = False  # Whether a resize has sent it away.
     has_stopped: bool = False  # Whether it has ever left on a request to stop, as a spare does.
     has_spoken: bool = False  # Whether it last exited by itself, and so has printed why.
     noticed_at: float = -inf  # When it last said that it is ending.
@@ -110,7 +111,7 @@ class Supervisor(ABC):
         self.stopping = False
         self._secret = read_secret(commands.secret_file)
         self._coordinators = [Service("coordinator", place) for place in commands.coordinators]
-        self._saw_leader = False
+        self._saw_leader = self._has_started = False
         self._now = SteadyClock()
         self._committed, self._job = 0, ""
         self._id = secrets.randbits(63)
@@ -156,7 +157,7 @@ class Supervisor(ABC):
         self._settle_shared(as_given(first.checkpoint_dir) if first else "")
 
     def start_agent(self, number: int) -> None:
-        self.agents[number] = Service("agent", number)
+        self.agents[number], self._has_started = Service("agent", number), True
         self._start(self.agents[number])
 
     def finish(self, end: RunResult) -> None:
@@ -278,9 +279,11 @@ class Supervisor(ABC):
                     self.finish(RunResult(Exit.USAGE, refusals[0]))
                 else:
                     self._progress.wait(str(error))
-                if not self.agents and not all(each.pid for each in error.coordinators):
+                if not self._has_started and not all(each.pid for each in error.coordinators):
                     timeout_s = self.commands.options.machine_timeout
                     self.client.send(Knock(self._id, timeout_s, 3 * patience_s))
+                if self.stopping:
+                    self.client.send(FarStop(self._job, self.commands.after_halt))
                 self.leaderless()
                 stopping_s += patience_s * self.stopping
                 self._stop_alone(stopping_s)
@@ -321,7 +324,8 @@ class Supervisor(ABC):
     def _exited(self, service: Service, code: int) -> None:
         service.pid, service.has_spoken = None, code >= 0
         if service.role == "agent" and code >= 0 and code != Exit.BUG:
-            service.unexplained = code
+            service.is_dismissed = code == DISMISSED
+            service.unexplained = 0 if service.is_dismissed else code
             service.has_stopped |= code == Exit.STOPPED
         elif not self._end.done():
             self.restart(service, code)

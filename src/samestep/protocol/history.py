@@ -31,7 +31,7 @@ from samestep.core.entries import (
     View,
     digest_of,
 )
-from samestep.core.errors import Exit
+from samestep.core.errors import DISMISSAL, Exit
 from samestep.core.messages.agents import ExitOrder, Reading
 from samestep.core.order.order import ORDER_VERSION
 from samestep.core.os_text import as_given
@@ -249,9 +249,7 @@ class History:
                 self.trial_begun = True
                 self.finished &= entry.start == self.cursor  # A replay is checked to its end.
                 self._served.update(machine.id for machine in entry.machines)
-                dismissal = ExitOrder(
-                    Exit.FINISHED, "the job was resized, and this machine left it"
-                )
+                dismissal = ExitOrder(Exit.FINISHED, DISMISSAL)
                 self.exit_orders.update(dict.fromkeys(entry.dismissed, dismissal))
                 if entry.source is StateSource.FRESH and not self.cursor:
                     self.checkpoints.clear()  # Nothing yet depends on the old initial state.

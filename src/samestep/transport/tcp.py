@@ -6,8 +6,10 @@ A link fails when its socket does, or when `watch.py` finds it dead.
 import errno
 import logging
 import socket
+import time
 from asyncio import AbstractEventLoop
 from collections.abc import Callable, Sequence
+from itertools import count
 from typing import Any
 
 from samestep.core.errors import UsageError
@@ -60,6 +62,17 @@ def own_host(peers: Sequence[str]) -> str:
     if not hosts:
         raise UsageError(problem)
     return str(min(hosts, key=lambda host: host.startswith("127.")))
+
+
+def await_route(peers: Sequence[str]) -> None:
+    for tries in count():
+        try:
+            own_host(peers)
+            return
+        except UsageError as error:
+            if not tries:
+                log.warning("%s; waiting for one", error)
+            time.sleep(0.5)
 
 
 class Endpoint:

@@ -132,6 +132,14 @@ class Knock(Record, frozen=True, tag=True):
     next_in_s: float  # The next one comes sooner than this, unless a leader has answered.
 
 
+class FarStop(Record, frozen=True, tag=True):
+    """From a launcher that has had SIGTERM and does not reach the leader. Followers pass it on."""
+
+    job: str
+    after_halt: float  # It names the run, since a paused follower may pass it on in a later one.
+    is_passed_on: bool = False
+
+
 class PageRequest(Record, frozen=True, tag=True):
     """Every coordinator answers with a `Page` of its own ledger."""
 

@@ -23,6 +23,8 @@ from samestep.protocol.history import History
 from samestep.protocol.layout import checkpoint_writers
 from samestep.protocol.retention import File
 
+_LAST_HOPE_DEADLINES = 10  # For a silent writer, once the others have failed.
+
 
 class CheckpointSchedule:
     def __init__(self, history: History) -> None:
@@ -38,7 +40,8 @@ class CheckpointSchedule:
         self._tried_at = 0.0
         # By agent and file, the length of the ledger when the agent began to list it.
         self._listed_at: dict[int, dict[File, int]] = {}
-        self._synced_at: float | None = None  # When the first copy was synced.
+        self._answered_at: dict[bool, float] = {}  # When the first copy was synced, or failed.
+        self._lapses = 0  # Checkpoints that were given up while a writer was still at work.
 
     def due(self, policy: Policy, date: float) -> bool:
         newest = self._history.checkpoints.get(max(self._history.checkpoints, default=0))
@@ -49,7 +52,7 @@ class CheckpointSchedule:
     def begin(self, step: int, date: float, *, essential: bool) -> None:
         self.step, self.essential, self._tried_at = step, essential, date
         self._draft = None if step else Checkpoint(0, 0, date)
-        self._asked = self._synced_at = self._written = None
+        self._asked, self._written, self._answered_at = None, None, {}
         self._confirmed, self._carried = not step, False
 
     def insist(
@@ -137,13 +140,9 @@ class CheckpointSchedule:
         answers = [r for r in reports if r and (r.view, r.step) == (asked.number, self.step)]
         digests = Counter(answer.digest for answer in answers if not answer.error)
         if len(answers) < len(writers):
-            if not digests:
+            if not answers or not self._others_are_late(policy, date, synced=bool(digests)):
                 return None
-            self._synced_at = date if self._synced_at is None else self._synced_at
-            if abs(date - self._synced_at) < policy.deadline_s:
-                # The other writers get one deadline more, so that a disk that hangs cannot hold up
-                # the job.
-                return None
+            self._lapses += not digests
         step, self.step = self.step, None
         if answers and not digests and self.essential:
             raise MustHalt(
@@ -166,3 +165,9 @@ class CheckpointSchedule:
             lasting=draft.lasting or old.lasting,
         )
         return self._written if self._confirmed else None
+
+    def _others_are_late(self, policy: Policy, date: float, *, synced: bool) -> bool:
+        """A disk that hangs must not hold up the job, but the last hope may be merely slow."""
+        deadlines = 1 if synced else _LAST_HOPE_DEADLINES * 2**self._lapses
+        since = self._answered_at.setdefault(synced, date)
+        return abs(date - since) >= deadlines * policy.deadline_s
