@@ -139,6 +139,20 @@ CARRIED = {
         "",
         ["trainer.counts.bad", "trainer.inner.b", "trainer.only_read"],
     ),
+    "used by a method with the name of a key": (
+        """
+        class Plateau:
+            def __init__(self): self.count, self.misses, self.notes = 0, 0, {}
+            def step(self): self.count += 1000; self.misses += 1
+            def update(self): return self.misses
+            def state_dict(self): self.notes.update(); return {"step": self.count}
+            def load_state_dict(self, saved): self.notes.update(); self.count = saved["step"]
+        state["plateau"] = Plateau()
+        """,
+        "state['plateau'].step()",
+        "",
+        ["plateau.misses"],
+    ),
     "temporaries": (
         "loss = x = None",
         """

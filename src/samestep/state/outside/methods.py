@@ -1,8 +1,10 @@
 """What a class's methods say of its attributes, read from their code without running it."""
 
+import dis
 import inspect
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
+from itertools import pairwise
 from types import CodeType, FunctionType
 
 from samestep.state.outside.kinds import is_own_code
@@ -20,11 +22,11 @@ def methods_of(kind: type) -> list[tuple[str, FunctionType]]:
 
 
 def reached_from(kind: type, *names: str) -> set[FunctionType]:
-    """These methods, and all the others that they mention."""
+    """These methods, and all the others that they call on `self` or its `super()`."""
     methods, wanted, found = methods_of(kind), set(names), set[FunctionType]()
     while more := {each for name, each in methods if name in wanted} - found:
         found |= more
-        wanted |= _words(more)
+        wanted |= {name for each in more for name in _taken_from_self(each.__code__)}
     return found
 
 
@@ -40,6 +42,22 @@ def library_words(kind: type) -> frozenset[str]:
     """Those that the constructors of its installed bases mention."""
     bases = [base for base in kind.__mro__ if not is_own_code(base)]
     return _words(each for base in bases for name, each in methods_of(base) if name == "__init__")
+
+
+def _taken_from_self(code: CodeType, own: str = "") -> Iterator[str]:
+    own = own or "".join(code.co_varnames[:1])
+    real = (each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG")
+    for before, each in pairwise(real):
+        loaded = (
+            before.argval[-1] if type(before.argval) is tuple and before.argval else before.argval
+        )
+        is_own = ("_FAST" in before.opname or "_DEREF" in before.opname) and loaded == own
+        is_super = before.opname == "CALL" and "super" in code.co_names  # As Python 3.11 has it.
+        if each.opcode in dis.hasname and (is_own or is_super) and "GLOBAL" not in each.opname:
+            yield each.argval
+    for inner in code.co_consts:
+        if type(inner) is CodeType:
+            yield from _taken_from_self(inner, own)
 
 
 def _words(functions: Iterable[FunctionType]) -> frozenset[str]:
