@@ -1,6 +1,7 @@
 """The shared folder is part of the job: it is known, kept up to date, and held by one run."""
 
 import errno
+import json
 import os
 import shutil
 import signal
@@ -408,7 +409,8 @@ def test_a_copy_with_a_new_folder_does_not_follow_its_original(shell):
     shell.run(*run("run", "--coordinators", 1, *SHARED, "--until", 5), shell.script, code=75)
     shutil.copytree(shell.folder / "run", shell.folder / "copy")
     shell.run(*run("run"), shell.script)
-    shell.run(*run("copy", "--checkpoint-dir", "new", "--until", 10), shell.script, code=75)
+    shell.run(*run("copy", "--checkpoint-dir", "new"), shell.script, "--seed", 8, code=2)
+    shell.run(*run("copy", "--until", 10), shell.script, code=75)
     assert steps_in(shell.folder / "new") == 10
 
 
@@ -488,3 +490,26 @@ def test_a_host_whose_share_is_not_mounted_takes_no_part(shell, blind):
     assert "Mount it" in launches[blind].ends_with(2).err
     kill_all(shell, *launches)
     assert not list(unmounted.iterdir())
+
+
+@slow
+def test_a_refused_resume_leaves_the_job_in_its_folder(shell):
+    shell.run(*run("run", "--coordinators", 1, *SHARED, "--until", 5), shell.script, code=75)
+    shell.run(*run("run", "--checkpoint-dir", "trial"), shell.script, "--seed", 8, code=2)
+    assert RunFiles(shell.folder / "run").shared() == shell.folder / "shared"
+    shell.run(*run("run"), shell.script)
+    assert steps_in(shell.folder / "shared") == 20
+
+
+@slow
+def test_a_copy_of_an_earlier_releases_launch_leaves_the_originals_folder_alone(shell):
+    options = "--coordinators", 1, shell.script
+    Hosts(shell, "A", "--checkpoint-dir", "old/shared", *options, disks=["old/run"]).ends_with(0)
+    note = shell.folder / "old/run/run.json"
+    kept = "coordinators", "secret_file", "launched", "checkpoint_dir"  # All that 0.3.0 noted.
+    note.write_text(json.dumps({key: json.loads(note.read_text())[key] for key in kept}))
+    shutil.copytree(shell.folder / "old", shell.folder / "copy")
+    before = contents(shell.folder / "old")
+    Hosts(shell, "A", *options, "--steps", 30, disks=["copy/run"]).ends_with(0)
+    assert contents(shell.folder / "old") == before
+    assert steps_in(shell.folder / "copy/shared") == 30

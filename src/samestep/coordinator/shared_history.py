@@ -87,10 +87,11 @@ class SharedFolder:
     def is_used(self, history: History) -> bool:
         return self._given is not None or bool(history.shared_folders)
 
-    def find(self, recorded: list[str], job: int) -> Location:
+    def find(self, recorded: list[str], proven: str, job: int) -> Location:
         """Chooses between this coordinator's folder and the ledger's. It may block."""
         given = self._given
-        if given is not None and not (self._remembered and str(given) in recorded[:-1]):
+        is_outdated = self._remembered and str(given) in recorded[:-1] and str(given) != proven
+        if given is not None and not is_outdated:
             return given
         named = locate(recorded[-1])
         with trying_to(f"read {named}"):
@@ -337,9 +338,8 @@ class SharedHistory:
     async def _find(self) -> Archivist:
         if self._archivist is None:
             history = self._history
-            folder = await on_a_thread(
-                partial(self._shared.find, list(history.shared_folders), history.job)
-            )
+            known = list(history.shared_folders), history.proven_folder, history.job
+            folder = await on_a_thread(partial(self._shared.find, *known))
             found = Archivist(folder, self._ledger, job=lambda: history.job)
             self._archivist = self._archivist or found
         return self._archivist

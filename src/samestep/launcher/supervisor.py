@@ -21,7 +21,7 @@ from math import inf
 from typing import NamedTuple, NoReturn
 
 from samestep.client import Client, NoLeader
-from samestep.core.errors import DISMISSED, Exit, without_traceback
+from samestep.core.errors import DISMISSED, DataError, Exit, without_traceback
 from samestep.core.messages.agents import StopRequest
 from samestep.core.messages.status import FarStop, HaltInfo, Knock, Status
 from samestep.core.os_text import as_given
@@ -113,6 +113,7 @@ class Supervisor(ABC):
         self._coordinators = [Service("coordinator", place) for place in commands.coordinators]
         self._saw_leader = self._has_started = False
         self._now = SteadyClock()
+        self._steps_at_first = 0
         self._committed, self._job = 0, ""
         self._id = secrets.randbits(63)
         self._began_at = self._asked_at = time.monotonic()
@@ -132,6 +133,12 @@ class Supervisor(ABC):
             return RunResult(Exit.INTERRUPTED, "interrupted; the same command resumes the job")
         if on_trial and end.code is Exit.USAGE and not self._saw_leader:
             home.remember(None)
+        is_futile = end.status is not None and end.status.committed_steps == self._steps_at_first
+        is_refused = is_futile and end.code in (Exit.USAGE, Exit.NOT_REPRODUCIBLE)
+        if is_refused and (former := self.commands.former) and not self.commands.is_copy:
+            with suppress(OSError, DataError):
+                if FolderClaim(former).owner():  # Otherwise the user has moved it.
+                    home.remember(former)
         return end
 
     @abstractmethod
@@ -215,6 +222,7 @@ class Supervisor(ABC):
         """Polls the leader until the job halts. Meanwhile it replaces agents and shows progress."""
         first = None if self._fresh else await self.first_status()
         earlier = first.last_halt if first else None
+        self._steps_at_first = first.committed_steps if first else 0
         if first and first.over and earlier and self._began_before_halt:
             return self._finish_by(earlier, first)
         self.commands = replace(self.commands, after_halt=earlier.time if earlier else 0.0)

@@ -113,6 +113,7 @@ class History:
         self.held: tuple[str, ...] = ()  # Likewise.
         self.forks: list[Fork] = []
         self.shared_folders: list[str] = []  # Each that the job has had, with the present one last.
+        self.proven_folder = ""  # Which of them it had when it last got further, or stopped.
         self.may_lack_commits = False  # It is set from a `TakeUp` until the job commits or stops.
         self.exit_orders: dict[int, ExitOrder] = {}  # By agent id.
         self.recent_commits: deque[Commit] = deque(maxlen=100)
@@ -300,6 +301,7 @@ class History:
                 if entry.code in (Exit.FINISHED, Exit.STOPPED):
                     self._clean_halt, self.may_lack_commits = entry, False
                     self._proven_resize = None
+                    self.proven_folder = "".join(self.shared_folders[-1:])
                 else:
                     self._note_failure(entry.code)
                 self.resize = self._proven_resize
@@ -314,7 +316,7 @@ class History:
                 self.may_lack_commits = True
             case Fork():
                 self.forks.append(entry)
-                self.shared_folders = []
+                self.shared_folders, self.proven_folder = [], ""
                 self._clean_halt = self.finished_at = None
                 self.job = forked_job_id(self.job, entry)
                 self.finished, self.broke_at, self.trial = False, None, None
@@ -347,6 +349,7 @@ class History:
             self.finished &= self.limit == self.cursor
 
     def _note_progress(self) -> None:
+        self.proven_folder = "".join(self.shared_folders[-1:])
         if self.edited:
             self.checks.note_edit()
         self.start = self._proven = self.last_recorded

@@ -15,6 +15,7 @@ import os
 import re
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from functools import cached_property
 from pathlib import Path
 
 import msgspec
@@ -150,7 +151,21 @@ class RunFiles:
         note = self.note()
         if note.home:
             return Path(note.home)
-        return Path(note.secret_file).parent if note.secret_file and not note.launched else None
+        if note.secret_file and not note.launched:
+            return Path(note.secret_file).parent
+        return self._path_in_views if note.checkpoint_dir else None
+
+    @cached_property
+    def _path_in_views(self) -> Path | None:
+        """An earlier release's `launch` noted no place, but its views name each agent's folder."""
+        own, found = {each.name for each in self.folders_of("agent")}, None
+        with suppress(DataError, UsageError):
+            for payload in most_advanced_log(self.folders_of("coordinator")).payloads:
+                if isinstance(view := entries.decode(payload), entries.View):
+                    homes = [Path(as_given(x.home).partition(":")[2]) for x in view.machines]
+                    places = [home.parent for home in homes if home.name in own]
+                    found = self.path if self.path in places else next(iter(places), found)
+        return found
 
     def _moved_along(self, named: str) -> Path | None:
         """The job's shared folder, if it was copied or moved together with this one."""
