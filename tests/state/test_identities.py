@@ -375,6 +375,28 @@ def test_what_one_rank_keeps_of_the_first_state_outlives_a_restore_from_another(
                 assert seen == [each for _, each in unbroken[start:]], start
 
 
+@pytest.mark.parametrize("owner", ["module", "holder"])
+@pytest.mark.parametrize("rebinds", [True, False])
+def test_so_does_an_objects_first_tensor(owner, rebinds):
+    torch = pytest.importorskip("torch")
+
+    def made():
+        return {"module": torch.nn.LayerNorm(1), "holder": Holder(torch.ones(1))}
+
+    theirs, ours = made(), made()
+    first = ours["module"].weight.data if owner == "module" else ours["holder"].held
+    donor, keeper = State(theirs), State(ours)
+    held = keeper.memory.unannounced()
+    assert len(held) == 1 and not donor.memory.unannounced()
+    donor.follow(held), keeper.follow(held)
+    add = torch.Tensor.add if rebinds else torch.Tensor.add_
+    theirs["module"].weight.data = add(theirs["module"].weight.data, 1)
+    theirs["holder"].held = add(theirs["holder"].held, 1)
+    keeper.restore(snapshot(donor))
+    assert ours["module"].weight.item() == ours["holder"].held.item() == 2
+    assert first.item() == (1 if rebinds else 2)
+
+
 def scaled(factor):
     return lambda value: factor * value
 

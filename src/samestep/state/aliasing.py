@@ -115,8 +115,9 @@ class Aliasing:
 
     def __init__(self, sources: dict[str, Any], in_objects: Iterable[str]) -> None:
         held = _held_by_program(sources)
-        # A module lists detached tensors, which say nothing of who refers to their memory.
+        # A module lists detached tensors, which cannot show every reference to their memory.
         listed = {name for name in in_objects if name in sources and is_tensor(sources[name])}
+        held |= {name for name in listed if _has_other_views(sources[name])}
         arrays = views_of(sources)
         shared = {name for group in overlapping(arrays) if len(group) > 1 for name in group}
         self._orders = {name: order_of(array) for name, array in arrays.items()}
@@ -133,7 +134,7 @@ class Aliasing:
             for name, array in arrays.items()
             if name in shared or (name in followed and array.size and array.flags.writeable)
         }
-        self._held = self._homes.keys() - listed - shared
+        self._held = self._homes.keys() & held
         self.announced: set[str] = set()  # The arrays that the job knows some rank to refer to.
         self._held_elsewhere: set[str] = set()
         self._forgotten: set[str] = set()
@@ -145,8 +146,9 @@ class Aliasing:
 
     def follow(self, held: Collection[str], sources: dict[str, Any]) -> None:
         """Also follows the arrays that only another rank refers to."""
-        for name in (sources.keys() & held) - self._homes.keys() - self._held - self.announced:
-            self._homes[name] = _Home(sources[name], array_of(sources[name], name))
+        for name in (sources.keys() & held) - self._held - self.announced:
+            if name not in self._homes:
+                self._homes[name] = _Home(sources[name], array_of(sources[name], name))
             self._held_elsewhere.add(name)
         self.announced.update(held)
 
@@ -378,6 +380,12 @@ def _held_by_program(sources: dict[str, Any]) -> set[str]:
     counts = {name: _references(counted, name) for name in counted}
     usual = counts.pop("") + 1  # Each real array has one more reference, from `sources`.
     return {name for name, count in counts.items() if count > usual}
+
+
+def _has_other_views(tensor: Any) -> bool:
+    """Whether its storage has holders besides its Python object, a tensor and a detached one."""
+    storage = tensor.untyped_storage()
+    return bool(imported_torch()._C._storage_Use_Count(storage._cdata) > 3)
 
 
 def _references(arrays: dict[str, Any], name: str) -> int:
