@@ -152,9 +152,9 @@ LOSS = "model(x).square().mean()"
 @pytest.mark.parametrize(
     ("forward", "step"),
     [
-        (f"return {LOSS}.detach()", 0),
-        (f"return torch.tensor({LOSS}.item())", 0),
-        (f"if state['next'] >= 5: return {LOSS}.data", 5),
+        (f"return {LOSS}.detach()", 1),
+        (f"return torch.tensor({LOSS}.item())", 1),
+        (f"if state['next'] >= 5: return {LOSS}.data", 6),
         (f"with torch.no_grad(): return {LOSS}", 39),
     ],
     ids=["detached", "made anew", "in a later phase", "never recorded"],
@@ -169,12 +169,15 @@ def test_a_loss_that_trains_nothing_is_named(shell, forward, step):
 def test_some_losses_may_have_no_graph(shell):
     forward = f"""at, loss = state['next'], lambda: {LOSS}
     if at < 3 or at == 39:
-        with torch.no_grad(): return loss()
+        with torch.no_grad(): return Same.apply(loss())
     if at == 4: return torch.zeros_like(loss())
     if at == 5: return loss().detach() * torch.inf
     if at == 6: return loss().detach().requires_grad_()
-    if at == 7 and part.slot: return loss().detach()"""
+    if at == 9 or (at > 11 and part.slot): return loss().detach()"""
+    before = """state['next'] = 0
+class Same(torch.autograd.Function):
+    forward = staticmethod(lambda context, x: context.save_for_backward(x) or x.clone())"""
     update = "optimizer.step(); state['next'] += 1"
-    changes = {"before": "state['next'] = 0", "forward": forward, "update": update}
+    changes = {"before": before, "forward": forward, "update": update}
     (shell.folder / "train.py").write_text(PROGRAM.format(**changes))
     assert "exported" in shell.run("run", "--workers", 2, "--dir", "run", "train.py").out

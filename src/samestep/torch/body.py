@@ -19,7 +19,7 @@ from samestep.torch import sums
 from samestep.torch.buckets import Sender, plan_buckets
 from samestep.torch.buffers import Buffers, Changes, Values
 from samestep.torch.extras import SlotExtras, StepExtras, exchange_extras
-from samestep.torch.graphs import GraphCheck, Graphless, graphless, nodes_made
+from samestep.torch.graphs import GraphCheck, Graphless
 from samestep.torch.inventory import Inventory
 from samestep.torch.means import Means
 from samestep.torch.outcome import PendingUpdate
@@ -146,16 +146,16 @@ class _Pass:
 
     def _run_slot(self, part: Part) -> None:
         """Runs one slot, and contributes all but its extras."""
-        nodes = nodes_made()
+        graphs = self._body.graphs
         # Whatever mode the function sets must not reach the slots that this rank runs next.
-        with torch.set_grad_enabled(has_grad := torch.is_grad_enabled()):
+        with torch.set_grad_enabled(has_grad := torch.is_grad_enabled()), graphs.around_loss():
             mean, weight, further = _weighted_loss(self._body.loss, part)
         if not has_grad and mean is not None and not mean.requires_grad and self._parameters:
             raise UsageError(
                 "the loss has no graph, because the program has left torch's grad mode off. Turn "
                 "it off only for a block, by `with torch.no_grad():`, or inside the loss function"
             )
-        self._graphless = max(self._graphless, graphless(mean, recorded=nodes_made() > nodes))
+        self._graphless = max(self._graphless, graphs.judge(mean))
         loss = None if mean is None else cuda.read_later(mean.detach())
         if mean is not None:
             self._body.unshared.find(mean, self._inventory.names)

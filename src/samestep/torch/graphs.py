@@ -4,10 +4,13 @@ A slot may return such a loss on purpose: a constant for a masked batch, one tha
 in a phase under `no_grad`. So it counts only in a step in which no slot gives a gradient.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
 from enum import IntEnum
 
 import torch
 from torch import Tensor
+from torch.autograd.graph import saved_tensors_hooks
 
 from samestep.core.errors import UsageError
 
@@ -17,29 +20,40 @@ class Graphless(IntEnum):
 
     NONE = 0
     UNRECORDED = 1  # The loss function made none, as under `no_grad`.
-    CUT = 2  # It made one, and returned a loss without it.
-
-
-def nodes_made() -> int:
-    """How many nodes autograd has made on this thread."""
-    return int(torch.autograd._get_sequence_nr())  # type: ignore[attr-defined]
-
-
-def graphless(loss: Tensor | None, *, recorded: bool) -> Graphless:
-    if loss is None or loss.requires_grad or not (loss.isfinite() and loss):
-        return Graphless.NONE
-    return Graphless.CUT if recorded else Graphless.UNRECORDED
+    SUSPECT = 2  # It made a node, but a custom `Function` does that even under `no_grad`.
+    CUT = 3  # It saved tensors for a backward pass, and returned a loss without them.
 
 
 class GraphCheck:
     def __init__(self, steps: range) -> None:
         # The job's last step, while this worker knows that no step has had a gradient.
         self._last_chance = None if steps.start else steps.stop - 1
+        self._suspect_steps = 0  # Since the last gradient.
+        self._made = Graphless.UNRECORDED
+
+    @contextmanager
+    def around_loss(self) -> Iterator[None]:
+        """Hooks would disturb `torch.func`, so only the step after a first suspect one has them."""
+
+        def save(tensor: Tensor) -> Tensor:
+            self._made = Graphless.CUT
+            return tensor.detach()
+
+        self._made, nodes = Graphless.UNRECORDED, _nodes_made()
+        with saved_tensors_hooks(save, lambda x: x) if self._suspect_steps == 1 else nullcontext():
+            yield
+        if _nodes_made() > nodes:
+            self._made = max(self._made, Graphless.SUSPECT)
+
+    def judge(self, loss: Tensor | None) -> Graphless:
+        """Call after `around_loss`."""
+        is_excused = loss is None or loss.requires_grad or not (loss.isfinite() and loss)
+        return Graphless.NONE if is_excused else self._made
 
     def after_step(self, number: int, worst: Graphless, *, has_gradients: bool) -> None:
         """`worst` is of this rank's slots, and `has_gradients` of all."""
         if has_gradients:
-            self._last_chance = None
+            self._last_chance, self._suspect_steps = None, 0
         elif worst is Graphless.CUT or (worst and number == self._last_chance):
             steps = "this step" if worst is Graphless.CUT else "any step"
             raise UsageError(
@@ -47,3 +61,9 @@ class GraphCheck:
                 "without detach(), item() or no_grad. To train nothing on purpose, return "
                 "loss.requires_grad_()"
             )
+        elif worst is Graphless.SUSPECT:
+            self._suspect_steps += 1
+
+
+def _nodes_made() -> int:
+    return int(torch.autograd._get_sequence_nr())  # type: ignore[attr-defined]
