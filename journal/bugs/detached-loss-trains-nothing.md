@@ -7,13 +7,13 @@
 **Cause.** A loss with no graph counts as a zero gradient.
 
 **Fix.** `torch/graphs.py` looks at each step in which no slot gave a gradient. If a slot's loss is finite and not zero, and
-autograd made a node while the function ran, the graph was cut, and the job exits 2. If it made none, as under `no_grad`, that
-may be a phase, so the job exits 2 only at its last step, if no step had a gradient. Nothing more is sent, so no digest changes.
+autograd made a node while the function ran, the next step watches whether it saves tensors for a backward pass. If so, the graph was
+cut, and the job exits 2. If not, as under `no_grad`, that may be a phase, so the job exits 2 only at its last step, if no step had a gradient. Nothing more is sent, so no digest changes.
 
 **Test.** `test_a_loss_that_trains_nothing_is_named` and the test after it, in `tests/pytorch/test_stops.py`.
 
-**Cost.** A program that skips a whole step by a detached loss is stopped, until it returns `loss.requires_grad_()`, as plain
-PyTorch would ask. So is a phase under `no_grad` that calls a custom `autograd.Function`, which makes a node even there.
+**Cost.** A program that skips two whole steps in a row by a detached loss is stopped, until it returns `loss.requires_grad_()`, as plain
+PyTorch would ask. The first fix went by the node alone: see `no-grad-phase-called-cut.md`.
 
 **Other ways.** Stopping at every step with no graph is simpler, but a model must have a parameter that trains, so `no_grad` is
 the one way to write a calibration phase. A flag in the step's sums would have changed the digests of stored runs.

@@ -5,8 +5,15 @@ It is what the fix of `upgrade-joins-parted-containers.md` has left.
 **How it shows.** An object's attribute begins as the very list that `state` has elsewhere, and is later a copy. Both hold plain
 values. Resumed from a checkpoint of 0.3.0 in which they are equal, they are one list again.
 
-**Cause.** That checkpoint is the same whether they were one list or two.
+**Cause.** Nothing that 0.3.0 stored tells the two cases apart. Two of its runs, one that made the copy and one that did not,
+left checkpoints with the same bytes, and `diff` found no difference. Only a replay of the pass that made the copy can tell.
 
-**Not fixed.** Taking them for two would split those that were one, as in `upgrade-splits-generator`.
+**Not fixed.** Three ways were looked at.
+
+| Way | What went against it |
+| --- | --- |
+| Take them for two | It splits those that were one, as in `upgrade-splits-generator` |
+| Replay from step 0 at the first resume | Tried with `--recover origin`. It gives the right lists here. But 0.3.0 split such a list at each of its own resumes, so a run that it had resumed once exited 4 in the replay, and resumes well without it |
+| Refuse the resume | `SequentialLR` shares `_last_lr` with its first scheduler, and a shared generator looks the same, so many sound runs would be stopped |
 
 **Test.** An expected failure in `tests/open/test_silent_results.py`.

@@ -31,14 +31,14 @@ def test_an_objects_equal_list_in_an_older_checkpoint_stays_apart():
 
 
 @pytest.mark.xfail(reason="later-ranks-first-array", strict=True)
-def test_an_objects_first_tensor_that_one_rank_keeps_outlives_a_restore_from_another():
+def test_a_first_buffer_that_one_rank_keeps_outlives_a_restore_from_another():
     torch = pytest.importorskip("torch")
-    theirs, ours = (torch.nn.LayerNorm(1) for _ in range(2))
-    first = ours.weight.data
+    theirs, ours = (torch.nn.BatchNorm1d(1) for _ in range(2))
+    first = ours.running_var
     donor, keeper = State({"model": theirs}), State({"model": ours})
     for each in donor, keeper:
         each.follow(keeper.memory.unannounced())
-    theirs.weight.data = theirs.weight.data + 1
+    theirs.running_var = theirs.running_var + 1
     keeper.restore(snapshot(donor))
     assert first.item() == 1
 
