@@ -148,3 +148,8 @@ and its assertions are the same, and it passed 120 runs of 120.
 | The bound on bfloat16 compression, 0.44 for 0.38 | Stands. The old bound was Zstandard's. The coder that replaced it gives 0.421 on the wire, and the test of every bit is separate |
 | The checker's proof by slot 0 | Stands. It is the documented proof of a new worker, allowed only to one that also begins that step as another rank. Its inputs and results are still compared |
 | The checker's wiped checkpoints | Stands. A kept checkpoint may be missing only where the test itself destroyed the last copy, and one that loads must be right |
+
+## Tests that counted on a quick start
+
+Three tests asked that a job print nothing, or one line, on standard error. A job prints a line of progress after five seconds, so one of
+them failed on a busy machine. They now leave out the lines of progress, and ask the same of all others.

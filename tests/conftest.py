@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -20,6 +21,7 @@ from samestep.launcher.local import reserve_port
 PATIENCE_S = 120  # Only a hang takes this long.
 
 collect_ignore = [] if find_spec("torch") else ["device"]  # Its fixtures import torch.
+PROGRESS = re.compile(r"samestep: (step [\d,]+(/[\d,]+)?(, .*)?|no leader answered .*)")
 
 
 class Command:
@@ -37,6 +39,11 @@ class Command:
     @property
     def err(self):
         return self._err.read_text()
+
+    @property
+    def messages(self):
+        """The lines of `err` but those of progress, which depend on how long the command took."""
+        return [line for line in self.err.splitlines() if not PROGRESS.fullmatch(line)]
 
     @property
     def json(self):

@@ -100,7 +100,7 @@ def test_a_run_without_faults_restarts_nothing_and_repeats_no_call(shell, worker
     write(shell, before=before, loop="print('pass', n)")
     done = run(shell, workers=workers)
     counts = [done.out.count(word) for word in ("started", "computed", "pass")]
-    assert (counts, done.err) == ([workers, 4 * 12, workers * 12], "")
+    assert (counts, done.messages) == ([workers, 4 * 12, workers * 12], [])
 
 
 def test_the_self_test_restarts_one_worker_and_is_no_fault(shell):
@@ -108,7 +108,7 @@ def test_the_self_test_restarts_one_worker_and_is_no_fault(shell):
     done = run(shell, "--self-test", workers=3)
     assert (result(done), done.out.count("started"), done.out.count("pass")) == (12, 4, 3 * 12)
     assert "the self-test restarts rank 2 at step 2" in done.err
-    assert (len(done.err.splitlines()), status(shell)["faults"]) == (1, [])
+    assert (len(done.messages), status(shell)["faults"]) == (1, [])
 
 
 COPIES = {

@@ -53,7 +53,7 @@ def test_a_finished_job_stays_finished_and_its_command_still_works(shell, change
     assert "finished, and a resume changed nothing" in shell.run("status", "--dir", "run").out
     program(shell)
     again = run(shell)
-    assert (result(again), again.err) == (12, "") and "pass" not in again.out
+    assert (result(again), again.messages) == (12, []) and "pass" not in again.out
     shell.run("verify", "--dir", "run")
 
 
