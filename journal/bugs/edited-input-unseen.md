@@ -17,11 +17,14 @@ once ignored. Each is now compared with what the launch first read, and the ledg
 which serves a spare and a resume. If the program writes one of them, that digest says nothing, and a spare that
 had read none of them cannot see an edit of another.
 
+The first form of that read every one of them whole, and an independent test found that a program which opens its
+1,000 shards then read 4 GB in each worker. Past the hundred, a file of over 4 KiB is known by its size and time.
+
 **Test.** `test_a_replacement_that_reads_an_edited_file_of_any_kind_stops_the_job` in
 `tests/worker/test_as_launched.py`, and `test_what_torch_saves_from_c_stops_nothing` in
-`test_own_writes.py`. Three tests in the first file have `among_hundreds` in their names.
+`test_own_writes.py`. Four tests in the first file have `among_hundreds` in their names.
 
-**Cost.** A start reads each such file twice. A file that Python reads before `join`, and that
+**Cost.** A start reads up to 200 files twice, and 4 KiB of each of the rest. A file that Python reads before `join`, and that
 other C code or a tool rewrites in the loop, stops the job by name at its next new worker.
 
 **What is left.** A file that is opened from C.

@@ -344,6 +344,25 @@ def test_a_file_among_hundreds_may_be_touched_or_written_by_the_program(shell):
     assert result(run(shell, workers=1)) == 12
 
 
+def test_shards_among_hundreds_are_not_read_whole_but_an_edit_is_seen(shell):
+    for n in range(500):
+        with open(shell.folder / f"shard{n}", "wb") as file:
+            file.truncate(1 << 20)
+    before = """
+        def read_mib(): return int(open("/proc/self/io").read().split()[1]) >> 20
+        began = read_mib()
+        for n in range(500): open(f"shard{n}", "rb", buffering=0).read(8)
+        print("READ", read_mib() - began)
+    """
+    write(shell, before=before, loop=f"{WAITS}if n == 3: die_once()")
+    command = hold(shell, lambda: shell.start(*RUN_ALONE))
+    (shell.folder / "shard499").write_bytes(b"\1" + bytes((1 << 20) - 1))
+    (shell.folder / "hold").unlink()
+    done = command.ends_with(2)
+    assert "shard499 has changed" in done.err
+    assert int(re.findall(r"READ (\d+)", done.out)[0]) < 110
+
+
 def test_a_resume_says_that_a_file_among_hundreds_has_been_edited(shell):
     put_many(shell.folder, "1")
     write(shell, before=MANY)

@@ -43,7 +43,7 @@ class Sources:
         self.folders: set[str] = set()  # Those near the script, as of the launch.
         self.copies: dict[str, bytes] = {}  # Taken before anything asked for them.
         self.written: set[str] = set()  # By the program.
-        self.inputs: dict[str, int] = {}  # The digest of each when it was first read.
+        self.inputs: dict[str, dict[str, int]] = {}  # Their first digests, by how each was taken.
         self.forked: dict[str, int] = {}  # By name, the digests of what workers' forks have run.
         self._log, self._offset = log, 0
         self._run: dict[str, bytes] = {}
@@ -85,11 +85,11 @@ class Sources:
         if name not in self.forked:
             self._add("forked", name, "", digest)
 
-    def first_input(self, path: str, digest: int) -> int:
+    def first_input(self, path: str, how: str, digest: int) -> int:
         self.catch_up()
-        if path not in self.inputs:
-            self._add("input", "", path, digest)
-        return self.inputs[path]
+        if how not in self.inputs.get(path, ()):
+            self._add("input", how, path, digest)
+        return self.inputs[path][how]
 
     def paths(self, module: str) -> list[str]:
         """Where this module has been run from, and its copies whose files have gone."""
@@ -124,7 +124,7 @@ class Sources:
         elif kind == "forked":
             self.forked.setdefault(module, value)
         elif kind == "input":
-            self.inputs.setdefault(path, value)
+            self.inputs.setdefault(path, {}).setdefault(module, value)
         else:
             (self._run if kind == "run" else self.copies).setdefault(path, value.encode("latin-1"))
             self._paths.setdefault((kind, module), []).append(path)

@@ -26,6 +26,7 @@ from samestep.worker.start.tools import Tools, changed_at
 _LARGEST_TEXT = 1 << 20
 _LARGEST_READ = 64 << 20  # A larger input is known by its size and time.
 _MOST_NAMED = 100  # Of each kind of input. Names travel in every heartbeat, so the rest share one.
+_LARGEST_UNNAMED = 4096  # `_LARGEST_READ` for those, which may be all the shards of a corpus.
 _MOST_WRITES = 10_000
 _TICK_S = 0.02  # Files get their times from a coarser clock.
 _SYSTEM = "/proc/", "/sys/", "/dev/", "/run/", "/var/run/"
@@ -201,20 +202,23 @@ class Files:
         if not os.path.isfile(path):  # Reading a pipe would drain it.
             return
         size = (status := os.stat(path)).st_size
-        is_read = size <= _LARGEST_READ
+        with open(path, "rb", buffering=0) as file:
+            is_text = size <= _LARGEST_TEXT and b"\0" not in file.read(_LARGEST_UNNAMED)
+        is_named = self._counts[kind := "text" if is_text else "other"] < _MOST_NAMED
+        is_read = size <= (_LARGEST_READ if is_named else _LARGEST_UNNAMED)
         content = Path(path).read_bytes() if is_read else b"%r" % ((size, status.st_mtime),)
-        first = self._sources.first_input(path, digest := _digest(content))
+        how = "content" if is_read else "time"
+        first = self._sources.first_input(path, how, digest := _digest(content))
         spellings = {path, os.path.realpath(path)}
         folders = {f"{folder}/" for each in spellings for folder in Path(each).parents}
         if self._may_be_a_tools(path):
             self._sources.note_written(path)
         found = _Input(digest, first, spellings | folders, self._is_altered(path))
-        kind = "text" if size <= _LARGEST_TEXT and b"\0" not in content else "other"
         is_edited = first != digest and not found.paths & self._sources.written
         self._counts.update([kind, *["edited"] * is_edited])
-        if self._counts[kind] > _MOST_NAMED:
+        if not is_named:
             self._unnamed[name] = found
-        if self._counts[kind] <= _MOST_NAMED or (is_edited and self._counts["edited"] == 1):
+        if is_named or (is_edited and self._counts["edited"] == 1):
             self._add_input(name, found)
 
     def _add_input(self, name: str, found: _Input) -> None:
