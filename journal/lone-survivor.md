@@ -70,6 +70,9 @@ and with it a check of the step at hand. The new worker now stays untested until
 In the replay a new worker runs a pass that no other rank is in. It does not wait at meetings, and it is not late,
 as a long pass on all ranks is not.
 
+A pass that always kills its rank, as an export that runs out of memory does, used to be skipped, and would now have ended the job.
+So after two more deaths there, a replay of that one pass is given up. A longer one is not, since that would copy many uncompared steps.
+
 A copy took 4 ms of processor time for 32 MiB and 38 ms for 512 MiB, which is about what the digest takes.
 
 Under `balance` the copy would have to last, with all later results, until the new worker had started, and that worker would run

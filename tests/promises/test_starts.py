@@ -121,7 +121,7 @@ data = samestep.Manifest.from_counts([4])
 with samestep.join(data, seed=1, global_batch=1, state={"x": 0}) as job:
     print("threads", torch.get_num_threads())
     for step, _ in job.map_reduce(lambda part: {"count": 1}):
-        if step.number == 1 and job.rank == 1:
+        if step.number == 1 and job.rank == 1 and not job.restarted:
             time.sleep(5)  # Anything that an agent loads ahead has time to load.
             os.kill(os.getpid(), 9)
 """

@@ -95,7 +95,7 @@ JOB_BUGS = {
         "history.slots",
     ),
     "an unchecked retry": (Attempt._completed, ".checksum != outcome.checksum", " is None"),
-    "a worker of another step is kept": (LocalWorkers.arrange, "backlog) == step", "backlog) >= 0"),
+    "a worker of another step is kept": (LocalWorkers.arrange, "at == step", "at >= 0"),
     "a pack's keys stay pending": (Attempt._completed, "difference_update(specs)", "discard(spec)"),
     "machines never compare their packs": (Packs.add, "ring.ahead[:1]", "()"),
     "an idle machine gets no listing": (Packs.add, "ring.idle", "()"),
@@ -108,7 +108,7 @@ JOB_BUGS = {
         "step: int) -> StateCheck | None:",
         "step: int) -> None:\n    return None",
     ),
-    "the last pass counts as done": (Running._directive_for, "step < history.checks.step", "True"),
+    "the last pass counts as done": (Running._directive_for, "step < ended", "True"),
     "a named checkpoint is not awaited": (
         closing._must_save_first,
         "names or lasting",

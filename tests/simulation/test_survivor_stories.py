@@ -90,6 +90,20 @@ def test_a_long_pass_that_only_the_new_worker_runs_is_not_late(monkeypatch):
     assert finishes(job) and history.view is view
 
 
+@pytest.mark.parametrize("workers", [(2,), (1, 1)], ids=str)
+def test_a_pass_that_kills_every_new_worker_is_given_up_and_reported(monkeypatch, workers):
+    monkeypatch.setattr(recording, "_MOST_BYTES", 1)
+    job, end = drifting(workers), Worker._end_pass
+
+    def end_or_die(worker, fresh):
+        worker.crash() if (worker.step, worker._rank) == (26, 1) else end(worker, fresh)
+
+    monkeypatch.setattr(Worker, "_end_pass", end_or_die)
+    assert finishes(job)
+    views = [*job.referee.history.recent_views][1:]
+    assert [(x.start, x.cut_short) for x in views] == [(25, ()), (25, ()), (26, (1,))]
+
+
 def test_a_recording_ends_once_its_contributions_are_large(monkeypatch):
     monkeypatch.setattr(recording, "_MOST_BYTES", 1)
     assert all(each.state for each in drifting((2,)).referee.history.recent_commits)

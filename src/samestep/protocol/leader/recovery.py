@@ -18,6 +18,7 @@ from samestep.protocol.old_runs import would_lack_modes
 # A member reports this as its trouble. The job halts only if no live machine has a checkpoint.
 OTHER_INITIAL_STATE = "the program's initial state is not the one that this job began with"
 _MAX_DONORS = 16
+_REPLAYS_OF_A_PASS = 2
 # How much may be replayed after a halt for other bits, which shows that something was lost.
 _AFTER_HALT_STEPS, _AFTER_HALT_S = 1000, 600.0
 
@@ -225,7 +226,15 @@ def _recorded_from(
     if others or new.world_size != view.world_size:
         return None
     was, now = (ranks_by_place(x)[x.machines.index(survivor.machine)] for x in (view, new))
-    return survivor.loop.recorded_from if was == now else None
+    start = survivor.loop.recorded_from
+    is_fatal = start == live - 1 and _pass_keeps_killing(history, live, heartbeats)
+    return start if was == now and not is_fatal else None
+
+
+def _pass_keeps_killing(history: History, live: int, heartbeats: Mapping[int, Heartbeat]) -> bool:
+    """Whether new workers die in the last pass too. No replay can then show what it should give."""
+    died = any(each.step == live and each.loop.cut_short for each in heartbeats.values())
+    return died and sum(each.ahead == live for each in history.recent_views) >= _REPLAYS_OF_A_PASS
 
 
 def _is_uncompared(history: History, live: int, heartbeats: Mapping[int, Heartbeat]) -> bool:
