@@ -207,3 +207,86 @@ def test_sigterm_ends_a_host_that_has_no_leader(shell):
     first.ends_with(130)
     second.signal(signal.SIGTERM)
     assert second.process.wait(120) in (69, 75)  # The latter if it had just lost its place.
+
+
+SLOW_SHARE = """
+import sys, time
+
+def audit(event, arguments):
+    if event == "os.rename" and "shared/step-" in str(arguments[0]):
+        time.sleep({})
+
+sys.addaudithook(audit)
+"""
+
+
+def share_slowly(shell, seconds, deadline, code):
+    """Runs a finished job again with its first shared folder, where each file takes that long."""
+    write_program(shell)
+    shell.run(*RUN, "--keep-every", 4, "train.py")
+    (hooks := shell.folder / "hooks").mkdir()
+    (hooks / "sitecustomize.py").write_text(SLOW_SHARE.format(seconds))
+    options = "--keep-every", 4, "--deadline", deadline, "--checkpoint-dir", "shared"
+    path = os.pathsep.join(filter(None, [str(hooks), os.environ.get("PYTHONPATH")]))
+    return shell.run(*RUN, *options, "train.py", env={"PYTHONPATH": path}, code=code)
+
+
+def test_a_slow_shared_folder_gets_every_earlier_checkpoint(shell):
+    share_slowly(shell, 1.6, deadline=5, code=0)
+    shell.run("verify", "--dir", "shared")
+
+
+def test_no_good_end_is_reported_if_a_copy_to_the_shared_folder_hangs(shell):
+    assert "could not copy the earlier checkpoints" in share_slowly(shell, 999, 4, code=1).err
+
+
+def test_a_failure_ends_every_thread_that_waits_for_a_result(shell):
+    write_program(
+        shell,
+        """
+        from concurrent.futures import ThreadPoolExecutor
+
+        def wait(step):
+            for part in step.parts:
+                if step.rank == 1:
+                    wait_for("a"), wait_for("b")
+                    sys.exit("bad record")
+                part.contribute("a", 1.0), part.contribute("b", 1.0)
+            with ThreadPoolExecutor(2) as pool:
+                return sum(pool.map(lambda key: Path(key).touch() or step.result(key), "ab"))
+
+        list(job.steps(wait))
+        """,
+    )
+    assert "did not exit" not in shell.run(*RUN, "--workers", 2, "train.py", code=1).err
+
+
+def test_a_worker_whose_agent_has_gone_does_not_die_of_sigpipe(shell):
+    code = """
+import signal, socket
+from samestep.transport.channel import Channel
+
+signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+ours, theirs = socket.socketpair()
+channel = Channel(ours.detach(), int)
+theirs.close()
+channel.queue(1)
+channel.flush()
+"""
+    shell.run(program=(shell.program[0], "-c", code))
+
+
+def test_exit_handlers_get_their_own_time_after_a_long_finally(shell):
+    write_program(
+        shell,
+        f"""
+        import atexit
+        atexit.register(lambda: time.sleep(0.5) or Path("handled").touch())
+        try:
+            list(job.map_reduce(body))
+        finally:
+            time.sleep({LONG_S})
+        """,
+    )
+    shell.run(*RUN, "--until", 5, "--deadline", 5, "train.py", code=75)
+    assert (shell.folder / "handled").exists()

@@ -66,22 +66,27 @@ def test_a_worker_that_cannot_start_holds_up_no_checkpoint_and_no_resize(monkeyp
     assert world.run(20, lambda: len(history.view.machines) == 2)
 
 
-def wedge(job, monkeypatch, place):
+def drop_joins(monkeypatch, agent):
     """No new worker of that machine gets as far as `join`."""
-    agent, receive = agent_at(job, place), Agent.from_worker
+    receive = Agent.from_worker
 
-    def drop_joins(receiver, worker, message, *data):
+    def hear(receiver, worker, message, *data):
         if receiver is not agent or not isinstance(message, Joined):
             receive(receiver, worker, message, *data)
 
-    monkeypatch.setattr(Agent, "from_worker", drop_joins)
+    monkeypatch.setattr(Agent, "from_worker", hear)
+
+
+def wedge(job, monkeypatch, place):
+    drop_joins(monkeypatch, agent := agent_at(job, place))
     agent.local_workers[0].crash()
 
 
 @pytest.mark.parametrize("workers", [1, 2])
-@pytest.mark.parametrize("place", [0, 2])
-def test_a_job_finishes_without_a_worker_that_cannot_start(monkeypatch, workers, place):
+@pytest.mark.parametrize(("place", "breaks_at"), [(0, None), (2, None), (0, 40)])
+def test_a_job_finishes_without_a_worker_that_cannot_start(monkeypatch, workers, place, breaks_at):
     job = job_at(6, workers=(workers,) * 3, balance=True, deadline_s=0.4)
+    job.habits.breaks_at = breaks_at
     wedge(job, monkeypatch, place)
     assert job.world.run(100, job.ended) and job.referee.history.finished
 
@@ -108,6 +113,20 @@ def test_a_stop_waits_long_for_a_new_worker_of_the_only_machine(monkeypatch, sec
     leader_of(job).leader.request_stop()
     assert world.run(200, lambda: history.halt)
     assert (history.cursor in history.checkpoints) == saves
+
+
+def test_a_stop_waits_only_once_for_a_runs_first_workers(monkeypatch):
+    job = job_at(6, deadline_s=1)
+    world, history = job.world, job.referee.history
+    view = history.view.number
+    for agent in job.agents():
+        agent.die()
+    job.start_agents()
+    drop_joins(monkeypatch, job.agents()[1])
+    assert world.run(30, lambda: history.view.number > view)
+    job.referee.excused |= {Exit.STOPPED}
+    leader_of(job).leader.request_stop()
+    assert world.run(50, lambda: history.halt) and "`join`" in history.halt.reason
 
 
 def test_a_recall_does_not_wait_for_a_worker_that_has_yet_to_join(monkeypatch):

@@ -19,6 +19,7 @@ from samestep.core.errors import DataError, UsageError
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.claims import FolderClaim, claim_shared
 from samestep.system.atomic import write_durably
+from samestep.system.effort import bytes_moved
 from samestep.system.event_loop import SerialThread
 from samestep.system.lock import is_locked
 from samestep.system.paths import Location, locate
@@ -28,6 +29,7 @@ log = logging.getLogger(__name__)
 Outcome = TypeVar("Outcome")
 _LOOK_EVERY_S = 5.0  # Other machines may write to a shared folder.
 _FIRST_LOOK_S = 1.0
+_SLOWEST_UPLOAD = 100_000  # Bytes a second.
 
 
 class BackgroundDisk:
@@ -53,6 +55,7 @@ class BackgroundDisk:
         self._old_drafts: dict[Location, int] = {}  # Nobody is still writing these.
         self._leaving: set[tuple[int, int]] = set()
         self._queued: list[Bytes] = []
+        self.copying = 0  # The size of the earlier checkpoint that is on its way to be shared.
         self._shares = self._has_shared = self._is_closed = False
         self._timer = loop.call_later(_LOOK_EVERY_S, self._look)
         self._first_look = self._do(self._note_old_drafts, lambda _: None)
@@ -140,6 +143,15 @@ class BackgroundDisk:
         self._is_closed = True
         return self._thread.do(self._share_at_exit)
 
+    def bytes_moved(self) -> int:
+        """How much it has read from files and written to them."""
+        return bytes_moved(f"self/task/{self._thread.id}")
+
+    @property
+    def upload_s(self) -> float:
+        """How long it may take over the copy in hand, if no byte of that shows in `bytes_moved`."""
+        return 0.0 if isinstance(self._shared, Path) else self.copying / _SLOWEST_UPLOAD
+
     def _share_at_exit(self) -> None:
         """A stop puts the history in a new shared folder, even if the run took no step."""
         if self._shared is None or self._has_shared or not self.job:
@@ -172,14 +184,16 @@ class BackgroundDisk:
             return
         known = self._with_idle_agents()
         try:
-            for step, digest in known.only_in_later_folders(job=self.job):
+            for step, digest in reversed(known.only_in_later_folders(job=self.job)):
                 if known.sound_copy(step, digest):
                     self._make_claims()
                     state = known.load(step, digest, allocate)
+                    self.copying = len(state)
                     self._shelf.checkpoints.save(step, state, job=self.job)
             self._has_shared = True
         except DataError as error:
             log.warning("an earlier checkpoint is not yet in the shared folder: %s", error)
+        self.copying = 0
 
     def _with_idle_agents(self) -> Checkpoints:
         """A smaller run does not start the agents whose folders lie beside this one's."""

@@ -9,6 +9,7 @@
     is paused                                          a deadline at most
 
 The grace is five seconds. It is a deadline for a worker that has the state, if nothing has failed.
+The time starts anew as the program begins to end, leaves `job.unhurried()`, and is through.
 """
 
 import logging
@@ -39,7 +40,8 @@ class Farewell:
             self._unhurried += 1 if message.on else -1
 
     def begin(self, now: float, known: Worker | None, deadline_s: float, *, failed: bool) -> None:
-        self._wait, self._awake_at = Wait(now), now
+        self._wait, self._awake_at, self._told_at = Wait(now), now, now
+        self._timed = self._ending  # What `_wait` is for.
         self._deadline_s = max(deadline_s, GRACE_S)
         self._silent_s = max(SILENT_DEADLINES * deadline_s, GRACE_S)
         has_state = known is not None and known.step is not None
@@ -51,18 +53,20 @@ class Farewell:
 
     def is_over(self, now: float, efforts: Efforts) -> bool:
         """Whether the worker has exited, or is to be killed. Call it several times a second."""
+        is_exempt = self._ending and self._unhurried > 0
+        if is_exempt or self._timed != self._ending:
+            self._wait, self._timed = Wait(now), self._ending
         process, wait = self._process, self._wait
         if process.exited.done():
             return True
-        waited_s, is_heard = now - wait.began_at, self._ending is not None or self._unhurried > 0
+        waited_s, is_heard = now - self._told_at, self._ending is not None or self._unhurried > 0
         if not is_paused(process.pid):
             self._awake_at = now
         if is_heard and waited_s > GRACE_S / 2 and efforts.is_at_work(process.pid):
             wait.worked_at = now
         limit_s = self._deadline_s if self._unhurried > 0 else self._grace_s
         is_late = wait.is_over(now, self._silent_s if self._ending else limit_s)
-        is_exempt = self._ending and self._unhurried > 0
-        if (is_late and not is_exempt) or now - self._awake_at > self._deadline_s:
+        if is_late or now - self._awake_at > self._deadline_s:
             log.warning("%s did not exit within %.0f s, and is killed", process.label(), waited_s)
             return True
         if waited_s > 2 * GRACE_S and not self._is_named:

@@ -165,17 +165,21 @@ class Agent:
             self._loop.add_signal_handler(signal.SIGINT, self._hurry)
             await self.workers.close(exit_order)
             await self._close_disk(exit_order)
+        if self.disk.copying and exit_order.code in (Exit.FINISHED, Exit.STOPPED):
+            return Exit.FAILED
         is_launched = origin.after_halt is not None
         return DISMISSED if is_launched and exit_order.reason == DISMISSAL else exit_order.code
 
     async def _close_disk(self, exit_order: ExitOrder) -> None:
         """A disk that hangs must not keep the agent. Cutting a write leaves only a draft."""
-        closed, began_at = self.disk.close(), self.now()
+        disk, closed, moved, moved_at = self.disk, self.disk.close(), -1, 0.0
         limit_s = max(2 * self._member.context.policy.deadline_s, GRACE_S)
         self._hurries |= exit_order.code is Exit.INTERRUPTED
         while not (await asyncio.wait([closed], timeout=0.1))[0]:
             self._notice.give()
-            if self.now() - began_at > (1.0 if self._hurries else limit_s):
+            if (total := disk.bytes_moved()) != moved:
+                moved, moved_at = total, self.now()
+            if self._hurries or self.now() - moved_at > limit_s + disk.upload_s:
                 log.warning("the checkpoint folder does not answer, so this agent exits without it")
                 return
 

@@ -215,8 +215,13 @@ class Supervisor(ABC):
                 await asyncio.wait([follower])
                 if not follower.cancelled():
                     follower.result()
-            await self.wind_down(self._end.result())
-        return self._end.result()
+            end, staying = self._end.result(), [x for x in self.agents.values() if x.pid]
+            await self.wind_down(end)
+        failed = [each for each in staying if each.unexplained == Exit.FAILED]
+        if failed and end.code in (Exit.FINISHED, Exit.STOPPED):
+            why = f"{failed[0]} could not copy the earlier checkpoints to the shared folder"
+            return RunResult(Exit.FAILED, f"{why}. Mend it, and run the same command again")
+        return end
 
     async def _follow(self) -> None:
         """Polls the leader until the job halts. Meanwhile it replaces agents and shows progress."""

@@ -47,10 +47,14 @@ class Efforts:
 
 def _spent(pid: int, stat: list[bytes]) -> float:
     """The seconds of least work that the process and its ended children have done."""
-    moved = 0
+    return sum(map(int, stat[11:15])) / _TICKS / _CPU_S + bytes_moved(str(pid)) / _BYTES
+
+
+def bytes_moved(task: str) -> int:
+    """What a task of `/proc` has read and written. Linux leaves out `send` and `recv`."""
     with suppress(OSError):
-        moved = sum(map(int, Path(f"/proc/{pid}/io").read_bytes().split()[1:4:2]))
-    return sum(map(int, stat[11:15])) / _TICKS / _CPU_S + moved / _BYTES
+        return sum(map(int, Path(f"/proc/{task}/io").read_bytes().split()[1:4:2]))
+    return 0
 
 
 def _stat(pid: int) -> list[bytes]:

@@ -62,7 +62,8 @@ class SerialThread:
 
     def __init__(self, name: str) -> None:
         self._tasks: SimpleQueue[Callable[[], None]] = SimpleQueue()
-        threading.Thread(target=self._serve, name=name, daemon=True).start()
+        (thread := threading.Thread(target=self._serve, name=name, daemon=True)).start()
+        self.id = thread.native_id
 
     def do(self, work: Callable[[], Result]) -> asyncio.Future[Result]:
         perform, outcome = _task(work)

@@ -52,7 +52,7 @@ class Channel:
         with self._sending:
             if self._outbox:
                 with suppress(ConnectionError):
-                    self._socket.sendall(b"".join(self._outbox))
+                    self._socket.sendall(b"".join(self._outbox), socket.MSG_NOSIGNAL)
                 self._outbox.clear()
 
     def receive(self) -> Any:

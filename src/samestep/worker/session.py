@@ -38,6 +38,8 @@ from samestep.worker.snapshot_memory import SnapshotMemory
 from samestep.worker.start.own_job import start_own_job
 from samestep.worker.start.program import Program
 
+_MOST_EXITS = 10  # A program that has caught this many is trying again, and is not ending.
+
 
 class Abandoned(BaseException):
     """Unwinds a run of the body whose slots have changed. Programs must let it pass."""
@@ -54,7 +56,8 @@ class Session:
         self.in_body = False  # It stays true if the body raises.
         # Call it when the program is done with the job, with the exception that it ends by.
         self.on_end: Callable[[BaseException | None], None] = lambda _: None
-        self._pid, self._told_to_exit = os.getpid(), False
+        self._pid, self._main_exits = os.getpid(), 0
+        self._exit_order: ExitOrder | None = None
         self._channel = Channel(descriptor, Envelope[ToWorker])
         self._lender = ArrayLender(writable=False)
         self._deferred: deque[tuple[ToWorker, Bytes | None]] = deque()
@@ -80,7 +83,7 @@ class Session:
     @property
     def open(self) -> bool:
         """False once the agent has ordered this worker to exit, and in a forked child."""
-        return not self._told_to_exit and not self.forked
+        return self._exit_order is None and not self.forked
 
     @property
     def forked(self) -> bool:
@@ -130,7 +133,7 @@ class Session:
 
     def has_message(self) -> bool:
         """Whether `receive` would return at once. Serves requests for the state."""
-        while self._deferred or self._channel.has_message:
+        while self._deferred or self._exit_order or self._channel.has_message:
             message, data = self._deferred.popleft() if self._deferred else self._read()
             if not isinstance(message, Donate):
                 self._deferred.appendleft((message, data))
@@ -169,11 +172,14 @@ class Session:
         self.flush()  # Send it now. If the job is finishing, no later message would flush it.
 
     def _read(self) -> tuple[ToWorker, Bytes | None]:
-        if self._told_to_exit and threading.current_thread() is threading.main_thread():
-            self.note_ending(on=False)  # No answer will come.
+        if self._exit_order is not None:  # No other message will come, for any thread.
+            self._main_exits += threading.current_thread() is threading.main_thread()
+            if self._main_exits == _MOST_EXITS:
+                self.note_ending(on=False)
+            _obey_exit_order(self._exit_order)
         envelope = self._channel.receive()
         if isinstance(envelope.message, ExitOrder):
-            self._told_to_exit = True
+            self._exit_order = envelope.message
             self.note_ending(on=True)
             _obey_exit_order(envelope.message)
         return envelope.message, self._lender.unwrap(envelope, self._channel.descriptors)

@@ -231,7 +231,7 @@ class RollCall:
         is_known = self._all_answered(set(self._members))
         if is_known and (view := self._view_to_stop(what, {each.machine for each in stuck})):
             return view
-        if unstarted.stuck(term, answers, unstarted.TO_GIVE_UP):
+        if unstarted.ends_stop(term, answers):
             self._wait_for(what)
         return None
 

@@ -45,7 +45,7 @@ class Roster:
         self._slow_at: dict[int, float] = {}  # When each agent last gave its place to a spare.
         self._newcomers: set[int] = set()  # Agents that came after the last sign of a live worker.
         self._leaving: set[int] = set()
-        self.unstarted: set[int] = set()  # See `unstarted.py`. They stay out until a step passes.
+        self.unstarted: set[int] = set()  # See `unstarted.py`. They are out until the next commit.
 
     def hear(self, heartbeat: Heartbeat, now: float) -> bool:
         """Returns False for a heartbeat that a newer one has overtaken."""
@@ -128,7 +128,7 @@ class Roster:
     def should_resize(self, members: Sequence[Machine], wanted: int) -> bool:
         if wanted <= len(members):
             return wanted < len(members)
-        available = len(self.heartbeats.keys() - self._unusable(members))
+        available = len(self.heartbeats.keys() - self._unusable(members) - self.unstarted)
         elastic = (self.policy.min_machines is not None or self.may_shrink) and self._quiet
         return available >= wanted or (elastic and available > len(members))
 
@@ -188,7 +188,7 @@ class Roster:
     def step_passed(self, machines: Iterable[Machine], *, replay: bool) -> None:
         agents = (machine.id for machine in machines)
         self.links.passed(agents, self._now, self.policy.machine_timeout_s, replay=replay)
-        self.needs_checkpoint, self.unstarted = False, set()
+        self.needs_checkpoint, self.unstarted = False, self.unstarted if replay else set()
         self._silences.clear()
         self.keep_slow()
 

@@ -3,6 +3,7 @@
     They have missed    The job                             So
     one deadline        is to stop                          the other machines save the state
     two                 has `balance`                       a spare takes over, or it shrinks
+    the first of a run  is to stop, and has run no step     it stops, with nothing to save
     five                is to stop, and needs that machine  it stops with no new checkpoint
 
 Each deadline is twice the one before, so five are about as long as a hang of all ranks gets.
@@ -10,7 +11,7 @@ Each deadline is twice the one before, so five are about as long as a hang of al
 
 from collections.abc import Sequence
 
-from samestep.core.entries import Recover
+from samestep.core.entries import Recover, StateSource
 from samestep.core.messages.agents import Heartbeat
 from samestep.protocol.leader.term import Term
 
@@ -26,6 +27,13 @@ def stuck(term: Term, answers: Sequence[Heartbeat], misses: int) -> list[Heartbe
         if not (each.loop.passing or each.loop.owing or each.loop.rewind)
         if each.holds is None or each.holds == term.history.cursor
     ]
+
+
+def ends_stop(term: Term, answers: Sequence[Heartbeat]) -> bool:
+    """Whether a stop that cannot go on without them has waited enough."""
+    is_cold = term.history.view is not None and term.history.view.source is not StateSource.LIVE
+    preparing = any(each.activity.preparing for each in stuck(term, answers, TO_STOP))
+    return (is_cold and preparing) or bool(stuck(term, answers, TO_GIVE_UP))
 
 
 def to_leave_out(term: Term, answers: Sequence[Heartbeat]) -> set[int]:
