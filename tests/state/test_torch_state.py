@@ -1,4 +1,5 @@
 import gc
+from collections import Counter, OrderedDict, defaultdict, deque
 from contextlib import contextmanager
 
 import numpy as np
@@ -347,3 +348,27 @@ def test_memory_is_reused_only_after_its_last_view_is_gone(dtype):
 def test_what_is_not_an_array_is_refused(value, message):
     with pytest.raises(UsageError, match=message):
         tensors.as_array(value)
+
+
+KEPT = {
+    "deque": lambda: deque([torch.ones(2), torch.zeros(2)], maxlen=3),
+    "text": lambda: "warm",
+    "array": lambda: np.arange(3.0),
+    "bytes": lambda: bytearray(b"ab"),
+    "set": lambda: {"a", "b"},
+    "counter": lambda: Counter(a=2),
+    "defaultdict": lambda: defaultdict(int, a=2),
+    "nested": lambda: [("a", OrderedDict(b=deque(["c"], maxlen=2)))],
+}
+
+
+@pytest.mark.parametrize("kind", KEPT)
+def test_an_optimizers_state_holds_whatever_the_jobs_state_may(kind):
+    donor, joiner = State(build()), State(build())
+    train(donor.values, range(2))
+    donor.values["optimizer"].state[donor.values["model"][1].bias]["kept"] = KEPT[kind]()
+    joiner.restore(snapshot(donor))
+    assert snapshot(joiner) == snapshot(donor)
+    restored = joiner.values["optimizer"].state[joiner.values["model"][1].bias]["kept"]
+    assert type(restored) is type(KEPT[kind]())
+    assert kind == "set" or repr(restored) == repr(KEPT[kind]())

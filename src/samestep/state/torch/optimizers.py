@@ -1,7 +1,10 @@
 """Saves and loads a torch optimizer so that neither reading it nor referring to it does harm."""
 
-from collections.abc import Iterator
+import copy
+from collections import deque
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass
 from typing import Any
 from weakref import WeakKeyDictionary
 
@@ -50,20 +53,31 @@ def optimizer_kept(optimizer: Any, parameters: list[list[Any]] | None) -> Iterat
     """Inside this block, `load_state_dict` keeps the optimizer's own lists and dicts.
 
     torch would replace them, and a wrapper or variable that refers to them would go stale. If
-    `parameters` is given, the optimizer first gets one group for each list in it.
+    `parameters` is given, the optimizer first gets one group for each list in it. What is
+    no tensor in a parameter's entry comes back as it was saved.
     """
     groups, state = optimizer.param_groups, optimizer.state
     own_groups: list[Any] = []
+    entries: dict[Any, Any] = {}  # The saved ones, by parameter.
 
-    def before(*_: object) -> None:
+    def before(_: object, saved: dict[str, Any]) -> dict[str, Any]:
         if parameters is not None:
             del groups[len(parameters) :]
             groups.extend({"params": []} for _ in parameters[len(groups) :])
             for group, members in zip(groups, parameters, strict=True):
                 group["params"][:] = members
         own_groups[:] = groups
+        keys = (key for group in saved["param_groups"] for key in group["params"])
+        shielded = dict(saved["state"])
+        entries.clear()
+        for key, parameter in zip(keys, parameters_of(optimizer), strict=False):
+            if key in shielded:
+                entries[parameter], shielded[key] = shielded[key], _shielded(shielded[key])
+        return saved | {"state": shielded}
 
     def after(*_: object) -> None:
+        for parameter in entries.keys() & optimizer.state.keys():
+            optimizer.state[parameter] = _mended(optimizer.state[parameter], entries[parameter])
         pairs = [*zip(own_groups, optimizer.param_groups, strict=True), (state, optimizer.state)]
         for own, loaded in pairs:
             if own is not loaded:
@@ -76,6 +90,39 @@ def optimizer_kept(optimizer: Any, parameters: list[list[Any]] | None) -> Iterat
         optimizer.register_load_state_dict_post_hook(after, prepend=True),
     ):
         yield
+
+
+@dataclass(frozen=True)
+class _Shield:
+    value: Any
+
+
+def _shielded(value: Any) -> Any:
+    """To reach the tensors, torch rebuilds each iterable as `type(value)(items)`, even a text."""
+    if isinstance(value, dict):
+        return {key: _shielded(item) for key, item in value.items()}
+    if type(value) in (list, tuple, deque):
+        return type(value)(map(_shielded, value))
+    return _Shield(value) if isinstance(value, Iterable) and not is_tensor(value) else value
+
+
+def _mended(loaded: Any, saved: Any) -> Any:
+    """Takes the shields off, and gives back each mapping's class and each deque's `maxlen`."""
+    if isinstance(loaded, _Shield):
+        return loaded.value
+    if isinstance(loaded, dict):
+        was = saved if isinstance(saved, dict) else loaded
+        mended = copy.copy(was)
+        mended.clear()
+        for key, item in loaded.items():
+            mended[key] = _mended(item, was.get(key))
+        return mended
+    if type(loaded) in (list, tuple, deque):
+        # The optimizer's `__setstate__` may have changed it.
+        was = saved if type(saved) is type(loaded) and len(saved) == len(loaded) else loaded
+        items = map(_mended, loaded, was)
+        return deque(items, was.maxlen) if type(was) is deque else type(was)(items)
+    return loaded
 
 
 def lay_out_like_parameters(optimizer: Any) -> None:
