@@ -6,6 +6,7 @@ import safetensors.numpy
 
 from samestep.core.errors import UsageError
 from samestep.state.digest import digests, survey
+from samestep.state.outside.guard import Guard
 from samestep.state.outside.saved import Saved
 from samestep.state.state import State
 from samestep.state.tree import DEEPEST
@@ -79,3 +80,32 @@ def test_an_object_may_clear_its_array_before_it_loads_the_saved_one():
     counts = joiner.counts
     State({"h": joiner}).restore(snapshot(State({"h": Histogram([1, 2])})))
     assert (counts.tolist(), joiner.total) == ([1, 2], 3) and joiner.counts is counts
+
+
+class IterableDataset:
+    """Has the name and the lazy loading of the class in Hugging Face's `datasets`."""
+
+    __module__ = "datasets.iterable_dataset"
+    position = 0
+
+    def state_dict(self):
+        return {"position": self.position}
+
+    def load_state_dict(self, saved):
+        self.start = saved["position"]
+
+
+def test_a_hugging_face_stream_is_refused_before_a_resume_needs_it():
+    with pytest.raises(UsageError, match="'validation' is a Hugging Face IterableDataset"):
+        snapshot(State({"validation": IterableDataset()}))
+
+
+def test_a_hugging_face_stream_outside_the_state_gets_the_remedy_that_works():
+    validation = IterableDataset()
+    guard = Guard({})
+    validation.position = 10
+    with pytest.raises(UsageError, match=r"validation does, set \w+\.samestep_scratch") as refusal:
+        guard.check()
+    assert "state=" not in str(refusal.value)
+    validation.samestep_scratch = True
+    guard.check()

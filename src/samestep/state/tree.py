@@ -54,6 +54,11 @@ def is_stateful(value: object) -> bool:
     return hasattr(value, "state_dict") and hasattr(value, "load_state_dict")
 
 
+def is_stream(value: object) -> bool:
+    """Its `load_state_dict` only acts at the next `iter`, and leaves a running iterator alone."""
+    return class_name(type(value)) == "datasets.iterable_dataset.IterableDataset"
+
+
 def class_name(kind: type) -> str:
     return f"{kind.__module__}.{kind.__qualname__}"
 
@@ -163,6 +168,12 @@ class Flattener:
             self.opaque.add(node[1])
             return node
         if is_stateful(value):
+            if is_stream(value):
+                raise UsageError(
+                    f"state {name!r} is a Hugging Face IterableDataset, whose position cannot be "
+                    "restored; if it is only for validation, leave it out of the state and set its "
+                    "attribute samestep_scratch = True"
+                )
             self.code.setdefault(name, value)
             self._objects.append(name)
             inner = self.flatten(value.state_dict(), name)

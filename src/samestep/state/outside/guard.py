@@ -21,7 +21,7 @@ from samestep.state.outside.frames import running_frames, variables_of
 from samestep.state.outside.kinds import has_state_dict, is_own_code, is_scratch, living
 from samestep.state.outside.saved import Saved
 from samestep.state.tensors import is_module, is_optimizer, is_tensor, parameters_of
-from samestep.state.tree import CONTAINERS, array_of, is_array, items_of
+from samestep.state.tree import CONTAINERS, array_of, is_array, is_stream, items_of
 from samestep.system.own_code import is_own
 
 Leaf = tuple[tuple[Any, ...], Any]  # The keys on the way to a value, and the value or its digest.
@@ -140,6 +140,12 @@ def _refusal(changed: list[Any]) -> UsageError:
     first, *others = changed[:8]
     key = names.get(id(first), "name")
     rest = ", ".join(_title(x) + (f" `{names[id(x)]}`" if id(x) in names else "") for x in others)
+    if is_stream(first):
+        return UsageError(
+            "a Hugging Face IterableDataset changes during training, and its position cannot be "
+            "restored. If each use reads it from the start, as validation does, set "
+            f"{key}.samestep_scratch = True. To train on its records, put them in the manifest"
+        )
     return UsageError(
         f"{_title(first)} is not in the job's state, but changes during training, so a restarted "
         f'worker would begin it afresh; add it, as in join(..., state={{..., "{key}": {key}}}). If '
