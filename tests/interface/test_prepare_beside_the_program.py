@@ -1,6 +1,7 @@
 """`prepare` beside the program's threads, open files, socket settings and own containers."""
 
 import asyncio
+import multiprocessing
 import os
 import signal
 import socket
@@ -25,8 +26,8 @@ ORDER = Order(DATA, seed=0, global_batch=8)
 
 
 @contextmanager
-def preparing(function, skips=()):
-    with closing(Preparers(function, 2, ORDER, Feed(DATA, ORDER, *skips), 100)) as preparers:
+def preparing(function, skips=(), count=2):
+    with closing(Preparers(function, count, ORDER, Feed(DATA, ORDER, *skips), 100)) as preparers:
         preparers.start()
         yield lambda step, slot=0: preparers.value(Place(step, slot, 8), range(8))
 
@@ -225,3 +226,27 @@ def test_a_program_that_prepare_starts_can_be_terminated():
 
     with preparing(prepare) as value:
         assert value(0) == -signal.SIGTERM
+
+
+@pytest.mark.parametrize("count", [1, 2])
+def test_each_process_has_its_own_connection_to_a_manager(count):
+    def line(proxy):
+        len(proxy)
+        return os.fstat(proxy._tls.connection.fileno()).st_ino
+
+    with multiprocessing.get_context("fork").Manager() as manager:
+        cache = manager.dict(a=1)
+        ours = line(cache)
+        with preparing(lambda _: (line(cache), cache["a"]), count=count) as value:
+            found = [value(0, slot) for slot in range(8)]
+        assert {each for _, each in found} == {1}
+        assert len({each for each, _ in found} - {ours}) == count
+
+
+def test_a_queue_that_was_in_use_gets_what_a_process_puts():
+    with closing(multiprocessing.get_context("fork").Queue()) as queue:
+        queue.put("before")
+        assert queue.get(timeout=120) == "before"
+        with preparing(lambda _: queue.put("prepared")) as value:
+            value(0)
+            assert queue.get(timeout=120) == "prepared"

@@ -1,4 +1,4 @@
-"""Makes the program's pools of threads and event loops work in a forked process.
+"""Makes the program's pools of threads, event loops and proxies work in a forked process.
 
 A fork keeps no other thread, and shares the selector and the sockets by which a loop is woken. So
 work that is given to either would wait for ever. Python has no public way to renew them.
@@ -22,6 +22,10 @@ def revive() -> None:
         for loop in _instances(asyncio.BaseSelectorEventLoop):
             if not loop.is_closed():
                 _give_own_selector(loop)
+    if util := sys.modules.get("multiprocessing.util"):
+        # As in that package's own children: a manager's proxies connect anew, and queues get a
+        # thread again.
+        util._run_after_forkers()
 
 
 def _give_own_selector(loop: Any) -> None:
