@@ -19,7 +19,7 @@ from samestep.core.entries import Break, Checkpoint, Commit, Entry, Finish, Halt
 from samestep.core.errors import DataError, Exit, UsageError, trying_to
 from samestep.core.messages.agents import ExitOrder
 from samestep.protocol.history import History
-from samestep.storage.checkpoints import Checkpoints
+from samestep.storage.checkpoints import Checkpoints, Unreadable
 from samestep.storage.claims import FolderClaim, claim_shared
 from samestep.storage.tenancy import RENEW_S, Tenancy
 from samestep.system.event_loop import on_a_thread
@@ -237,13 +237,26 @@ class SharedHistory:
 
         def bring() -> None:
             here = Checkpoints([folder])
-            for former in reversed(formers):
+
+            def lacking() -> set[tuple[int, int]]:
                 present = here.paths().keys()
-                lacking = {file for files in kept if present.isdisjoint(files) for file in files}
-                if lacking and (found := lacking & _files_in(former)):
+                return {file for files in kept if present.isdisjoint(files) for file in files}
+
+            unread = {}
+            for former in reversed(formers):
+                if (wanted := lacking()) and (found := wanted & _files_in(former)):
                     log.warning("copying the job's checkpoints from %s to %s", former, folder)
                     claim_shared(folder, job)
-                    here.fetch(found, Checkpoints([locate(former)]), job=job)
+                    problems = here.fetch(found, Checkpoints([locate(former)]), job=job)
+                    for file, problem in problems.items():
+                        log.warning("a checkpoint was not copied: %s", problem)
+                        if isinstance(problem, Unreadable):
+                            unread[file] = problem
+            if unread and (left := unread.keys() & lacking()):
+                raise DataError(
+                    f"{unread[max(left)]}. Mend that, and run the same command again. To go on "
+                    "without that checkpoint, delete its file"
+                )
 
         self.trouble = "copying the checkpoints from the job's former shared folder"
         try:

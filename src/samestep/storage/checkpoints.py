@@ -93,14 +93,19 @@ class Checkpoints:
         matches = (_NAME.fullmatch(path.name) for path in Checkpoints(self._folders[1:])._listing())
         return sorted({_key(each) for each in matches if each and _is_of(each, job)} - first.keys())
 
-    def fetch(self, files: Collection[tuple[int, int]], source: "Checkpoints", *, job: int) -> None:
-        """Copies those of the files that `source` can give. It is only read."""
+    def fetch(
+        self, files: Collection[tuple[int, int]], source: "Checkpoints", *, job: int
+    ) -> dict[tuple[int, int], DataError]:
+        """Copies the files from `source`, which is only read. Returns why it did not give some."""
+        problems = {}
         for file in sorted(files):
             try:
                 state = source.load(*file, lambda size: np.empty(size, np.uint8))
-            except DataError:
-                continue
-            self.save(file[0], state, job=job)
+            except DataError as error:
+                problems[file] = error
+            else:
+                self.save(file[0], state, job=job)
+        return problems
 
     def discard(self, files: Collection[tuple[int, int]], *, job: int) -> set[tuple[int, int]]:
         """Removes these checkpoints, unless they are another job's. Returns those that stay."""
