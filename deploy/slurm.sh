@@ -10,7 +10,7 @@
 #SBATCH --exclusive
 #SBATCH --time=24:00:00
 # Checkpoint and stop three minutes before the time limit, then join the queue again.
-#SBATCH --signal=TERM@180
+#SBATCH --signal=B:USR1@180
 #SBATCH --requeue
 #SBATCH --open-mode=append
 # A lost node is samestep's to handle.
@@ -38,7 +38,15 @@ outlasts() {
     for _ in $(seq "$1"); do kill -0 "$tasks" 2>/dev/null && sleep 1 || return 1; done
 }
 
-earlier=$(last_halt)
+# Slurm warns this script alone. A job that has halted by then, as after `samestep stop`, stays so.
+stop_for_the_limit() {
+    halt=$(last_halt)
+    [[ ${halt:-$earlier} != "$earlier" ]] || out_of_time=1
+    scancel --signal=TERM "$SLURM_JOB_ID" || true
+}
+
+out_of_time=0 earlier=$(last_halt)
+trap stop_for_the_limit USR1
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none \
     samestep launch \
     --workers "${WORKERS:-8}" --spares "${SPARES:-0}" \
@@ -58,15 +66,15 @@ done
 
 # srun gives the highest code of any task, even of one that a spare has replaced long ago. So that
 # counts only if the job has not said how it ended.
-code=0 ended_at=$(date +%s) halt=$(last_halt)
-if [[ $halt != "$earlier" && $halt =~ \"code\":([0-9]+).*\"time\":([0-9]+) ]]; then
-    code=${BASH_REMATCH[1]} ended_at=${BASH_REMATCH[2]}
+trap '' USR1
+code=0 halt=$(last_halt)
+if [[ $halt != "$earlier" && $halt =~ \"code\":([0-9]+) ]]; then
+    code=${BASH_REMATCH[1]}
 else
     wait "$tasks" || code=$?
 fi
 
-# After `samestep stop` the job stays stopped. Only the time limit's signal sends it back.
-if ((code == 75 && $(limit) - ended_at <= 240)); then
+if ((code == 75 && out_of_time)); then
     scontrol requeue "$SLURM_JOB_ID"
 fi
 exit "$code"

@@ -4,12 +4,14 @@
 """
 
 import os
+import signal
 import sys
-import time
 from pathlib import Path
 
 import pytest
 
+from samestep.client import Target
+from samestep.transport.access import read_secret
 from tests.launcher.hosts import kill_all
 
 pytestmark = pytest.mark.slow
@@ -19,8 +21,9 @@ SCRIPT = Path(__file__).parents[2] / "deploy/slurm.sh"
 def submit(shell, *arguments, then, left_s=0):
     """`srun` runs one task, and `then` what the other tasks make it do."""
     commands = {
-        "srun": f'while [[ $1 == --* ]]; do shift; done; "$@"; {then}',
-        "squeue": f"date -d @{int(time.time()) + left_s} +%FT%T",
+        "srun": f'while [[ $1 == --* ]]; do shift; done; "$@" & echo $! >task; wait; {then}',
+        "scancel": "kill -TERM $(cat task); touch signalled",
+        "squeue": f"date -d '{left_s} seconds' +%FT%T",
         "scontrol": 'echo "$@" >>scontrol.log',
     }
     (folder := shell.folder / "bin").mkdir(exist_ok=True)
@@ -34,8 +37,27 @@ def submit(shell, *arguments, then, left_s=0):
         "TMPDIR": str(shell.folder),
         "WORKERS": "1",
     }
-    options = "--coordinators", 1, "--port", shell.address().rpartition(":")[2]
-    return shell.start("job", *options, *arguments, program=("bash", SCRIPT), env=env)
+    address = shell.address()
+    options = "--coordinators", 1, "--port", address.rpartition(":")[2]
+    script = shell.start("job", *options, *arguments, program=("bash", SCRIPT), env=env)
+    script.address = address
+    return script
+
+
+def running(shell, script):
+    shell.until(lambda: (task := shell.folder / "task").exists() and task.read_text())
+    secret = read_secret(shell.folder / "job/secret")
+    shell.status_when(
+        lambda now: now.committed_steps, target := Target(None, (script.address,), secret)
+    )
+    return target
+
+
+def run_out_of_time(shell, *, then):
+    script = submit(shell, *shell.endless, then=then)
+    running(shell, script)
+    script.signal(signal.SIGUSR1)
+    script.ends_with(75)
 
 
 def requeues(shell):
@@ -44,14 +66,18 @@ def requeues(shell):
 
 
 def test_a_killed_task_does_not_decide_how_the_job_ended(shell):
+    run_out_of_time(shell, then="exit 137")
+    assert requeues(shell) == ["requeue 0"]
+
+
+def test_a_killed_task_does_not_decide_how_the_job_finished(shell):
     submit(shell, "--until", 5, shell.script, then="exit 137").ends_with(75)
-    assert requeues(shell) == ["requeue 0"]
     submit(shell, shell.script, then="exit 137").ends_with(0)
-    assert requeues(shell) == ["requeue 0"]
+    assert requeues(shell) == []
 
 
 def test_a_task_that_never_ends_does_not_hold_up_the_requeue(shell):
-    submit(shell, "--until", 5, shell.script, then="exec sleep 1000").ends_with(75)
+    run_out_of_time(shell, then="exec sleep 1000")
     assert requeues(shell) == ["requeue 0"]
     kill_all(shell)
 
@@ -59,4 +85,17 @@ def test_a_task_that_never_ends_does_not_hold_up_the_requeue(shell):
 def test_an_earlier_stop_is_not_taken_for_this_runs(shell):
     submit(shell, "--until", 5, shell.script, then="exit 75", left_s=3600).ends_with(75)
     submit(shell, "--seed-of-no-option", shell.script, then="exit 2").ends_with(2)
+    assert requeues(shell) == []
+
+
+@pytest.mark.parametrize("is_warned", [False, True])
+def test_a_users_stop_just_before_the_limit_is_not_undone(shell, is_warned):
+    lingers = "until [[ -e leave ]]; do sleep 0.05; done; exit 75"
+    script = submit(shell, *shell.endless, then=lingers, left_s=120)
+    running(shell, script).stop(120)
+    if is_warned:
+        script.signal(signal.SIGUSR1)
+        shell.until((shell.folder / "signalled").exists)
+    (shell.folder / "leave").touch()
+    script.ends_with(75)
     assert requeues(shell) == []
