@@ -1,9 +1,13 @@
 """A command acts on the job that it names, and a process that turns up is no command."""
 
+import asyncio
 import signal
+from contextlib import closing
 
 import pytest
 
+from samestep.client import Client, Target
+from samestep.core.messages.agents import ResizeRequest, StopRequest
 from samestep.storage.run_files import RunFiles
 from tests.launcher.hosts import Hosts, kill_all, steps_in
 
@@ -91,3 +95,75 @@ def test_an_agent_that_is_restarted_after_the_end_does_not_resume_the_job(shell)
     job.ends_with(0)
     after = shell.run("status", "--dir", "run", "--json").json
     assert (after["state"], after["view"]) == ("finished", before.view)
+
+
+def bare_job(shell, env=None):
+    """Starts a coordinator, and returns its target and a function that starts an agent."""
+    shell.environment["SAMESTEP_SECRET"] = shell.secret
+    address = shell.address()
+    named = "--coordinators", address
+    shell.start("coordinator", "--listen", address, *named, "--dir", "ledger", env=env)
+
+    def agent():
+        return shell.start("agent", *named, "--machines", 1, "--dir", "agent", *shell.endless)
+
+    return Target(None, (address,), shell.secret.encode()), agent
+
+
+def test_a_stop_lapses_with_the_last_agent(shell):
+    target, agent = bare_job(shell)
+    first = agent()
+    shell.status_when(lambda now: now.committed_steps >= 3, target)
+    first.signal(signal.SIGSTOP)
+    assert target.request(StopRequest(), 120)
+    first.signal(signal.SIGKILL)
+    reached = shell.status_when(lambda now: not now.agents, target).committed_steps
+    second = agent()
+    shell.until(lambda: second.process.poll() or target.status(120).committed_steps >= reached + 10)
+    assert second.process.poll() is None
+    kill_all(shell, *shell.commands)
+
+
+HELD_RESIZES = """
+import asyncio, os, sys
+if "coordinator" in sys.orig_argv:
+    from samestep.coordinator.main import Coordinator, Resize
+    append = Coordinator.append
+
+    def held(coordinator, entry):
+        if isinstance(entry, Resize) and not os.path.exists(f"go-{entry.machines}"):
+            asyncio.get_running_loop().call_later(0.02, held, coordinator, entry)
+        else:
+            append(coordinator, entry)
+
+    Coordinator.append = held
+"""
+
+
+def test_each_resize_is_confirmed_by_its_own_entry(shell):
+    (shell.folder / "held").mkdir()
+    (shell.folder / "held/sitecustomize.py").write_text(HELD_RESIZES)
+    target, agent = bare_job(shell, {"PYTHONPATH": str(shell.folder / "held")})
+    agent()
+    shell.status_when(lambda now: now.committed_steps >= 3, target)
+
+    async def resize():
+        first, second = (Client(list(target.addresses), target.secret) for _ in range(2))
+        with closing(first), closing(second):
+            # A client repeats its request until it is answered.
+            for client, machines in (first, 2), (second, 3), (first, 2):
+                await client.status(120)
+                client.send(ResizeRequest(machines))
+                await client.status(120)  # So the leader has the request.
+            for client, machines in (first, 2), (second, 3):
+                assert client._accepted is None
+                (shell.folder / f"go-{machines}").touch()
+                await client._until(lambda client=client: client._accepted, 120)
+                assert client._accepted
+                assert (await second.status(120)).wanted_machines == machines
+
+    asyncio.run(resize())
+    reached = target.status(120).committed_steps
+    later = shell.status_when(lambda now: now.committed_steps >= reached + 3, target)
+    assert later.wanted_machines == 3
+    kill_all(shell, *shell.commands)

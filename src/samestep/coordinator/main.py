@@ -145,7 +145,7 @@ class Coordinator:
         self._takeover = Takeover(self._history, address, coordinators)
         self._evaluations = EvaluationScheduler(self, self._history)
         self._callers: dict[Link, int | str] = {}  # An agent's id, or a coordinator's address.
-        self._resizers: list[Link] = []
+        self._resizers: list[tuple[Link, int]] = []  # In the order of their entries, with sizes.
         self._halt_watch = HaltWatch(time.monotonic)
         self._watchers = Watchers(
             loop,
@@ -226,8 +226,8 @@ class Coordinator:
         self._tell(self._leader, entry)
         if isinstance(entry, View):
             log.info("view %d from step %d: %s", entry.number, entry.start, entry.reason)
-        while isinstance(entry, Resize) and self._resizers:
-            self._resizers.pop().send(Accepted())
+        if isinstance(entry, Resize) and self._resizers:
+            self._resizers.pop(0)[0].send(Accepted())
 
     def lead(self, term: int) -> None:
         log.info("leading term %d", term)
@@ -399,8 +399,9 @@ class Coordinator:
             case FarStop():
                 self._hear_far_stop(message)
             case ResizeRequest():
-                if leader is not None and leader.term.roster.heartbeats:
-                    self._resizers.append(link)
+                is_repeat = (link, message.machines) in self._resizers
+                if leader is not None and leader.term.roster.heartbeats and not is_repeat:
+                    self._resizers.append((link, message.machines))
                     leader.request_resize(message.machines)
             case _:
                 self._callers[link] = message.sender

@@ -213,6 +213,6 @@ class Tenancy:
     def _in_use(self, theirs: bytes, advice: str = "") -> UsageError:
         return UsageError(
             f"the shared folder {self._folder} is in use by a running job, whose coordinators are "
-            f"{theirs.decode(errors='replace')}. Stop it, or give this one a --checkpoint-dir of "
-            f"its own{advice}"
+            f"{theirs.decode(errors='replace')}. Stop it, and end those coordinators if they are "
+            f"left, or give this one a --checkpoint-dir of its own{advice}"
         )

@@ -92,6 +92,7 @@ class Leader:
         """Call every few tens of milliseconds. All work that grows with the job is done here."""
         term, now = self.term, self._port.now()
         term.roster.expire(now)
+        term.stop_requested &= bool(term.roster.heartbeats)  # It was not meant for a later run.
         term.invitations.expire(term.members, term.roster.policy, now)
         self._decide(review=True)
 
