@@ -225,3 +225,17 @@ def test_a_named_checkpoint_waits_for_a_worker_that_follows_alone():
     bug = plant(*ALONE_BUGS["a named checkpoint passes it by"])
     with bug, pytest.raises(Violation, match="checkpoint 60 passed a worker"):
         name_a_checkpoint_while_a_worker_follows_alone()
+
+
+def test_a_stop_that_comes_during_a_commit_is_resumed_with_one_step_of_replay():
+    job = new_job(checkpoint_every_s=300.0)
+    job.habits.period, world, history = 1, job.world, job.referee.history
+    job.referee.excused.add(Exit.STOPPED)
+    assert world.run(20, lambda: history.cursor == 10 and leader_of(job)._appended_at is None)
+    assert world.run(20, lambda: leader_of(job)._appended_at is not None)
+    leader_of(job).request_stop()
+    assert world.run(10, lambda: history.halt is not None)
+    cursor = history.cursor
+    assert (history.halt.code, [*history.checkpoints]) == (Exit.STOPPED, [0, cursor - 1, cursor])
+    assert world.run(10, lambda: history.halt is None)
+    assert history.view.start == cursor - 1

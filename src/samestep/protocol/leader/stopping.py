@@ -33,6 +33,7 @@ class Stopping:
         self.closes = False  # At the current step.
         self.saved: int | None = None  # The replayed step that is saved, if it closes at a later.
         self._term, self._view = term, view
+        self._was_asked = False  # When the last step was opened.
 
     def open(self, step: int, *, checked: bool) -> None:
         """`checked` says that every rank digested its state at the step before, if it had one."""
@@ -45,11 +46,12 @@ class Stopping:
         elif not term.stop_requested:
             self.closes = False
         elif step == history.cursor:
-            # The step before a stop gets a checkpoint, unless it was a replay.
-            is_saved = first or not term.directive.replayed or term.recorded_state(step)
-            self.closes = (checked and bool(is_saved)) or step == self._view.ahead > 0
+            self.closes = (
+                checked and (first or self._is_provable(step))
+            ) or step == self._view.ahead > 0
         elif step <= history.checks.provable or (first and self._view.source != StateSource.LIVE):
             self._save_or_close(step)
+        self._was_asked = term.stop_requested
 
     def require_proof(self, step: int) -> None:
         """Call before the checkpoint counts. Raises `MustHalt` if nothing has vouched for it."""
@@ -63,6 +65,17 @@ class Stopping:
                 f"can show that a changed program rebuilds the job's state of step {self.saved}. "
                 "Use the program and the arguments that ran those steps",
             )
+
+    def _is_provable(self, step: int) -> bool:
+        """The step before a stop gets a checkpoint, unless it was a replay.
+
+        A request that came while that step was being committed was too late for it.
+        """
+        term, history = self._term, self._term.history
+        if term.directive.replayed:
+            return term.recorded_state(step) is not None
+        is_stateless = history.start is not None and history.start.settings.stateless
+        return self._was_asked or is_stateless or step - 1 in history.checkpoints
 
     def _save_or_close(self, step: int) -> None:
         term = self._term
