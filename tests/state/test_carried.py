@@ -273,13 +273,17 @@ import torch
 class Layer(torch.nn.Module):
     def __init__(self):
         super().__init__()
-        self.length, self.masks = 0, {}
+        self.length, self.masks, self.kept = 0, {}, 0
         self.register_buffer("table", torch.zeros(1), persistent=False)
     def grow(self, n):
         self.length = n
         self.register_buffer("table", torch.arange(n), persistent=False)
     def forward(self, n):
         FORWARD
+    @property
+    def size(self): return self.kept
+    @size.setter
+    def size(self, n): self.kept = n
     def reset(self):
         OTHER
 layer = state["layer"] = Layer()
@@ -296,6 +300,14 @@ GROWS = "if n > self.length: self.grow(n)"
         (GROWS, "pass", "if n == 99: layer.length = 0", "length"),
         (GROWS, "pass", "if n == 99: layer.table.mul_(2)", "table"),
         (GROWS, "self.length = 0", "", "length"),
+        (GROWS, "pass", "if n == 99: layer.grow(0)", "length table"),
+        (GROWS, "self.grow(0)", "", "length table"),
+        ("return self.size", "pass", "layer.size = n", "kept"),
+        ("self.kept = self.size + 1", "pass", "", "kept"),
+        ("self.masks = (getattr(self, 'masks') or 0) + 1", "pass", "", "masks"),
+        ("self.grow(self.length + 1)", "pass", "", "length"),
+        ("self.length = self.masks or 1; self.masks = self.length + 1", "pass", "", "length masks"),
+        ("n = torch.ones(n) + sum(self.masks); self.masks = torch.ones(len(n))", "pass", "", ""),
         ("self.length += 1", "pass", "", "length"),
         ("self.length = max(self.length, n)", "pass", "", "length"),
         ("a = self.table + n; b, c = a * 2, 0; self.table = b", "pass", "", "table"),
