@@ -135,3 +135,23 @@ def test_a_host_that_was_away_after_a_stop_does_not_elect_alone(shell):
     shell.run(*launch, hosts[1], "--dir", "B", shell.script, code=75)
     early.ends_with(75)
     assert entries_in(shell.folder / "A")[: len(newest)] == newest
+
+
+def test_run_takes_over_a_hosts_folder_only_if_that_saw_the_stop(shell):
+    Hosts(shell, "ABC", "--until", 3, shell.script).ends_with(75)
+    shutil.copytree(shell.folder / "C/coordinator-2", earlier := shell.folder / "earlier")
+    Hosts(shell, "ABC", "--until", 9, shell.script).ends_with(75)
+    shutil.rmtree(shell.folder / "C/coordinator-2")
+    earlier.rename(shell.folder / "C/coordinator-2")  # As if it had been paused throughout.
+    assert "may lack commits" in shell.run("run", "--dir", "C", shell.script, code=2).err
+    assert "may lack commits" in Hosts(shell, "C", shell.script).ends_with(2)
+    whole = max("AB", key=lambda name: len(ledgers(shell, name)[0]))
+    assert f"total {shell.total}," in shell.run("run", "--dir", whole, shell.script).out
+
+
+def test_run_refuses_one_hosts_folder_of_a_killed_job(shell):
+    run_without(shell, "ABC", 2)
+    assert (
+        "may lack commits"
+        in shell.run("run", "--dir", "C", "--until", 5, *shell.endless, code=2).err
+    )

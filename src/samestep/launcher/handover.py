@@ -60,14 +60,35 @@ def heritages(
     # A stopped job may shrink to any of its hosts, and may lose one that had several ledgers.
     old_hosts = set(_hosts(former))
     is_stop_enough = set(_hosts(now)) < old_hosts or len(old_hosts) < len(former)
+
+    def saw_end(folder: Path, length: int) -> bool:
+        """It may lack the halt itself, or end in that of an earlier run."""
+        return length >= note.ended_with - 1 if note.ended_with else _has_halted(folder)
+
     found = dict.fromkeys(places, Heritage("", (), is_exempt))
     for place in places:
         if (folder := home.path / f"coordinator-{place}") in logs:
             company, position, _ = logs[folder]
             ids = tuple(x for its, at, x in logs.values() if its == company and at <= position)
             is_most = 2 * len(ids) > len(now)
-            suffices = is_exempt or is_most or (is_stop_enough and _has_halted(folder))
+            suffices = is_exempt or is_most or (is_stop_enough and saw_end(folder, position.length))
             found[place] = Heritage(company, ids, suffices)
+    return found
+
+
+def heritages_for_run(home: RunFolder, shared: Location | None) -> dict[int, Heritage]:
+    """To `run` a launched host's folder drops all other hosts. It may raise `UsageError`."""
+    note = home.note()
+    former = note.elected or note.coordinators
+    if len(set(_hosts(former))) <= 1:
+        return {}
+    found = heritages(home, range(len(former)), former[:1] * len(former), shared)
+    if any(x.ledgers for x in found.values()) and not any(x.suffices for x in found.values()):
+        raise UsageError(
+            f"the ledger in {home.path} may lack commits, since it is one of a launched job's, "
+            "and did not see that job stop. Launch the job with most of its first hosts, or use a "
+            "folder that saw the stop. To go on from this ledger, delete the run.json beside it"
+        )
     return found
 
 

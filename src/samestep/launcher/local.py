@@ -13,7 +13,7 @@ from pathlib import Path
 
 from samestep.core.errors import Exit, UsageError
 from samestep.launcher.commands import Commands
-from samestep.launcher.handover import refuse_ledgers_left_behind
+from samestep.launcher.handover import heritages_for_run, refuse_ledgers_left_behind
 from samestep.launcher.logs import log_as
 from samestep.launcher.options import MAX_LOCAL_MACHINES, AgentOptions, check_coordinator_count
 from samestep.launcher.outdated import retire_outdated_ledgers
@@ -48,6 +48,7 @@ def run_job(
     options = replace(options, checkpoint_dir=shared)
     refuse_ledgers_left_behind(home, shared)
     retire_outdated_ledgers(home, shared)
+    heritages = heritages_for_run(home, shared)
     fresh = not home.ledgers() and options.checkpoint_dir is None
     with ExitStack() as stack:
         usual = 3 if options.caller is None else 1
@@ -68,6 +69,7 @@ def run_job(
             crew=machines + spares,
             agent_listen="127.0.0.1:0",
             remembered=remembered,
+            heritages=heritages,
             locks=[lock] if options.caller is None else [lock, options.caller],
         )
         if options.caller is not None:
