@@ -193,7 +193,7 @@ def test_a_replay_has_the_command_and_the_threads_that_the_job_began_with(shell)
         shell.run("replay", "--dir", folder, "--step", 5)
 
 
-@pytest.mark.parametrize("kind", ["text", "module"])
+@pytest.mark.parametrize("kind", ["text", "module", "text after hundreds"])
 def test_a_file_that_another_machine_writes_is_no_edit(shell, kind):
     (shell.folder / "notes.txt").write_text("none")
     loop = """
@@ -201,7 +201,9 @@ def test_a_file_that_another_machine_writes_is_no_edit(shell, kind):
         if (n, job.rank) == (6, 1) and TEXT: die_once()
         if n == 6 and not TEXT: __import__("importlib").invalidate_caches(); import made
     """
-    write(shell, before=f"open('notes.txt').read(); TEXT = {kind == 'text'}", loop=loop)
+    put_many(shell.folder, "1")
+    first = MANY if kind == "text after hundreds" else ""
+    write(shell, before=f"{first}\nopen('notes.txt').read(); TEXT = {kind != 'module'}", loop=loop)
     for each in launch(shell, (2, 3), "--workers", 1).values():
         each.ends_with(0)
 

@@ -12,6 +12,7 @@ from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from hashlib import blake2b
+from itertools import islice
 from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -54,6 +55,7 @@ class Files:
         self._late: dict[str, int] = {}  # Those of `code` that were first run after `join`.
         self._counts = Counter[str]()  # Of the inputs, by their kind.
         self._unnamed: dict[str, _Input] = {}
+        self._written_inputs: tuple[int, tuple[str, ...]] = 0, ()  # As of so many written files.
         self._tools, self._pid = Tools(), 0
 
     def copy(self) -> None:
@@ -126,8 +128,12 @@ class Files:
 
     def written_inputs(self) -> tuple[str, ...]:
         """Other machines cannot see who writes these, and must not take that for an edit."""
-        paths = self._input_paths
-        return tuple(name for name in paths if paths[name] & self._sources.written)
+        written, paths = self._sources.written, self._input_paths
+        if self._written_inputs[0] != len(written):
+            unnamed = (name for name, each in self._unnamed.items() if each.paths & written)
+            names = (*(x for x in paths if paths[x] & written), *islice(unnamed, _MOST_NAMED))
+            self._written_inputs = len(written), tuple(dict.fromkeys(names))
+        return self._written_inputs[1]
 
     def reached_sources(self) -> list[bytes]:
         return [self._sources.copy(*each) for each in self._reached([]).items()]
@@ -218,7 +224,7 @@ class Files:
         self._counts.update([kind, *["edited"] * is_edited])
         if not is_named:
             self._unnamed[name] = found
-        if is_named or (is_edited and self._counts["edited"] == 1):
+        if is_named or (is_edited and self._counts["edited"] <= _MOST_NAMED):
             self._add_input(name, found)
 
     def _add_input(self, name: str, found: _Input) -> None:
