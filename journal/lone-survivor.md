@@ -73,6 +73,9 @@ as a long pass on all ranks is not.
 A pass that always kills its rank, as an export that runs out of memory does, used to be skipped, and would now have ended the job.
 So after two more deaths there, a replay of that one pass is given up. A longer one is not, since that would copy many uncompared steps.
 
+The simulator found two mistakes. A stop could close a replayed step, for which the survivor has only a recorded run (`pairs` seed 249).
+And if the job shrank before the replay had ended, no view reported the lost pass (`job` seed 2428).
+
 A copy took 4 ms of processor time for 32 MiB and 38 ms for 512 MiB, which is about what the digest takes.
 
 Under `balance` the copy would have to last, with all later results, until the new worker had started, and that worker would run

@@ -11,6 +11,7 @@ It keeps its place, and follows.
 
 from collections.abc import Collection, Iterable
 from contextlib import suppress
+from itertools import zip_longest
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -309,6 +310,9 @@ class RollCall:
             heartbeat = self._roster.heartbeats.get(machine.id)
             if heartbeat is not None and heartbeat.view == view.number:
                 lost.update(heartbeat.loop.cut_short)
+            if view.ahead == start:  # That view was to run the pass again, and so reported none.
+                trusts = zip_longest(ranks, heartbeat.trust if heartbeat else ())
+                lost.update(rank for rank, trust in trusts if trust is not Trust.TRUSTED)
             if machine in staying:
                 continue
             if heartbeat is None or not self._is_answer(heartbeat):
