@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -188,10 +189,8 @@ def test_a_readers_locks_do_not_hold_up_an_index_that_was_interrupted(shell):
 def test_a_launch_is_refused_for_this_users_mark_and_for_no_other(shell, monkeypatch, how):
     monkeypatch.setattr(occupancy, "_PATIENCE_S", 0.1)
     occupy = partial(occupancy.occupy, str(shell.folder), ["host:1"], [])
-    with occupy():
-        own = {os.readlink(each) for each in Path("/proc/self/fd").iterdir() if each.exists()}
-        rows = map(str.split, Path("/proc/net/unix").read_text().splitlines())
-        (name,) = {x[-1] for x in rows if f"socket:[{x[6]}]" in own and "-launch-" in x[-1]}
+    with patch.object(occupancy, "_take", wraps=occupancy._take) as take, occupy():
+        name = take.call_args.args[0].getsockname().decode()
     refusal = pytest.raises(UsageError, match="already runs a launch")
     with stranger(shell, TAKES_A_NAME, name[1:], how), occupy(), refusal, occupy():
         pass

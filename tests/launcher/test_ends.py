@@ -100,7 +100,7 @@ def test_a_stopping_host_whose_spare_has_stopped_does_not_wait_for_a_leader(shel
 
 def test_a_watch_by_addresses_ends_when_the_job_is_killed(shell):
     job, addresses = gated_run(shell)
-    options = "--coordinators", addresses, "--secret-file", "run/secret", "--timeout", 2
+    options = "--coordinators", addresses, "--secret-file", "run/secret", "--timeout", 15
     watch = shell.start("status", "--watch", "--json", *options, env={"TEST_FOLDER": "apart"})
     try:
         shell.until(lambda: '"running"' in watch.out)

@@ -185,7 +185,7 @@ def test_a_launcher_waits_for_an_agent_that_waits_for_its_program(shell):
 def test_a_paused_agent_gets_no_deadline_at_a_stop(shell):
     options = "--machines", 2, "--machine-timeout", 2, "--deadline", 999
     job = shell.start(*RUN, *options, *shell.endless, program=(shell.program[0], "-c", IMPATIENT))
-    status = shell.status_when(lambda now: now.committed_steps > 5)
+    status = shell.status_when(lambda now: now.committed_steps > 5 and len(now.agents) == 2)
     os.kill(status.agents[1].pid, signal.SIGSTOP)
     job.signal(signal.SIGTERM)
     job.ends_with(75)

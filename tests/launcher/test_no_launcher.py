@@ -178,9 +178,9 @@ def test_the_program_hears_of_an_end_that_came_in_its_pass(shell, victim, words)
     write(shell, in_loop="open('held', 'w'); input()")
     run = shell.start("train.py", "hold", stdin=subprocess.PIPE, **PYTHON)
     shell.until((shell.folder / "held").exists)
-    for pid in shell.processes():
-        if victim in Path(f"/proc/{pid}/cmdline").read_text().split("\0"):
-            os.kill(pid, signal.SIGKILL)
+    lines = {pid: Path(f"/proc/{pid}/cmdline").read_text() for pid in shell.processes()}
+    (pid,) = (pid for pid, line in lines.items() if victim in line.split("\0"))
+    os.kill(pid, signal.SIGKILL)  # The others then go, so they are all read first.
     shell.until(lambda: shell.processes() == [run.process.pid])
     run.process.communicate(b"\n")
     assert words in run.ends_with(1).err

@@ -18,8 +18,11 @@ pytestmark = pytest.mark.slow
 SCRIPT = Path(__file__).parents[2] / "deploy/slurm.sh"
 
 
-def submit(shell, *arguments, then, left_s=0):
-    """`srun` runs one task, and `then` what the other tasks make it do."""
+def submit(shell, *arguments, then, left_s=3600):
+    """`srun` runs one task, and `then` what the other tasks make it do.
+
+    In the last minute the script may exit before its task, which the test must then end.
+    """
     commands = {
         "srun": f'while [[ $1 == --* ]]; do shift; done; "$@" & echo $! >task; wait; {then}',
         "scancel": "kill -TERM $(cat task); touch signalled",
@@ -53,8 +56,8 @@ def running(shell, script):
     return target
 
 
-def run_out_of_time(shell, *, then):
-    script = submit(shell, *shell.endless, then=then)
+def run_out_of_time(shell, **options):
+    script = submit(shell, *shell.endless, **options)
     running(shell, script)
     script.signal(signal.SIGUSR1)
     script.ends_with(75)
@@ -77,14 +80,14 @@ def test_a_killed_task_does_not_decide_how_the_job_finished(shell):
 
 
 def test_a_task_that_never_ends_does_not_hold_up_the_requeue(shell):
-    run_out_of_time(shell, then="exec sleep 1000")
+    run_out_of_time(shell, then="exec sleep 1000", left_s=0)
     assert requeues(shell) == ["requeue 0"]
     kill_all(shell)
 
 
 def test_an_earlier_stop_is_not_taken_for_this_runs(shell):
-    submit(shell, "--until", 5, shell.script, then="exit 75", left_s=3600).ends_with(75)
-    submit(shell, "--seed-of-no-option", shell.script, then="exit 2").ends_with(2)
+    submit(shell, "--until", 5, shell.script, then="exit 75").ends_with(75)
+    submit(shell, "--seed-of-no-option", shell.script, then="exit 2", left_s=0).ends_with(2)
     assert requeues(shell) == []
 
 

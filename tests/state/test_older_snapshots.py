@@ -61,6 +61,18 @@ def test_an_older_checkpoint_leaves_modes_and_tied_weights_as_the_program_set_th
 
 
 def test_two_names_in_an_older_checkpoint_stay_one_unless_their_values_differ():
+    def made(copy, parted):
+        rng, log = np.random.default_rng(0), [0.0, [1]]
+        values = {"rng": rng, "again": copy(rng), "log": log, "inside": Holder(copy(log))}
+        return values | {"parted": copy(rng) if parted is None else np.random.default_rng(parted)}
+
+    saved = snapshot(State(made(deepcopy, 1)))  # It has no record, as if 0.3.0 had written it.
+    State(values := made(lambda each: each, None)).restore(saved)
+    assert values["rng"] is values["again"] is not values["parted"]
+    assert values["log"] is values["inside"].held
+
+
+def test_so_do_they_if_its_record_names_only_an_array():
     array = np.zeros(1)
 
     def made(copy, parted):

@@ -45,6 +45,7 @@ def _forget(monkeypatch):
 def test_only_credentials_are_taken_out_and_all_are_put_back(given, plain):
     assert split_off(given) == plain
     assert put_back(plain) == given and split_off(plain) == plain
+    assert put_back(plain) == given.partition("?signature")[0]  # A login outlasts the plain URL.
 
 
 def test_a_url_without_a_query_does_not_get_an_earlier_ones():
