@@ -18,8 +18,8 @@ which serves a spare and a resume. If the program writes one of them, that diges
 had read none of them cannot see an edit of another.
 
 The first form of that read every one of them whole, and an independent test found that a program which opens its
-1,000 shards then read 4 GB in each worker. Past the hundred, a file of over 4 KiB is known by its size and time. Another test
-found that such a file was called edited on one host when the program wrote it on another. Up to 100 that it writes are now reported by name.
+1,000 shards then read 4 GB in each worker (`every-input-read-whole`). Past the hundred, a file of over 4 KiB is known by its size and time. Another test
+found that such a file was called edited on one host when the program wrote it on another (`own-note-past-100-called-edited`). Up to 100 that it writes are now reported by name.
 
 **Test.** `test_a_replacement_that_reads_an_edited_file_of_any_kind_stops_the_job` in
 `tests/worker/test_as_launched.py`, and `test_what_torch_saves_from_c_stops_nothing` in

@@ -14,4 +14,10 @@ for one.
 **Test.** `test_a_host_that_reaches_a_coordinator_waits_for_a_leader_without_limit` in
 `tests/launcher/test_hosts_with_faults.py`, which moves the launcher's clock.
 
-**Cost.** A coordinator's host that is started after its job has ended waits until it is stopped.
+**Cost.** A host always reaches its own coordinator. So a coordinator's host that is started after its job has ended waits until it is stopped,
+and so does one that is cut off when the job ends. An independent test saw the second still there after eleven minutes
+(`cut-off-coordinator-host-never-exits`). Such a host cannot tell a finished job from a lost majority, for which the manual promises to wait.
+SIGTERM ends it. With a shared folder it could read the halt there, which has not been tried.
+
+That test also saw a cut-off host without a coordinator stay for over eleven minutes. By reading, its idle links count as connected
+for the kernel's 900 s, and the ten minutes begin after that.

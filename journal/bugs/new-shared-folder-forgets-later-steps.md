@@ -1,6 +1,6 @@
 # A resume with a new `--checkpoint-dir` ignored the later history in the former one
 
-**Found by** an independent test of the ledger and the disks.
+**Found by** an independent test of the ledger and the disks, and again by another (`new-folder-drops-later-commits`).
 
 **How it showed.** A job stopped at step 20 with `--dir X` and the folder A, and went on to step 100 with `--dir Y`. Resumed with X and a
 new folder B, it committed steps 20 to 99 again with other bits, although `status --dir X` had said 100.
