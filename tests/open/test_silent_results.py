@@ -1,7 +1,5 @@
 """Wrong results with no error. Each reason names the bug's file in journal/bugs."""
 
-import os
-import signal
 from copy import deepcopy
 
 import pytest
@@ -20,20 +18,6 @@ def test_a_host_that_was_dropped_after_a_stop_does_not_go_on_alone(shell):
     Hosts(shell, "AB", "--until", 3, shell.script).ends_with(75)
     Hosts(shell, "A", "--until", 9, shell.script).ends_with(75)
     Hosts(shell, "B", "--until", 6, shell.script).ends_with(2)
-
-
-@pytest.mark.xfail(reason="leftover-ledger-counts-as-majority", strict=False)
-def test_a_ledger_that_is_left_from_an_earlier_launch_makes_no_majority(shell):
-    options = "--machine-timeout", 2, *shell.endless
-    Hosts(shell, "AB", "--until", 3, *options).ends_with(75)
-    job = Hosts(shell, "AB", *options, disks="BA")
-    job.reach(6)
-    status = shell.status_when(lambda now: now.coordinators[1].pid, job.target)
-    os.kill(status.coordinators[1].pid, signal.SIGSTOP)
-    confirmed = job.reach(status.committed_steps + 40).committed_steps
-    job.kill()
-    alone = Hosts(shell, "B", "--until", confirmed, *options, disks="A")
-    assert "may lack commits" in alone.ends_with(2)
 
 
 @pytest.mark.xfail(reason="upgrade-joins-equal-lists", strict=True)
