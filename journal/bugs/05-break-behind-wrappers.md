@@ -14,6 +14,8 @@ frame leaves its `for` or `while`. `../loop-end.md` has the design, and the opti
 `test_a_loop_that_asks_for_no_more_steps_ends_there`, in `tests/interface/test_leaving.py`.
 
 **Cost.** In a traced pass, pure Python took 5.6 ms in place of 1.5, and an AdamW step 2.0 ms in
-place of 1.7. Two loops in a row over one held iterator are now refused, like any second loop. The
-bug remains while a debugger or coverage tool has the trace function, and for a loop whose source
-cannot be read.
+place of 1.7. Two loops in a row over one held iterator are now refused, like any second loop.
+`leaving-seen-late.md` has the fix for a debugger's or a coverage tool's trace function.
+
+**What is left (open).** A held loop whose source cannot be read, since its lines are then unknown. In `exec`, the last checkpoint held
+106 where 6 is right. No fix has been tried. It has an expected failure in `tests/open/test_remainders.py`.

@@ -13,6 +13,7 @@ see [50-finished-job-reads-interrupted](50-finished-job-reads-interrupted.md).
 Dates alone would have been simpler. But a clock that is ahead would let the spare in, and one that is behind would refuse a real resume.
 
 **What is left.** If an agent was started by hand, no leader ever heard it, and the leader was started after the halt, the answer is as good as the two clocks.
+That is open, and has an expected failure on the simulator in `tests/open/test_remainders.py`.
 And a coordinator learns of a halt a little after its leader. An agent that is started by hand in between, and is first heard once that coordinator leads, is sent away and must be
 started again. The simulator's operator extends a job in the very instant of its halt, and with ages alone 37 of 1,500 `job` seeds met this. The operator now names the halt as a launcher does.
 

@@ -2,7 +2,10 @@
 
 import pytest
 
+from samestep import load_state
+from samestep.core.errors import Exit
 from tests.interface.small_jobs import result, write
+from tests.simulation.test_request_stories import job_at_step_three, leader_of
 
 pytestmark = pytest.mark.slow
 RUN = "run", "--coordinators", 1, "--dir"
@@ -23,3 +26,47 @@ def test_a_change_by_a_worker_that_goes_on_alone_is_not_copied(shell):
     script.write_text(script.read_text().replace("slots=4", "slots=4, balance=True"))
     job = shell.start(*RUN, "run", "--workers", 2, "train.py")
     assert job.process.wait(120) == 4 or result(job) == 12
+
+
+NO_SOURCE = """
+import numpy as np, samestep
+
+state, data = {"w": np.zeros(1)}, samestep.Manifest.from_counts([48])
+exec('''
+with samestep.join(data, seed=1, global_batch=4, state=state) as job:
+    held = (each for each in job.map_reduce(lambda part: {"g": 1}))
+    for step, _ in held:
+        state["w"] += 1
+        if step.number == 5:
+            break
+    state["w"] += 100
+''')
+"""
+
+
+@pytest.mark.xfail(reason="05-break-behind-wrappers", strict=False)
+def test_a_change_after_a_held_loop_with_no_source_is_not_saved(shell):
+    (shell.folder / "train.py").write_text(NO_SOURCE)
+    job = shell.start(*RUN, "run", "train.py")
+    assert job.process.wait(120) == 2 or load_state(shell.folder / "run")["w"] == 6
+
+
+@pytest.mark.xfail(reason="30-late-spare-resumes-a-stopped-job", strict=False)
+def test_a_late_spare_does_not_resume_a_job_whose_new_leader_has_a_wrong_clock():
+    job = job_at_step_three(1, agents=1)
+    world, history, job.by_hand = job.world, job.referee.history, True
+    job.referee.excused.add(Exit.STOPPED)
+    job.homes["late"] = type(job.homes["a0"])("late", 1)
+    job.start_agents("late")
+    job.start_agents = lambda *_: None
+    (late := world.processes["late"]).pause(10)
+    skew_s = leader_of(job).leader.term.port._skew_s
+    leader_of(job).leader.request_stop()
+    assert world.run(5, lambda: history.halt)
+    world.run(1)
+    job.ledger.crash(*job.ledger.addresses)
+    job.ledger.start()
+    assert world.run(5, lambda: any(each.leader for each in job.ledger.running()))
+    leader_of(job).leader.term.port._skew_s = skew_s + 1000
+    assert world.run(15, lambda: not late.alive)
+    assert history.halt and history.view.number == 1
