@@ -67,11 +67,12 @@ with large sums, replays one pass. Two machines still compare at every step, sin
 At first the replay counted as the new worker's proof. That would have dropped the witness from every job of two workers,
 and with it a check of the step at hand. The new worker now stays untested until it stands where the survivor does.
 
-In the replay a new worker runs a pass that no other rank is in. It does not wait at meetings, and it is not late,
+In the replay a new worker runs a pass that no other rank is in. It does not wait at meetings. Before the last pass it is not late,
 as a long pass on all ranks is not.
 
 A pass that always kills its rank, as an export that runs out of memory does, used to be skipped, and would now have ended the job.
-So after two more deaths there, a replay of that one pass is given up. A longer one is not, since that would copy many uncompared steps.
+An independent test found that a pass which always blocks hung the job too. So the last pass has the usual deadlines, and if it
+costs a second worker it is given up. The survivor's state is then copied uncompared, as before.
 
 The simulator found two mistakes. A stop could close a replayed step, for which the survivor has only a recorded run (`pairs` seed 249).
 And if the job shrank before the replay had ended, no view reported the lost pass (`job` seed 2428).

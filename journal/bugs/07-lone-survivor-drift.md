@@ -23,4 +23,5 @@ the last pass again, or up to 64 if the state is large and the sums are small.
 **What is left.** Under `balance` a survivor goes on alone, and its state is the job's.
 `test_a_change_by_a_worker_that_goes_on_alone_is_not_copied`, in `tests/open/test_remainders.py`, is an expected failure.
 A change in the very last pass is also kept if several faults leave one worker at once, if the survivor's rank or
-the world size changes, or if the other machine is swapped for a spare.
+the world size changes, or if the other machine is swapped for a spare. And if the new worker too is lost in the last pass,
+the replay is given up, so any change since the last comparison is kept.

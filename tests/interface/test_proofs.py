@@ -392,5 +392,6 @@ def test_a_proof_costs_the_new_worker_one_compute_and_the_witness_none(shell, si
     """
     write(shell, before=before, loop="if (n, job.rank) == (5, 1): time.sleep(0.5), die_once()")
     done = run(shell, "--machines", machines, workers=2 // machines)
-    assert (done.out.count("on 0"), done.out.count("on 1")) == (2 * 12, 2 * 12 + 2)
+    proof = replay = 2  # The new worker of a job of two first replays its own slots of step 5.
+    assert (done.out.count("on 0"), done.out.count("on 1")) == (2 * 12, 2 * 12 + replay + proof)
     assert (result(done), "in doubt" in done.err) == (12, False)

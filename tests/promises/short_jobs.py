@@ -209,7 +209,8 @@ def is_lone_survivor(plan, fired):
     others = ranks - {plan["odd rank"]}
     if plan.get("balance"):  # A follower, or a worker that is starting, is compared only later.
         return others <= set().union(*killed.values())
-    is_recorded = len(ranks) == 2  # A new worker then replays that pass.
+    # In a job of two, a new worker replays that pass, unless it dies there too.
+    is_recorded = len(ranks) == 2 and sum(plan["strikes"][n]["step"] == turn for n, _ in fired) < 2
     return killed[turn] == others and not is_recorded
 
 

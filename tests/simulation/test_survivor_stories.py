@@ -84,7 +84,7 @@ def test_a_long_pass_that_only_the_new_worker_runs_is_not_late(monkeypatch):
     view, long_s = history.view, 10 * job.policy.deadline_s
 
     def begin_late(worker, fresh):
-        worker._work(long_s * (worker.step in (10, 21)), begin, worker, fresh)
+        worker._work(long_s * (worker.step == 10), begin, worker, fresh)
 
     monkeypatch.setattr(Worker, "_begin_pass", begin_late)
     assert finishes(job) and history.view is view
@@ -101,7 +101,20 @@ def test_a_pass_that_kills_every_new_worker_is_given_up_and_reported(monkeypatch
     monkeypatch.setattr(Worker, "_end_pass", end_or_die)
     assert finishes(job)
     views = [*job.referee.history.recent_views][1:]
-    assert [(x.start, x.cut_short) for x in views] == [(25, ()), (25, ()), (26, (1,))]
+    assert [(x.start, x.cut_short) for x in views] == [(25, ()), (26, (1,))]
+
+
+@pytest.mark.parametrize("workers", [(2,), (1, 1)], ids=str)
+def test_a_pass_that_always_hangs_on_one_rank_is_given_up_and_reported(monkeypatch, workers):
+    job, end = drifting(workers, deadline_s=1.0), Worker._end_pass
+
+    def end_or_hang(worker, fresh):
+        hangs = (worker.step, worker._rank) == (26, 1)
+        worker._work(1e6, end, worker, fresh) if hangs else end(worker, fresh)
+
+    monkeypatch.setattr(Worker, "_end_pass", end_or_hang)
+    assert job.world.run(25, lambda: job.referee.history.cursor == 27)
+    assert job.referee.history.view.cut_short == (1,)
 
 
 def test_a_recording_ends_once_its_contributions_are_large(monkeypatch):

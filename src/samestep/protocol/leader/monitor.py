@@ -156,7 +156,7 @@ class Monitor:
         self, heartbeats: list[Heartbeat], *, everyone: bool, saving: bool
     ) -> None:
         term, cold = self._term, self._view.source is not StateSource.LIVE
-        if term.directive.step <= self._view.ahead > 0:  # New workers run a survivor's old passes.
+        if term.directive.step < self._view.ahead:  # New workers run passes that have ended before.
             heartbeats = _without_waits(heartbeats)
         if miss := term.deadlines.review(
             heartbeats, term.roster.policy, everyone=everyone, cold=cold, saving=saving

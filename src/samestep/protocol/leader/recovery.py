@@ -18,7 +18,6 @@ from samestep.protocol.old_runs import would_lack_modes
 # A member reports this as its trouble. The job halts only if no live machine has a checkpoint.
 OTHER_INITIAL_STATE = "the program's initial state is not the one that this job began with"
 _MAX_DONORS = 16
-_REPLAYS_OF_A_PASS = 2
 # How much may be replayed after a halt for other bits, which shows that something was lost.
 _AFTER_HALT_STEPS, _AFTER_HALT_S = 1000, 600.0
 
@@ -227,14 +226,22 @@ def _recorded_from(
         return None
     was, now = (ranks_by_place(x)[x.machines.index(survivor.machine)] for x in (view, new))
     start = survivor.loop.recorded_from
-    is_fatal = start == live - 1 and _pass_keeps_killing(history, live, heartbeats)
-    return start if was == now and not is_fatal else None
+    if start is None or was != now:
+        return None
+    rank = was[survivor.trust.index(Trust.TRUSTED)]
+    return None if _has_replayed(history, live, rank, heartbeats) else start
 
 
-def _pass_keeps_killing(history: History, live: int, heartbeats: Mapping[int, Heartbeat]) -> bool:
-    """Whether new workers die in the last pass too. No replay can then show what it should give."""
-    died = any(each.step == live and each.loop.cut_short for each in heartbeats.values())
-    return died and sum(each.ahead == live for each in history.recent_views) >= _REPLAYS_OF_A_PASS
+def _has_replayed(
+    history: History, live: int, survivor: int, heartbeats: Mapping[int, Heartbeat]
+) -> bool:
+    """Whether a new worker has come to the last pass. One that is still in it goes on.
+
+    If that pass has cost its rank a second worker, it may cost every one, and is given up.
+    """
+    loops = (each.loop for each in heartbeats.values() if each.step == live)
+    has_begun = any({*each.cut_short, *each.passing} - {survivor} for each in loops)
+    return has_begun and any(each.ahead == live for each in history.recent_views)
 
 
 def _is_uncompared(history: History, live: int, heartbeats: Mapping[int, Heartbeat]) -> bool:
