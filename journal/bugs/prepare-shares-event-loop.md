@@ -9,8 +9,7 @@ the job stayed at step 0. A `ThreadPoolExecutor` that the program had used befor
 like any other inherited connection. A pool counted on idle threads, which a fork does not keep.
 
 **Fix.** Each preparer gives the pools and the asyncio loops that it inherits threads, a selector and sockets of
-their own (`worker/prepare/revival.py`). A loop that another thread runs for ever is not started again, so work
-that is sent to it still waits until the job's deadline.
+their own (`worker/prepare/revival.py`). See also `prepare-hangs-on-other-pools.md`.
 
 **Test.** `test_prepare_may_use_an_event_loop_that_the_program_has_used` and
 `test_prepare_may_use_a_pool_of_threads_that_the_program_has_used` in

@@ -1,15 +1,18 @@
 """`prepare` beside the program's threads, open files, socket settings and own containers."""
 
 import asyncio
+import gc
 import multiprocessing
 import os
 import signal
 import socket
 import subprocess
+import threading
 import time
 from collections import Counter, OrderedDict, UserDict, defaultdict, namedtuple
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import ExitStack, closing, contextmanager
+from multiprocessing.pool import ThreadPool
 
 import numpy as np
 import pytest
@@ -250,3 +253,39 @@ def test_a_queue_that_was_in_use_gets_what_a_process_puts():
         with preparing(lambda _: queue.put("prepared")) as value:
             value(0)
             assert queue.get(timeout=120) == "prepared"
+
+
+def test_prepare_may_use_a_pool_of_threads_that_is_frozen():
+    with ThreadPoolExecutor(1) as pool, ExitStack() as stack:
+        assert pool.submit(abs, -1).result() == 1
+        gc.freeze()
+        stack.callback(gc.unfreeze)
+        with preparing(lambda part: pool.submit(abs, -part.slot).result(60)) as value:
+            assert value(0, 3) == 3
+
+
+@pytest.mark.parametrize("kind", [ThreadPool, ProcessPoolExecutor])
+def test_a_pool_that_cannot_be_renewed_is_refused_by_name(kind):
+    with kind(1) as pool:
+        assert list(pool.map(abs, [-1])) == [1]
+        with (
+            preparing(lambda _: list(pool.map(abs, [-1]))) as value,
+            pytest.raises(UsageError, match=kind.__name__),
+        ):
+            value(0)
+
+
+def test_an_event_loop_that_another_thread_runs_is_refused_by_name():
+    with closing(asyncio.new_event_loop()) as loop:
+        (thread := threading.Thread(target=loop.run_forever)).start()
+        try:
+
+            def prepare(_part):
+                return asyncio.run_coroutine_threadsafe(asyncio.sleep(0, 7), loop).result(60)
+
+            assert prepare(None) == 7
+            with preparing(prepare) as value, pytest.raises(UsageError, match="EventLoop"):
+                value(0)
+        finally:
+            loop.call_soon_threadsafe(loop.stop)
+            thread.join()

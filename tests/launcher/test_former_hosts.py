@@ -66,9 +66,17 @@ def test_a_ledger_of_earlier_coordinators_makes_no_majority(shell):
     assert is_refused(shell, Hosts(shell, "CDE", *options, moved=100))
 
 
-def test_ledgers_that_a_host_gave_up_earlier_make_no_majority(shell):
-    Hosts(shell, "A", "--until", 3, *shell.endless).ends_with(75)
-    confirmed = run_without(shell, "ABC", 0)
+@pytest.mark.parametrize("marks", ["their own", "the same", "none, as under 0.3.0"])
+def test_ledgers_that_a_host_gave_up_earlier_make_no_majority(shell, marks):
+    if marks == "the same":  # The list stays, but A has had B's address and so two ledgers.
+        Hosts(shell, "BA", "--until", 3, *shell.endless, disks="AB").ends_with(75)
+        confirmed = run_without(shell, "BA", 1)
+    else:
+        Hosts(shell, "A", "--until", 3, *shell.endless).ends_with(75)
+        confirmed = run_without(shell, "ABC", 0)
+    if marks.startswith("none"):
+        for mark in shell.folder.glob("*/*/samestep.coordinators"):
+            mark.unlink()
     options = "--until", confirmed + 5, *shell.endless
     assert is_refused(shell, Hosts(shell, "ADE", *options, moved=100))
 

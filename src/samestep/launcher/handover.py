@@ -21,6 +21,7 @@ from samestep.system.paths import Location
 from samestep.transport.tcp import split_address
 
 _COMPANY_FILE = "samestep.coordinators"
+_LEFT_OUT = "none"  # The mark of a ledger that its host has run coordinators without.
 
 
 def leave_former_coordinators(
@@ -55,6 +56,11 @@ def heritages(
         with suppress(DataError, OSError):  # It counts as damaged.
             if (log := read_log(folder)).position.term:
                 logs[folder] = _company_of(folder), log.position, log.database_id.hex()
+    # Ledgers of 0.3.0 have no marks. One that its host gave up there is of an earlier term.
+    newest = max((at.term for company, at, _ in logs.values() if not company), default=0)
+    for folder, (company, position, name) in logs.items():
+        if not company and position.term < newest:
+            logs[folder] = _LEFT_OUT, position, name
     is_exempt = not former  # Deleting the note is how a user accepts the ledgers as they are.
     is_exempt = is_exempt or (bool(logs) and _is_shared(shared))
     # A stopped job may shrink to any of its hosts, and may lose one that had several ledgers.
@@ -94,10 +100,13 @@ def heritages_for_run(home: RunFolder, shared: Location | None) -> dict[int, Her
 
 def note_company(home: RunFolder, places: Sequence[int], now: list[str]) -> None:
     """Marks the ledgers here, once the coordinators `now` have a leader."""
-    for folder in (home.path / f"coordinator-{place}" for place in places):
+    own = {_hosts(now)[place] for place in places}
+    marks = {x: _LEFT_OUT for x in home.folders_of("coordinator") if host_of(x, []) in own}
+    marks |= {home.path / f"coordinator-{place}": ",".join(now) for place in places}
+    for folder, mark in marks.items():
         with suppress(OSError):  # An unmarked ledger counts for less, so a full disk is no harm.
-            if _company_of(folder) != ",".join(now):
-                write_durably(folder / _COMPANY_FILE, ",".join(now).encode())
+            if _company_of(folder) != mark:
+                write_durably(folder / _COMPANY_FILE, mark.encode())
 
 
 def refuse_ledgers_left_behind(home: RunFolder, shared: Location | None) -> None:
