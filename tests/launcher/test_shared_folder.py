@@ -415,6 +415,16 @@ def test_a_copy_with_a_new_folder_does_not_follow_its_original(shell):
 
 
 @slow
+def test_a_copy_that_leaves_its_copied_folder_does_not_follow_its_original(shell):
+    own = "--checkpoint-dir", "first/shared"
+    shell.run(*run("first/run", "--coordinators", 1, *own, "--until", 5), shell.script, code=75)
+    shutil.copytree(shell.folder / "first", shell.folder / "copy")
+    shell.run(*run("first/run"), shell.script)
+    shell.run(*run("copy/run", "--checkpoint-dir", "new", "--until", 10), shell.script, code=75)
+    assert steps_in(shell.folder / "new") == 10
+
+
+@slow
 def test_steps_that_only_lost_machines_had_are_run_again_with_the_same_bits(shell):
     """A commit needs only the coordinators, so the folder may be a second behind."""
     script, two = shell.folder / "no_slots.py", ("--coordinators", 1, "--workers", 2)

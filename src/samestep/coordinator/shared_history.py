@@ -155,7 +155,9 @@ class SharedHistory:
         history, shared = self._history, self._shared
         if shared.is_copy or (self.saved and self.name not in history.shared_folders[:-1]):
             return
-        for former in self._formers(history.shared_folders[-1:]):
+        # A folder that the ledger does not name may have been copied with it, from another run's.
+        has_moved = shared.former is not None and str(shared.former) not in history.shared_folders
+        for former in self._formers([] if has_moved else history.shared_folders[-1:]):
             self.trouble = "reading the history in the job's former shared folder"
             try:
                 archivist = Archivist(locate(former), self._ledger, job=lambda: history.job)
