@@ -38,3 +38,20 @@ d97963f and a958fca, in the same way. The GPT was not measured again.
 | The gap after a killed leader, s | 0.03, 0.03, 0.04 | 0.05, 0.05, 0.04 |
 
 The large sum is about 4 ms slower than at c825c67. Which fix costs that was not looked for.
+
+## After the fixes to lone survivors, ends and hosts
+
+d97963f and 64a5bf3, in the same way.
+
+| Figure | d97963f | 64a5bf3 |
+| --- | --- | --- |
+| 8 workers sum 64 MiB, median step in ms | 16.0, 14.2, 14.9 | 37.2, 38.1, 42.7 |
+| Their 99th percentile, ms | 21.8, 19.1, 21.1 | 57.3, 50.1, 67.6 |
+| Their peak memory, MiB | 945, 945, 945 | 1,735, 1,544, 1,416 |
+| 8 workers sum 4 KiB, ms | 5.3, 3.3, 3.2 | 4.0, 3.9, 5.5 |
+| A step of a tiny model on 4 workers, ms | 10, 7, 7 | 11, 9, 13 |
+| The gap after one of them is killed, s | 0.11, 0.12, 0.15 | 1.32, 1.29, 1.48 |
+| A step of that model on 2 workers, ms | 5, 6, 8 | 16, 16, 24 |
+| The gap after one of those is killed, s | 0.12, 0.12, 0.13 | 1.51, 1.31, 2.04 |
+
+A job of two compares its states, and copies them for a lone survivor, as `lone-survivor.md` says. The two shares were not measured apart.
