@@ -90,6 +90,19 @@ def test_a_long_pass_that_only_the_new_worker_runs_is_not_late(monkeypatch):
     assert finishes(job) and history.view is view
 
 
+def test_a_long_last_pass_that_only_the_new_worker_runs_is_ended_or_reported(monkeypatch):
+    job = drifting((2,), deadline_s=1.0)
+    kill_all_but(job, in_the_pass(job, 20))
+    begin, history = Worker._begin_pass, job.referee.history
+
+    def begin_late(worker, fresh):
+        worker._work(10 * job.policy.deadline_s * (worker.step == 21), begin, worker, fresh)
+
+    monkeypatch.setattr(Worker, "_begin_pass", begin_late)
+    assert finishes(job)
+    assert (1, 20) in job.referee.passes.ended or history.view.cut_short == (1,)
+
+
 @pytest.mark.parametrize("workers", [(2,), (1, 1)], ids=str)
 def test_a_pass_that_kills_every_new_worker_is_given_up_and_reported(monkeypatch, workers):
     monkeypatch.setattr(recording, "_MOST_BYTES", 1)
