@@ -16,3 +16,5 @@ run before the fix.
 
 **Cost.** A program must make such a pool in `prepare`. A thread of the program's own that serves a queue is not
 seen, and a wait for it still ends only at the deadline.
+
+That remainder is open, and has an expected failure in `tests/open/test_stalls.py`.

@@ -14,3 +14,5 @@ minutes, the old script requeued a stop at 61 s and the new one did not. A job o
 
 **Cost.** The stop begins after one more reading of the shared history. A halt does not say who asked for it, so a user's stop that is
 still saving when the warning comes, or that follows it, is requeued. `scancel` ends such a job.
+
+That remainder is open, and has an expected failure in `tests/open/test_repeats.py`.

@@ -1,8 +1,12 @@
 """Work that is done twice. Each reason names the bug's file in journal/bugs."""
 
+import signal
+
 import pytest
 
+from samestep.core.messages.agents import StopRequest
 from tests.interface.small_jobs import run, write
+from tests.launcher.test_slurm_script import requeues, running, submit
 
 pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("leave_nothing")]
 
@@ -65,3 +69,16 @@ def test_a_replay_makes_up_for_a_guarded_write_that_was_lost(shell):
     run(shell, "--until", 10, workers=3, code=75)
     run(shell, "--recover", "origin", workers=3)
     assert (shell.folder / "logged-3").exists()
+
+
+@pytest.mark.xfail(reason="slurm-requeues-a-users-stop", strict=False)
+def test_a_users_stop_that_follows_slurms_warning_is_not_undone(shell):
+    script = submit(shell, "--deadline", 600, *shell.endless, "--gate", "open", then="exit 75")
+    target = running(shell, script)
+    shell.status_when(lambda now: now.committed_steps == 10, target)
+    script.signal(signal.SIGUSR1)
+    shell.until((shell.folder / "signalled").exists)
+    target.request(StopRequest(), 120)
+    (shell.folder / "open").touch()
+    script.ends_with(75)
+    assert requeues(shell) == []

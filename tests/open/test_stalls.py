@@ -16,3 +16,29 @@ def test_a_stop_saves_the_state_of_a_machine_whose_other_worker_cannot_start(mon
     leader_of(job).leader.request_stop()
     assert job.world.run(200, lambda: history.halt)
     assert history.cursor in history.checkpoints
+
+
+OWN_THREAD = """
+import queue, threading, samestep
+
+requests, answers = queue.Queue(), queue.Queue()
+serve = lambda: [answers.put(x) for x in iter(requests.get, None)]
+threading.Thread(target=serve, daemon=True).start()
+
+def prepare(part):
+    requests.put(1)
+    return answers.get(timeout=3)  # With no time-out, it would wait for the job's deadline.
+
+data = samestep.Manifest.from_counts([16])
+with samestep.join(data, seed=7, global_batch=8, slots=2, state=None) as job:
+    list(job.map_reduce(lambda part: {"answers": part.prepared}, prepare=prepare))
+"""
+
+
+@pytest.mark.slow
+@pytest.mark.usefixtures("leave_nothing")
+@pytest.mark.xfail(reason="prepare-hangs-on-other-pools", strict=False)
+def test_prepare_is_served_by_a_thread_of_the_programs_or_refused_by_name(shell):
+    (shell.folder / "job.py").write_text(OWN_THREAD)
+    job = shell.start("run", "--coordinators", 1, "--dir", "run", "job.py")
+    assert job.process.wait(120) in (0, 2)
