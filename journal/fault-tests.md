@@ -153,3 +153,12 @@ and its assertions are the same, and it passed 120 runs of 120.
 
 Three tests asked that a job print nothing, or one line, on standard error. A job prints a line of progress after five seconds, so one of
 them failed on a busy machine. They now leave out the lines of progress, and ask the same of all others.
+
+## Tests that followed the fixes to lone survivors and to the Slurm script
+
+- `test_a_slow_copy_of_the_state_outlasts_every_time_out` waited for a restore at step 5. Its two machines leave a lone survivor, so the same
+  bytes now go over the same link as the state of step 4.
+- `test_slurm_requeues_a_stopped_job_only_at_its_time_limit` now gives the warning that Slurm gives near the limit.
+- `test_the_manuals_loop_stops_early_and_keeps_the_best_model_through_a_kill` had 120 s for 8,500 steps of two workers, whose steps are now
+  slower. On a machine with twice its load it ran out at step 5,734, at a steady 55 steps a second. It now has that patience for each of three
+  stretches, so it allows more time in all. Its job and its assertions are the same.

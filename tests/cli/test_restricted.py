@@ -69,7 +69,9 @@ def test_a_file_system_without_locks_is_named(tmp_path, monkeypatch, call):
     [("echo NONE", False), ("date -d '1 hour' +%FT%T", False), ("date -d '3 min' +%FT%T", True)],
 )
 def test_slurm_requeues_a_stopped_job_only_at_its_time_limit(shell, end, requeued):
-    for name, text in {"srun": "exit 75", "squeue": end, "scontrol": 'echo "$@"'}.items():
+    warning = "kill -USR1 $PPID; until [ -e stopped ]; do sleep 0.05; done; "
+    stubs = {"squeue": end, "scancel": "touch stopped", "scontrol": 'echo "$@"'}
+    for name, text in (stubs | {"srun": warning * requeued + "exit 75"}).items():
         (shell.folder / name).write_text(f"#!/bin/sh\n{text}\n")
         (shell.folder / name).chmod(0o755)
     script = Path(__file__).parents[2] / "deploy/slurm.sh"

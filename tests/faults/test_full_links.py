@@ -36,7 +36,7 @@ def test_a_slow_copy_of_the_state_outlasts_every_time_out(make, fault_free):
     job.hold("between", 5, 1)
     lost = job.agent_of(1)
     job.narrow(lost, "2mbit", "30k")
-    restored = job.trap("restoring", 5, 1)
+    restored = job.trap("restoring", 4, 1)  # A lone survivor's last pass is run again.
     job.restart(lost)
     job.caught(restored)
     job.widen(lost)

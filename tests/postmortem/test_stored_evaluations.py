@@ -237,7 +237,10 @@ def test_the_manuals_loop_stops_early_and_keeps_the_best_model_through_a_kill(sh
     (shell.folder / "job.py").write_text(MANUAL_SETTING + textwrap.indent(loop, "    "))
     (shell.folder / "held_out.txt").write_text("a line\n" * 100)
     shell.run("index", "held_out.txt", "-o", "held_out.json")
-    shell.run("run", "--dir", "run", "--workers", 2, "--coordinators", 1, "job.py")
+    run = shell.start("run", "--dir", "run", "--workers", 2, "--coordinators", 1, "job.py")
+    for step in 2999, 4999:  # The patience is for a hang, and not for 8,500 steps.
+        shell.until(lambda step=step: f"] {step} " in run.out)
+    run.ends_with(0)
     assert (shell.folder / "killed0").exists()
     assert samestep.load_state(shell.folder / "run")["steps"] == 7000
     assert samestep.load_state(shell.folder / "run", "best")["steps"] == 2000
