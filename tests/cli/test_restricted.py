@@ -66,7 +66,12 @@ def test_a_file_system_without_locks_is_named(tmp_path, monkeypatch, call):
 
 @pytest.mark.parametrize(
     ("end", "requeued"),
-    [("echo NONE", False), ("date -d '1 hour' +%FT%T", False), ("date -d '3 min' +%FT%T", True)],
+    [
+        ("echo NONE", False),
+        ("date -d '1 hour' +%FT%T", False),
+        ("date -d '3 min' +%FT%T", False),
+        ("date -d '3 min' +%FT%T", True),
+    ],
 )
 def test_slurm_requeues_a_stopped_job_only_at_its_time_limit(shell, end, requeued):
     warning = "kill -USR1 $PPID; until [ -e stopped ]; do sleep 0.05; done; "

@@ -249,3 +249,16 @@ def test_a_coordinators_host_that_is_resized_away_and_cut_off_stays(shell, netwo
     last = hosts.launchers["c"]
     shell.until(lambda: last.process.poll() is not None or last.out.count("waits alone") > 1)
     assert last.process.poll() is None
+
+
+@pytest.mark.xfail(reason="one-cut-link-strands-launch", strict=False)
+def test_a_coordinators_host_that_was_cut_off_at_a_stop_exits(shell, network):
+    options = "--min-machines", 2, "--machine-timeout", 2
+    hosts = Cabled(shell, network, "abc", *options, *shell.endless)
+    hosts.launch("abc")
+    hosts.status_when(lambda now: now.committed_steps > 5 and len(now.agents) == 3)
+    network.cut("c", "ab")
+    hosts.launchers["a"].signal(signal.SIGTERM)
+    hosts.launchers["a"].ends_with(75)
+    network.heal()
+    assert hosts.launchers["c"].process.wait(10) == 75

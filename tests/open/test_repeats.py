@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from samestep.core.messages.agents import StopRequest
-from tests.interface.small_jobs import run, write
+from tests.interface.small_jobs import run, status, write
 from tests.launcher.test_slurm_script import requeues, running, submit
 
 pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("leave_nothing")]
@@ -82,3 +82,22 @@ def test_a_users_stop_that_follows_slurms_warning_is_not_undone(shell):
     (shell.folder / "open").touch()
     script.ends_with(75)
     assert requeues(shell) == []
+
+
+@pytest.mark.xfail(reason="late-rank-stop-omits-step-before", strict=False)
+def test_a_stop_that_meets_a_late_rank_saves_the_step_before_too(shell):
+    loop = """
+        if n == 30:
+            once("now")
+            time.sleep(1.5 + 3 * job.rank)
+    """
+    before = 'gradient = lambda part: time.sleep(0.03) or {"g": np.ones(2)}'
+    write(shell, before=before, loop=loop, steps=600)
+    script = shell.folder / "train.py"
+    script.write_text(script.read_text().replace("slots=4", "slots=4, balance=True"))
+    job = shell.start("run", "--dir", "run", "--machines", 2, "train.py")
+    shell.until((shell.folder / "now").exists)
+    job.signal(signal.SIGTERM)
+    job.ends_with(75)
+    stopped = status(shell)
+    assert stopped["committed_steps"] - 1 in stopped["checkpoints"]
