@@ -74,7 +74,8 @@ else
     wait "$tasks" || code=$?
 fi
 
-if ((code == 75 && out_of_time)); then
+# A `samestep stop` that overlapped the warning is the user's wish.
+if ((code == 75 && out_of_time)) && [[ $halt == "$earlier" || $halt != *'"by_command":true'* ]]; then
     scontrol requeue "$SLURM_JOB_ID"
 fi
 exit "$code"

@@ -266,6 +266,8 @@ class Target:
             return target._stop(timeout_s)
 
     def _stop(self, timeout_s: float) -> Status:
+        if self.folder is None:  # The job may read as halted while a resume's agents are starting.
+            self.request(StopRequest(), timeout_s)
         agents_seen_at = time.monotonic()
         while not self.ended(status := self.status(timeout_s)):
             if status.agents or status.over:

@@ -47,3 +47,61 @@ def test_an_empty_folder_of_another_size_waits_for_the_member(make, fault_free):
     job.options["workers"] = 2
     job.start("agent-0")
     assert job.result() == fault_free(job)
+
+
+# A coordinator's date is ahead once the file exists.
+WRONG_CLOCK = """
+if "coordinator" in sys.orig_argv and os.path.exists("wrong-clock"):
+    date = time.time
+    time.time = lambda: date() + int(open("wrong-clock").read())
+"""
+
+
+class HeldWithAWrongClock(Cluster):
+    hook = HELD_AT_BIRTH + WRONG_CLOCK
+
+
+def stop_before_a_spare_is_heard(job):
+    running, born = job.hold("computing", 5, 0), job.trap("born", 0, "late")
+    job.start("agent-9").caught(born)
+    job.stop()
+    running.release()
+    before = job.status(lambda status: status.state == "stopped")
+    job.until(lambda: job.agents == ["agent-9"], "the member to exit")
+    return born, before
+
+
+@pytest.mark.parametrize("clock_s", [-1000, 1000])
+def test_a_late_spare_does_not_resume_once_coordinators_restart_with_a_wrong_clock(
+    make, fault_free, clock_s
+):
+    job = make(HeldWithAWrongClock, machines=1, coordinators=1)
+    born, before = stop_before_a_spare_is_heard(job)
+    job.until((job.folder / "coordinator-0/last-halt").exists)
+    (job.folder / "wrong-clock").write_text(str(clock_s))
+    job.restart("coordinator-0")
+    born.release()
+    job.until(lambda: not job.agents, "the spare to exit")
+    assert job.processes["agent-9"].returncode == Exit.STOPPED
+    assert job.ends(Exit.STOPPED).view == before.view
+    job.kill("coordinator-0")
+    born = job.trap("born", 0, "late")  # This one is meant, though it is older than its leader.
+    job.start("agent-9").caught(born)
+    job.start("coordinator-0").status()
+    born.release()
+    assert job.result() == fault_free(job)
+
+
+def test_a_stop_reaches_a_resume_whose_agent_has_yet_to_call(make, fault_free):
+    job = make(HeldWithAWrongClock, machines=1)
+    running = job.hold("computing", 5, 0)
+    job.stop()
+    running.release()
+    before, born = job.ends(Exit.STOPPED), job.trap("born", 0, "late")
+    job.start("agent-9").caught(born)
+    assert job._target.stop(120).state == "stopped"
+    born.release()
+    job.until(lambda: not job.agents, "the agent to exit")
+    assert job.processes["agent-9"].returncode == Exit.STOPPED
+    assert job.status().view == before.view
+    assert job.start().result() == fault_free(job)

@@ -163,3 +163,14 @@ def test_run_refuses_one_hosts_folder_of_a_killed_job(shell):
         "may lack commits"
         in shell.run("run", "--dir", "C", "--until", 5, *shell.endless, code=2).err
     )
+
+
+def test_a_full_disk_leaves_no_older_mark_on_a_ledger(tmp_path, monkeypatch):
+    def full(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    home = RunFolder(tmp_path)
+    handover.note_company(home, [0], ["a:1", "former:2", "hosts:3"])
+    monkeypatch.setattr(handover, "write_durably", full)
+    handover.note_company(home, [0], ["a:1", "b:2", "c:3"])
+    assert (tmp_path / "coordinator-0/samestep.coordinators").read_text() == "a:1,b:2,c:3"

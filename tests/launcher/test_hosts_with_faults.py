@@ -251,8 +251,38 @@ def test_a_coordinators_host_that_is_resized_away_and_cut_off_stays(shell, netwo
     assert last.process.poll() is None
 
 
+def test_a_host_that_is_cut_from_the_leader_hears_of_the_stop_from_a_follower(shell, network):
+    hosts = Cabled(shell, network, "abc", "--spares", 2, "--deadline", 600, *shell.endless)
+    hosts.launch("abc")
+    status = hosts.status_when(lambda now: now.committed_steps > 5 and len(now.agents) == 3)
+    leader = "abc"[[each.leader for each in status.coordinators].index(True)]
+    spares = {each.address.rpartition(":")[0] for each in status.agents if each.spare}
+    spare = next(x for x in "abc" if x != leader and network.host(x) in spares)
+    hosts.launchers[leader].signal(signal.SIGSTOP)  # Or the two others might elect a new leader.
+    network.cut(spare, leader)
+    with network.reach():
+        hosts._target.stop(120)
+    hosts.launchers[spare].ends_with(75)
+
+
+def test_a_host_that_is_cut_off_reads_the_end_in_the_shared_folder(shell, network):
+    options = "--min-machines", 1, "--machine-timeout", 3, "--deadline", 600
+    hosts = Cabled(
+        shell, network, "abc", *options, "--checkpoint-dir", "shared", shell.script, *GATED
+    )
+    hosts.launch("abc")
+    hosts.status_when(lambda now: now.committed_steps == 10 and len(now.agents) == 3)
+    network.cut("c", "ab")
+    (shell.folder / "open").touch()
+    for each in hosts.launchers.values():
+        each.ends_with(0)
+    (shell.folder / "shared").rename(shell.folder / "gone")
+    with pytest.raises(UsageError, match="is behind"):
+        samestep.load_state(shell.folder / "c")
+
+
 @pytest.mark.xfail(reason="one-cut-link-strands-launch", strict=False)
-def test_a_coordinators_host_that_was_cut_off_at_a_stop_exits(shell, network):
+def test_a_coordinators_host_that_was_cut_off_at_a_stop_exits_with_no_shared_folder(shell, network):
     options = "--min-machines", 2, "--machine-timeout", 2
     hosts = Cabled(shell, network, "abc", *options, *shell.endless)
     hosts.launch("abc")

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from samestep.client import Target
+from samestep.core.messages.agents import StopRequest
 from samestep.transport.access import read_secret
 from tests.launcher.hosts import kill_all
 
@@ -100,5 +101,21 @@ def test_a_users_stop_just_before_the_limit_is_not_undone(shell, is_warned):
         script.signal(signal.SIGUSR1)
         shell.until((shell.folder / "signalled").exists)
     (shell.folder / "leave").touch()
+    script.ends_with(75)
+    assert requeues(shell) == []
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_a_users_stop_that_overlaps_the_warning_is_not_undone(shell, is_first):
+    script = submit(shell, "--deadline", 600, *shell.endless, "--gate", "open", then="exit 75")
+    target = running(shell, script)
+    shell.status_when(lambda now: now.committed_steps == 10, target)
+    if is_first:
+        target.request(StopRequest(), 120)
+    script.signal(signal.SIGUSR1)
+    shell.until((shell.folder / "signalled").exists)
+    if not is_first:
+        target.request(StopRequest(), 120)
+    (shell.folder / "open").touch()
     script.ends_with(75)
     assert requeues(shell) == []

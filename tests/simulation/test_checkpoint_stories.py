@@ -239,3 +239,21 @@ def test_a_stop_that_comes_during_a_commit_is_resumed_with_one_step_of_replay():
     assert (history.halt.code, [*history.checkpoints]) == (Exit.STOPPED, [0, cursor - 1, cursor])
     assert world.run(10, lambda: history.halt is None)
     assert history.view.start == cursor - 1
+
+
+@pytest.mark.parametrize("workers", [(1, 1), (1, 1, 1)])
+@pytest.mark.parametrize("step", [10, 11])
+def test_a_stop_that_meets_a_lost_machine_saves_the_step_before_too(workers, step):
+    job = stop_as_a_machine_dies(workers, step)
+    assert job.world.run(20, lambda: job.referee.history.halt)
+    assert job.referee.history.cursor - 1 in job.referee.history.checkpoints
+
+
+def stop_as_a_machine_dies(workers, step):
+    job = new_job(workers=(*workers, 1), machines=len(workers), checkpoint_every_s=300.0)
+    world, history = job.world, job.referee.history
+    job.referee.excused.add(Exit.STOPPED)
+    assert world.run(20, lambda: history.cursor == step)
+    next(each for each in job.agents() if each.machine in history.view.machines).die()
+    leader_of(job).request_stop()
+    return job

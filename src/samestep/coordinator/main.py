@@ -12,6 +12,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from samestep.coordinator.halt_note import HaltNote
 from samestep.coordinator.replica import Replica
 from samestep.coordinator.shared_history import GOOD, SharedFolder, SharedHistory
 from samestep.coordinator.watchers import Watchers
@@ -50,7 +51,7 @@ from samestep.protocol.leader.arrivals import HaltWatch
 from samestep.protocol.leader.evaluations import EvaluationScheduler
 from samestep.protocol.leader.leader import Leader
 from samestep.protocol.leader.takeover import Takeover
-from samestep.system.event_loop import SteadyClock, run
+from samestep.system.event_loop import SteadyClock, on_a_thread, run
 from samestep.system.paths import Location
 from samestep.transport.frames import encode_compactly
 from samestep.transport.link import Link
@@ -147,6 +148,7 @@ class Coordinator:
         self._callers: dict[Link, int | str] = {}  # An agent's id, or a coordinator's address.
         self._resizers: list[tuple[Link, int]] = []  # In the order of their entries, with sizes.
         self._halt_watch = HaltWatch(time.monotonic)
+        self._halt_note = None if launched else HaltNote(folder)  # Launchers name their halts.
         self._watchers = Watchers(
             loop,
             address,
@@ -180,9 +182,13 @@ class Coordinator:
     @property
     def needed(self) -> bool:
         """Whether an agent is connected that is still at work, or may have yet to hear the end."""
-        if self.agents.keys() - self._history.exit_orders.keys():
+        if self._has_agents_at_work:
             return True
         return bool(self.agents) and self.now() - self._halted_at < _EXIT_ORDER_S
+
+    @property
+    def _has_agents_at_work(self) -> bool:
+        return bool(self.agents.keys() - self._history.exit_orders.keys())
 
     @property
     def rest_s(self) -> float:
@@ -198,9 +204,21 @@ class Coordinator:
         self.replica.announce(lacks_machines=bool(self._leader and self._leader.lacks_machines))
 
     def close(self) -> None:
+        self._pass_on_halt()
         self.follow()
         self.replica.close()
         self._shared.close()
+
+    def _pass_on_halt(self) -> None:
+        """An agent that is cut from the leader may have nobody else to hear of the end from.
+
+        Until a member has left, the leader may still be saving the halt to the shared folder.
+        """
+        history = self._history
+        members = {machine.id for machine in history.view.machines} if history.view else set()
+        if history.halt and not members <= self.agents.keys():
+            for agent in self.agents.keys() & history.exit_orders.keys():
+                self.send(agent, history.exit_orders[agent])
 
     # The replica's listener.
 
@@ -253,7 +271,11 @@ class Coordinator:
 
     def _note_halt(self, halt: Halt) -> None:
         self._halted_at = self.now()
-        self._halt_watch.learned(halt, leading=self._leader is not None)
+        note, watch = self._halt_note, self._halt_watch
+        noted_s = note.age_s(halt) if note else None
+        watch.learned(halt, leading=self._leader is not None, age_s=noted_s)
+        if note and noted_s is None and watch.age_s is not None:
+            on_a_thread(partial(note.write, halt))
 
     def _become_leader(self, term: int) -> None:
         self._leader = Leader(self, self._history, term, self._halt_watch)
@@ -288,7 +310,9 @@ class Coordinator:
     async def _halt_if_shared(self, copy: SharedHistory, halt: Halt) -> None:
         if objection := await copy.objection(halt):
             halt = replace(halt, code=objection.code, reason=objection.reason)
-        self.replica.append([entries.encode(replace(halt, time=self.date()))])
+        by_command = bool(self._leader and self._leader.stops_by_command)  # It may be news.
+        halt = replace(halt, time=self.date(), by_command=by_command)
+        self.replica.append([entries.encode(halt)])
 
     async def _commit_if_shared(self, copy: SharedHistory, commit: Commit) -> None:
         if (objection := await copy.share_resume()) is None:
@@ -393,8 +417,10 @@ class Coordinator:
             ):
                 pass
             case StopRequest():
+                if self._history.halt and not message.is_signal and not self._has_agents_at_work:
+                    self._halt_watch.stopped_again()
                 if leader is not None:
-                    leader.request_stop()
+                    leader.request_stop(by_command=not message.is_signal)
                     link.send(Accepted())
             case FarStop():
                 self._hear_far_stop(message)

@@ -130,7 +130,8 @@ def _steps_per_s(history: History) -> float | None:
 
 
 def _halt_info(halt: Halt) -> HaltInfo:
-    return HaltInfo(halt.code, halt.reason, halt.time, tuple(map(_hex, halt.agents)))
+    agents = tuple(map(_hex, halt.agents))
+    return HaltInfo(halt.code, halt.reason, halt.time, agents, halt.by_command)
 
 
 def _hex(value: int) -> str:

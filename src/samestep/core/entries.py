@@ -260,6 +260,7 @@ class Halt(Record, frozen=True, tag=6):
     reason: str
     agents: tuple[int, ...]
     time: float
+    by_command: bool = False  # Whether `samestep stop` had asked for it, and not signals alone.
 
 
 class Resize(Record, frozen=True, tag=7):

@@ -9,8 +9,10 @@ import logging
 import time
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
+from samestep.core.entries import Halt
 from samestep.core.errors import DISMISSAL, DataError, Exit, UsageError, trying_to
 from samestep.core.messages.status import Status
 from samestep.core.os_text import as_given
@@ -18,6 +20,7 @@ from samestep.launcher.commands import Commands
 from samestep.launcher.handover import hand_over, heritages, leave_former_coordinators, note_company
 from samestep.launcher.hosts import await_own_name
 from samestep.launcher.logs import log_as
+from samestep.launcher.missed_end import note_missed_end, shared_halt
 from samestep.launcher.mounts import require_leaders_folder, require_ledgers_folder
 from samestep.launcher.occupancy import occupy
 from samestep.launcher.options import AgentOptions, check_coordinator_count
@@ -37,6 +40,7 @@ log = logging.getLogger(__name__)
 
 _POLL_S = 0.5
 _SHARED_S = 10.0  # A shared folder that is silent for so long has hung.
+_LOOK_S = 5.0  # Between two looks at the shared history, while no leader answers.
 # A machine gives up when it has reached no coordinator for this long.
 _ALONE_S = 600.0
 
@@ -107,6 +111,8 @@ def run_one_machine(
         end = supervisor.supervise()
         if commands.coordinators and end.status is not None:
             home.note_end(end.entries)
+        elif commands.coordinators and supervisor.missed_end:
+            note_missed_end(home, supervisor.commands.after_halt)
     is_told = any(agent.has_spoken for agent in supervisor.agents.values())
     return end._replace(is_untold=not is_told and end.code not in (Exit.FINISHED, Exit.STOPPED))
 
@@ -133,9 +139,14 @@ class _OneMachine(Supervisor):
         super().__init__(commands, fresh=False)
         self._place = place
         self._connected_at = time.monotonic()
+        self.missed_end = False  # Whether it has learned of the job's end, but not from a leader.
+        self._looking: asyncio.Future[Halt | None] | None = None
+        self._looked_at, self._entries_at_first = 0.0, 0
+        self._shared_halt: Halt | None = None
 
     async def first_status(self) -> Status:
         first, shared = await super().first_status(), self.commands.options.checkpoint_dir
+        self._entries_at_first = self.client.report.entries
         is_leaders = isinstance(shared, Path) and str(shared) == as_given(first.checkpoint_dir)
         if is_leaders and self.client.leader_sees_history:
             await require_leaders_folder(Path(str(shared)))
@@ -171,17 +182,35 @@ class _OneMachine(Supervisor):
             if agent.is_dismissed:
                 if not self.commands.coordinators:
                     self.finish(RunResult(Exit.FINISHED, DISMISSAL))
-            elif agent.unexplained in list(Exit):  # The leader has told it how the job ended.
+            elif agent.unexplained in list(Exit):  # A coordinator has told it how the job ended.
+                is_stop = agent.unexplained == Exit.STOPPED and not self.stopping  # Not its own.
+                self.missed_end = is_stop or agent.unexplained == Exit.FINISHED
                 self.finish(
                     RunResult(Exit(agent.unexplained), f"{agent} has ended, and so has the job")
                 )
             if self.stopping and agent.has_stopped:  # The coordinators may have had SIGTERM too.
                 self.finish(RunResult(Exit.STOPPED, f"{agent} has stopped, and no leader answers"))
+        self._look_for_halt()
         if self.client.connected:
             self._connected_at = time.monotonic()
         elif time.monotonic() - self._connected_at > _ALONE_S:
             reason = f"no coordinator has answered for {_ALONE_S:.0f} s"
             self.finish(RunResult(Exit.UNAVAILABLE, reason))
+
+    def _look_for_halt(self) -> None:
+        """A halt counts at the second look, since its leader tells the agents just after saving."""
+        shared, looking = self.commands.options.checkpoint_dir, self._looking
+        if looking and looking.done():
+            halt, self._looking = looking.result(), None
+            if halt and halt == self._shared_halt:
+                self.missed_end = True
+                self.finish(RunResult(halt.code, halt.reason))
+            self._shared_halt = halt
+        # All hosts may be waiting for a leader, so a large job's look less often.
+        is_due = time.monotonic() > self._looked_at + max(_LOOK_S, self.commands.crew / 2)
+        if shared and self._has_started and is_due and not self._looking:
+            self._looked_at = time.monotonic()
+            self._looking = on_a_thread(partial(shared_halt, shared, self._entries_at_first))
 
     def open_progress(self) -> Progress:
         return Progress.open() if self._place == 0 else Progress(silent=True)

@@ -18,6 +18,7 @@ from samestep.storage.rollback_guard import remove_note
 from samestep.storage.run_files import RunFiles
 from samestep.system.atomic import write_durably
 from samestep.system.paths import Location
+from samestep.system.trusted_files import open_no_link
 from samestep.transport.tcp import split_address
 
 _COMPANY_FILE = "samestep.coordinators"
@@ -106,7 +107,16 @@ def note_company(home: RunFolder, places: Sequence[int], now: list[str]) -> None
     for folder, mark in marks.items():
         with suppress(OSError):  # An unmarked ledger counts for less, so a full disk is no harm.
             if _company_of(folder) != mark:
-                write_durably(folder / _COMPANY_FILE, mark.encode())
+                _write_mark(folder / _COMPANY_FILE, mark.encode())
+
+
+def _write_mark(path: Path, mark: bytes) -> None:
+    try:
+        write_durably(path, mark)
+    except OSError:  # An older mark must not stay. Writing over it takes no new block.
+        with open(path, "r+b", opener=open_no_link) as file:
+            file.write(mark)
+            file.truncate()
 
 
 def refuse_ledgers_left_behind(home: RunFolder, shared: Location | None) -> None:

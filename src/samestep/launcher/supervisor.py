@@ -247,7 +247,7 @@ class Supervisor(ABC):
                 else:
                     del self.agents[agent.number]  # A resize dismissed it.
             if self.stopping:
-                self.client.send(StopRequest(self._job))
+                self.client.send(StopRequest(self._job, is_signal=True))
             elif status.agents:  # Until one is heard, the size is that of the run before.
                 self.ensure_agents(status.wanted_machines)
             self._progress.show(status)

@@ -55,6 +55,12 @@ class Archive:
     def length(self) -> int:
         return max((segment.stop for segment in self.segments()), default=0)
 
+    def last(self, known: int) -> bytes | None:
+        """The last entry, if there are more than `known`. Those before it are not checked."""
+        later = (segment for segment in self.segments() if segment.stop > known)
+        newest = max(later, key=lambda segment: segment.stop, default=None)
+        return next(reversed(self._load(newest)), None) if newest else None
+
     def read(self, *, keep: bool = True) -> list[bytes]:
         """All the entries. Raises `DataError` unless they are whole, and one history.
 

@@ -341,6 +341,7 @@ class StopRequest(Record, frozen=True, tag=True):
     """From the command line. The leader answers with `Accepted`."""
 
     job: str = ""  # As in `Status`. The leader of another job ignores the request.
+    is_signal: bool = False  # Whether it is from a launcher that has had SIGTERM.
 
 
 class ResizeRequest(Record, frozen=True, tag=True):

@@ -48,6 +48,7 @@ class HaltInfo(Struct, frozen=True):
     reason: str
     time: float
     agents: tuple[str, ...]
+    by_command: bool = False
 
 
 class Fault(Struct):

@@ -21,17 +21,27 @@ class HaltWatch:
         self._clock = clock
         self._heard: set[int] = set()
         self._seen_at: float | None = None
+        self._stopped_at: float | None = None
         self._last = 0.0
         self.earlier: set[float] = set()  # The `time` of each halt before the last, and 0 for none.
 
     def heard(self, agent: int) -> None:
         self._heard.add(agent)
 
-    def learned(self, halt: Halt, *, leading: bool) -> None:
-        was_there = leading or not self._heard.isdisjoint(halt.agents)
-        self._seen_at = self._clock() if was_there else None
+    def learned(self, halt: Halt, *, leading: bool, age_s: float | None = None) -> None:
+        """`age_s` is known if this coordinator was there before it restarted."""
+        was_there = leading or not self._heard.isdisjoint(halt.agents) or age_s is not None
+        self._seen_at = self._clock() - (age_s or 0.0) if was_there else None
+        self._stopped_at = None
         self.earlier.add(self._last)
         self._last = halt.time
+
+    def stopped_again(self) -> None:
+        """A user has asked the halted job to stop, and may mean agents that have yet to call."""
+        self._stopped_at = self._clock()
+
+    def was_stopped_within(self, seconds: float) -> bool:
+        return self._stopped_at is not None and self._clock() - self._stopped_at < seconds
 
     @property
     def age_s(self) -> float | None:
@@ -66,7 +76,8 @@ class Arrivals:
         """Turns away an agent of a run that has halted, even if it is first heard now.
 
         A launcher names the halt from which it resumes, also for the agents that it restarts. An
-        agent that was started by hand asks to resume the job only if it is younger than the halt.
+        agent that was started by hand asks to resume the job only if it is younger than the halt,
+        and than every later request to stop.
         """
         halt, process = self._history.last_halt, heartbeat.process
         if halt is None:
@@ -78,7 +89,8 @@ class Arrivals:
             since_s = self._halts.age_s
             since_s = self._port.date() - halt.time if since_s is None else since_s
             # A date before the halt's shows only that one of two clocks is wrong.
-            missed = self._history.halt is not None and 0 <= since_s < process.age_s
+            is_older = 0 <= since_s < process.age_s or self._halts.was_stopped_within(process.age_s)
+            missed = self._history.halt is not None and is_older
         return ExitOrder(halt.code, halt.reason) if missed else None
 
 

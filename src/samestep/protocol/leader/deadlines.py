@@ -160,6 +160,9 @@ class Deadlines:
         reason = f"ranks {spell(ranks)} were silent for {patience_s:.0f} s"
         return MissedDeadline(reason, tuple(ranks), repeat=True)
 
+    def was_missed_at(self, step: int) -> bool:
+        return self._missed_at >= step
+
     def passed(self, step: int, took_s: float, policy: Policy) -> None:
         """Call when a step has ended.
 

@@ -55,6 +55,7 @@ class Leader:
         self._queued: list[Resize | Evaluation] = []
         self._must_halt: ExitOrder | None = None
         self._notices = Notices(history)
+        self.stops_by_command = False
 
     @property
     def waiting_for(self) -> str:
@@ -93,11 +94,13 @@ class Leader:
         term, now = self.term, self._port.now()
         term.roster.expire(now)
         term.stop_requested &= bool(term.roster.heartbeats)  # It was not meant for a later run.
+        self.stops_by_command &= term.stop_requested
         term.invitations.expire(term.members, term.roster.policy, now)
         self._decide(review=True)
 
-    def request_stop(self) -> None:
+    def request_stop(self, *, by_command: bool = False) -> None:
         self.term.stop_requested = bool(self.term.roster.heartbeats)
+        self.stops_by_command |= by_command and self.term.stop_requested
 
     def request_halt(self, why: ExitOrder) -> None:
         self._must_halt = self._must_halt or why
@@ -139,7 +142,7 @@ class Leader:
             case Halt() as halt, _:
                 term.take_members()
                 term.send_away(halt.agents)
-                self._must_halt, term.stop_requested = None, False
+                self._must_halt, term.stop_requested, self.stops_by_command = None, False, False
                 self._queued = [each for each in self._queued if not isinstance(each, Resize)]
                 self._end_view(EndOfView(""))
         self._decide()
@@ -180,7 +183,8 @@ class Leader:
         # The halt names silent spares too, so that one which wakes later does not resume the job.
         silent = term.roster.known - history.exit_orders.keys()
         agents = tuple(term.members.keys() | term.roster.heartbeats.keys() | silent)
-        return Halt(why.code, proofs.explained(why, history), agents, self._port.date())
+        reason = proofs.explained(why, history)
+        return Halt(why.code, reason, agents, self._port.date(), self.stops_by_command)
 
     def _end_view(self, end: EndOfView | None) -> None:
         if end is not None:

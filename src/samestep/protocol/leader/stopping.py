@@ -46,9 +46,10 @@ class Stopping:
         elif not term.stop_requested:
             self.closes = False
         elif step == history.cursor:
-            self.closes = (
-                checked and (first or self._is_provable(step))
-            ) or step == self._view.ahead > 0
+            begins = (checked and first) or step == self._view.ahead > 0
+            self.closes = (checked and self._is_provable(step)) or (
+                begins and not self._tries_one_more(step)
+            )
         elif step <= history.checks.provable or (first and self._view.source != StateSource.LIVE):
             self._save_or_close(step)
         self._was_asked = term.stop_requested
@@ -71,11 +72,27 @@ class Stopping:
 
         A request that came while that step was being committed was too late for it.
         """
-        term, history = self._term, self._term.history
+        term = self._term
         if term.directive.replayed:
             return term.recorded_state(step) is not None
+        return self._was_asked or not self._lacks_step_before(step)
+
+    def _lacks_step_before(self, step: int) -> bool:
+        history = self._term.history
         is_stateless = history.start is not None and history.start.settings.stateless
-        return self._was_asked or is_stateless or step - 1 in history.checkpoints
+        return not is_stateless and step - 1 not in history.checkpoints
+
+    def _tries_one_more(self, step: int) -> bool:
+        """A view's first new step is run for the sake of its checkpoint, unless it may never end.
+
+        So it gets one try, and none if it has missed a deadline or lacks a machine.
+        """
+        term, view = self._term, self._view
+        is_wanted = step > 0 and view.source is StateSource.LIVE and self._lacks_step_before(step)
+        is_doubtful = term.stop_tried == step or term.deadlines.was_missed_at(step)
+        if tries := is_wanted and not is_doubtful and not view.stands_for:
+            term.stop_tried = step
+        return tries
 
     def _save_or_close(self, step: int) -> None:
         term = self._term

@@ -35,6 +35,7 @@ class Term:
         self.roster.note_slow(self.pace.was_slow())
         self.invitations = Invitations()
         self.stop_requested = False
+        self.stop_tried: int | None = None  # The first step of a view that a stop has waited for.
         self.unbegun: int | None = None  # The next step, until a directive lets workers begin it.
         self.commit_us = 0  # How long the ledger took over the last entry.
         self.take_members()
