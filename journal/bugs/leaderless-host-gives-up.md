@@ -17,7 +17,7 @@ for one.
 **Cost.** A host always reaches its own coordinator. So a coordinator's host that is started after its job has ended waits until it is stopped,
 and so does one that is cut off when the job ends. An independent test saw the second still there after eleven minutes
 (`cut-off-coordinator-host-never-exits`). Such a host cannot tell a finished job from a lost majority, for which the manual promises to wait.
-SIGTERM ends it. With a shared folder it could read the halt there, which has not been tried.
+SIGTERM ends it. With a shared folder it reads the halt there: see `one-cut-link-strands-launch.md`.
 
 That test also saw a cut-off host without a coordinator stay for over eleven minutes. By reading, its idle links count as connected
 for the kernel's 900 s, and the ten minutes begin after that.

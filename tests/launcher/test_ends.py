@@ -12,6 +12,7 @@ from samestep.client import Client, Target
 from samestep.core.messages.agents import ResizeRequest
 from samestep.storage.run_files import RunFiles
 from samestep.transport.access import read_secret
+from tests.interface import small_jobs
 from tests.launcher.hosts import kill_all
 
 pytestmark = pytest.mark.slow
@@ -147,3 +148,21 @@ def test_a_resize_that_comes_too_late_is_refused_and_forgotten(shell):
     assert asyncio.run(resize()) is False
     job.ends_with(75)
     assert RunFiles(shell.folder / "run").history().resize is None
+
+
+def test_a_stop_that_meets_a_late_rank_saves_the_step_before_too(shell):
+    loop = """
+        if n == 30:
+            once("now")
+            time.sleep(1.5 + 3 * job.rank)
+    """
+    before = 'gradient = lambda part: time.sleep(0.03) or {"g": np.ones(2)}'
+    small_jobs.write(shell, before=before, loop=loop, steps=6000)
+    script = shell.folder / "train.py"
+    script.write_text(script.read_text().replace("slots=4", "slots=4, balance=True"))
+    job = shell.start("run", "--dir", "run", "--machines", 2, "train.py")
+    shell.until((shell.folder / "now").exists)
+    job.signal(signal.SIGTERM)
+    job.ends_with(75)
+    stopped = small_jobs.status(shell)
+    assert stopped["committed_steps"] - 1 in stopped["checkpoints"]

@@ -1,5 +1,6 @@
 """A ledger that the job has left behind never passes for the job's, and none is left too soon."""
 
+import errno
 import shutil
 
 import pytest
@@ -7,6 +8,8 @@ import pytest
 import samestep
 from samestep.client import NoLeader
 from samestep.core.errors import UsageError
+from samestep.launcher import handover
+from samestep.launcher.run_folder import RunFolder
 from tests.launcher.hosts import Hosts, entries_in, steps_in
 from tests.launcher.test_histories import SHARED, ledgers, run_without
 

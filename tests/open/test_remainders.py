@@ -1,5 +1,7 @@
 """What a fix has left open. Each reason names the bug's file in journal/bugs."""
 
+from pathlib import Path
+
 import pytest
 
 from samestep import load_state
@@ -52,7 +54,7 @@ def test_a_change_after_a_held_loop_with_no_source_is_not_saved(shell):
 
 
 @pytest.mark.xfail(reason="30-late-spare-resumes-a-stopped-job", strict=False)
-def test_a_late_spare_does_not_resume_a_job_whose_new_leader_has_a_wrong_clock():
+def test_a_late_spare_does_not_resume_a_job_whose_rebooted_leader_has_a_wrong_clock():
     job = job_at_step_three(1, agents=1)
     world, history, job.by_hand = job.world, job.referee.history, True
     job.referee.excused.add(Exit.STOPPED)
@@ -70,3 +72,18 @@ def test_a_late_spare_does_not_resume_a_job_whose_new_leader_has_a_wrong_clock()
     leader_of(job).leader.term.port._skew_s = skew_s + 1000
     assert world.run(15, lambda: not late.alive)
     assert history.halt and history.view.number == 1
+
+
+@pytest.mark.xfail(reason="shared-status-shows-old-halt", strict=True)
+@pytest.mark.usefixtures("leave_nothing")
+def test_the_shared_folder_of_a_job_that_is_resuming_does_not_read_as_stopped(shell):
+    line = *RUN, "run", "--checkpoint-dir", "shared", "--deadline", 600
+    shell.run(*line, "--until", 5, shell.script, code=75)
+    held = "import os, time\nopen('began', 'w')\nwhile not os.path.exists('go'): time.sleep(0.02)\n"
+    (shell.folder / "held.py").write_text(held + Path(shell.script).read_text())
+    job = shell.start(*line, "held.py")
+    shell.until((shell.folder / "began").exists)
+    state = shell.run("status", "--dir", "shared", "--json").json["state"]
+    (shell.folder / "go").touch()
+    job.process.wait(120)
+    assert state != "stopped"

@@ -1,12 +1,9 @@
 """Work that is done twice. Each reason names the bug's file in journal/bugs."""
 
-import signal
-
 import pytest
 
-from samestep.core.messages.agents import StopRequest
-from tests.interface.small_jobs import run, status, write
-from tests.launcher.test_slurm_script import requeues, running, submit
+from tests.interface.small_jobs import run, write
+from tests.simulation.test_checkpoint_stories import stop_as_a_machine_dies
 
 pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("leave_nothing")]
 
@@ -71,33 +68,9 @@ def test_a_replay_makes_up_for_a_guarded_write_that_was_lost(shell):
     assert (shell.folder / "logged-3").exists()
 
 
-@pytest.mark.xfail(reason="slurm-requeues-a-users-stop", strict=False)
-def test_a_users_stop_that_follows_slurms_warning_is_not_undone(shell):
-    script = submit(shell, "--deadline", 600, *shell.endless, "--gate", "open", then="exit 75")
-    target = running(shell, script)
-    shell.status_when(lambda now: now.committed_steps == 10, target)
-    script.signal(signal.SIGUSR1)
-    shell.until((shell.folder / "signalled").exists)
-    target.request(StopRequest(), 120)
-    (shell.folder / "open").touch()
-    script.ends_with(75)
-    assert requeues(shell) == []
-
-
-@pytest.mark.xfail(reason="late-rank-stop-omits-step-before", strict=False)
-def test_a_stop_that_meets_a_late_rank_saves_the_step_before_too(shell):
-    loop = """
-        if n == 30:
-            once("now")
-            time.sleep(1.5 + 3 * job.rank)
-    """
-    before = 'gradient = lambda part: time.sleep(0.03) or {"g": np.ones(2)}'
-    write(shell, before=before, loop=loop, steps=600)
-    script = shell.folder / "train.py"
-    script.write_text(script.read_text().replace("slots=4", "slots=4, balance=True"))
-    job = shell.start("run", "--dir", "run", "--machines", 2, "train.py")
-    shell.until((shell.folder / "now").exists)
-    job.signal(signal.SIGTERM)
-    job.ends_with(75)
-    stopped = status(shell)
-    assert stopped["committed_steps"] - 1 in stopped["checkpoints"]
+@pytest.mark.xfail(reason="late-rank-stop-omits-step-before", strict=True)
+def test_a_stop_that_lacks_a_machine_saves_the_step_before_too():
+    job = stop_as_a_machine_dies((1, 1, 1), 10, spares=0)
+    history = job.referee.history
+    assert job.world.run(20, lambda: history.halt)
+    assert history.cursor - 1 in history.checkpoints

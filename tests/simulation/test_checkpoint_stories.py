@@ -249,8 +249,8 @@ def test_a_stop_that_meets_a_lost_machine_saves_the_step_before_too(workers, ste
     assert job.referee.history.cursor - 1 in job.referee.history.checkpoints
 
 
-def stop_as_a_machine_dies(workers, step):
-    job = new_job(workers=(*workers, 1), machines=len(workers), checkpoint_every_s=300.0)
+def stop_as_a_machine_dies(workers, step, spares=1):
+    job = new_job(workers=workers + (1,) * spares, machines=len(workers), checkpoint_every_s=300.0)
     world, history = job.world, job.referee.history
     job.referee.excused.add(Exit.STOPPED)
     assert world.run(20, lambda: history.cursor == step)
