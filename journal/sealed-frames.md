@@ -18,9 +18,7 @@ code of them, and a 16-byte code of the whole follows its message. Both cover th
 To seal and parse a frame of 100 bytes takes 11 µs, against 3 µs to parse it bare, on a busy machine.
 It grows by 16 bytes. A frame that goes to many peers is still encoded once, and sealed for each.
 
-Payloads, and the data threads' chunks, keep their checksums and have no code. At about 1 GB/s for a
-core, a code would be the slowest part of a large sum. So a relay cannot steer a job or its ledger,
-but one that forges checksums can change the numbers in a sum or in a copy of the state.
+Payloads, and the data threads' chunks, have [a faster code of their own](bugs/relay-alters-vectors.md).
 
 A worker's Unix socket is not sealed. Nobody else can reach it.
 

@@ -19,6 +19,7 @@ from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member.plans import Plans
 from samestep.transport.flow import Flow, flow_of
 from samestep.transport.memory import region_of
+from samestep.transport.seal import Seal
 from samestep.transport.tcp import Endpoint
 
 SECRET = b"secret"
@@ -306,15 +307,17 @@ class RawPeer:
 
     def __init__(self, job, agent):
         self._job, (self.socket, theirs) = job, socket.socketpair()
+        self._code, self._numbers = Seal(b"key").payload_code, count()
         thread = agent.path.stripes._deal(0, 1, incoming=True)
-        _data_path.add_receiver(agent.path._engine, thread, theirs.detach(), 77)
+        _data_path.add_receiver(agent.path._engine, thread, self._code, theirs.detach(), 77)
         self.socket.setblocking(False)
 
     def frame(self, spec, payload, *, index=0, sender=0, is_result=False, size=None):
         size, wire_size = size or len(payload), len(payload)
         names = self._job.view.number, 0, digest_of(spec), index, sender, is_result
         header = np.array([*names, 0, size, wire_size, arithmetic.checksum(payload)], np.uint64)
-        return header.tobytes() + np.uint64(arithmetic.checksum(header)).tobytes() + payload
+        header = header.tobytes() + np.uint64(arithmetic.checksum(header)).tobytes()
+        return header + self._code(next(self._numbers), payload, header) + payload
 
     def is_dropped(self):
         try:
@@ -347,6 +350,21 @@ def test_a_chunk_that_fits_no_route_is_reported_and_harms_nobody(job, wrong, ear
             job.start(MACHINES - 1, spec, leaves)
         job.until(lambda: agent.troubles and (early or peer.is_dropped()))
     assert (agent.troubles, agent.blamed) == (["damaged"], 77)
+
+
+def test_a_header_cannot_place_its_bytes_in_a_result_that_the_receiver_computes(job):
+    """A relay could withhold the rest of the payload, so that its code is never checked."""
+    job.enter(2, 2)
+    leaves = [np.ones(1 << 16, np.float32)] * 2
+    spec = spec_of("sum", leaves)
+    routes = [Plans(MachineLayout(job.view, at, 2)).plan(spec).routes[0] for at in range(2)]
+    owner = [route.parent for route in routes].index(None)
+    running, peer = job.start(owner, spec, leaves), RawPeer(job, job.agents[owner])
+    job.until(lambda: running.result is not None)
+    with peer.socket:
+        result = bytes(4 * routes[owner].stop)
+        peer.socket.sendall(peer.frame(spec, result, sender=2**64 - 1, is_result=True)[:1000])
+        job.until(lambda: peer.is_dropped() and job.agents[owner].troubles == ["damaged"])
 
 
 @pytest.mark.parametrize("size", [(64 << 20) + 1, 2**64 - 1])
@@ -403,7 +421,9 @@ def test_a_connection_that_has_failed_is_dialled_again_in_the_same_view(job):
 def test_early_chunks_beyond_the_room_stay_in_their_socket_until_their_attempt_ends(job):
     job.enter(2, 2)
     peer, spec = RawPeer(job, job.agents[0]), spec_of("sum", [np.ones(1, np.float32)])
-    rest = memoryview(peer.frame(spec, bytes(1 << 18)) * (3 * EARLY_BYTES >> 18))
+    rest = memoryview(
+        b"".join(peer.frame(spec, bytes(1 << 18)) for _ in range(3 * EARLY_BYTES >> 18))
+    )
     whole = len(rest)
 
     def sent():

@@ -9,6 +9,7 @@ import pytest
 
 from samestep.transport import frames, lobby
 from samestep.transport.handshake import Handshake
+from samestep.transport.seal import CODE_BYTES, Seal
 from samestep.transport.tcp import Endpoint
 
 SECRET = b"secret"
@@ -131,10 +132,38 @@ def test_a_crowd_that_holds_the_secret_gets_through_a_small_lobby(monkeypatch):
         assert runner.run(main()) == ["hello"] * 5
 
 
+def test_a_queue_of_payloads_gets_its_codes_only_as_it_leaves(monkeypatch):
+    """To make those of a whole state in one turn of the loop would hold up heartbeats."""
+    piece, made, code = bytes(range(256)) * 4096, [], Seal.payload_code
+    monkeypatch.setattr(Seal, "payload_code", lambda *all: made.append(all[0]) or code(*all))
+
+    async def main():
+        loop, heard = asyncio.get_running_loop(), asyncio.Queue()
+
+        def hear(_link, _message, payload):
+            heard.put_nowait((payload == piece, made.count(made[0])))
+
+        def place(_message, size):
+            return np.empty(size, np.uint8).data
+
+        endpoint = Endpoint(loop, SECRET, str, hear, print, timeout_s=3600, place=place)
+        with endpoint.listen("127.0.0.1:0") as server:
+            link = endpoint.dial("{}:{}".format(*server.getsockname()))
+            for _ in range(200):
+                link.send("piece", memoryview(piece))
+            sound, coded = zip(*[await heard.get() for _ in range(200)], strict=True)
+            assert all(sound) and coded[0] < coded[-1] == 200 and link.queued_bytes == 0
+
+    asyncio.run(asyncio.wait_for(main(), 120))
+
+
 def test_a_payload_may_hold_a_subtree_from_each_of_hundreds_of_machines():
     """Machines whose zones alternate can add up nothing before it leaves their zone."""
     (ours, _), (_, theirs) = shake_hands()
     reader = frames.Parser(str, lambda _, size: np.empty(size, np.uint8).data)
     reader.seal = theirs
-    assert reader.feed(frames.sealed(frames.encode("chunk", 127 << 20), ours)) == []
+    assert (
+        reader.feed(frames.sealed(frames.encode("chunk", 127 << 20), ours) + bytes(CODE_BYTES))
+        == []
+    )
     assert len(reader.hole) == 127 << 20

@@ -2,29 +2,11 @@
 
 import asyncio
 import socket
-from contextlib import suppress
 
-import numpy as np
 import pytest
 
-from samestep.core.reduce.arithmetic import checksum
-from samestep.transport import frames, lobby
-from samestep.transport.seal import Seal
+from samestep.transport import lobby
 from samestep.transport.tcp import Endpoint
-
-GOLDEN = 0x9E3779B97F4A7C15  # The checksum adds one more of these to each word than to the last.
-
-
-@pytest.mark.xfail(reason="relay-alters-vectors", strict=True, raises=AssertionError)
-def test_a_relay_cannot_alter_a_payload_whose_checksum_bears_the_code():
-    sent = np.array([1, 2], np.uint64)
-    altered = np.array([2 + GOLDEN, (1 - GOLDEN) % 2**64], np.uint64)
-    frame = frames.sealed(frames.encode(checksum(sent), sent.nbytes), Seal(b"key"))
-    reader = frames.Parser(int, lambda _, size: np.empty(size, np.uint8).data)
-    reader.seal = Seal(b"key")
-    with suppress(frames.BadFrame):
-        ((announced, payload),) = reader.feed(frame + altered.tobytes())
-        assert checksum(payload) != announced
 
 
 @pytest.mark.xfail(reason="flood-delays-start", strict=True, raises=TimeoutError)

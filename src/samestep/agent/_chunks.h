@@ -95,12 +95,13 @@ static bool claim(struct chunk *chunk) {
     return false;
 }
 
+/* Anyone may have written the header. It must not get at a result that is, or can become, final. */
 static bool fits(const struct task *task, const struct header *header) {
     if (header->index >= task->chunk_count) return false;
     const struct chunk *chunk = &task->chunks[header->index];
     const struct route *route = chunk->route;
     if (header->is_result)
-        return !chunk->placed && header->sender == (uint64_t)route->parent &&
+        return !chunk->placed && route->parent != NOBODY && header->sender == (uint64_t)route->parent &&
                header->size == (uint64_t)route->size && header->offset == (uint64_t)route->offset;
     const int64_t *source = task->children + route->first_child + route->children;
     for (int64_t i = 0; i < route->sources; i++, source += 2)

@@ -57,7 +57,7 @@ static PyObject *py_serve(PyObject *module, PyObject *args) {
     struct engine *engine;
     int index = -1;
     if (!PyArg_ParseTuple(args, "O&|i", as_engine, &engine, &index)) return NULL;
-    PyEval_SaveThread();
+    interpreter = PyEval_SaveThread();
     if (index < 0) add_for_ever(engine);
     else serve_for_ever(&engine->threads[index]);
     return NULL;
@@ -92,7 +92,9 @@ static PyObject *py_new_sender(PyObject *module, PyObject *args) {
 static PyObject *py_connect_sender(PyObject *module, PyObject *args) {
     struct sender *sender;
     int socket;
-    if (!PyArg_ParseTuple(args, "O&i", as_sender, &sender, &socket)) return NULL;
+    PyObject *seal;
+    if (!PyArg_ParseTuple(args, "O&Oi", as_sender, &sender, &seal, &socket)) return NULL;
+    sender->seal = Py_NewRef(seal);
     sender->socket = socket;
     alert(sender->thread);
     Py_RETURN_NONE;
@@ -111,12 +113,14 @@ static PyObject *py_close_sender(PyObject *module, PyObject *args) {
 static PyObject *py_add_receiver(PyObject *module, PyObject *args) {
     struct engine *engine;
     int index, socket;
-    unsigned long long peer = 0;
-    if (!PyArg_ParseTuple(args, "O&ii|K", as_engine, &engine, &index, &socket, &peer)) return NULL;
+    unsigned long long peer;
+    PyObject *seal;
+    if (!PyArg_ParseTuple(args, "O&iOiK", as_engine, &engine, &index, &seal, &socket, &peer)) return NULL;
     struct receiver *receiver = must(calloc(1, sizeof *receiver));
     struct thread *thread = &engine->threads[index];
     LOCK(engine);
-    *receiver = (struct receiver){true, thread->receivers, socket, peer, .reading = UNWATCHED};
+    *receiver = (struct receiver){true, thread->receivers, socket, peer, Py_NewRef(seal),
+                                  .reading = UNWATCHED};
     thread->receivers = receiver;
     UNLOCK(engine);
     alert(thread);

@@ -1,9 +1,11 @@
-from typing import Any, NewType, NoReturn
+from collections.abc import Callable
+from typing import Any, NewType, NoReturn, TypeAlias
 
 from numpy.typing import NDArray
 
 Engine = NewType("Engine", object)
 Sender = NewType("Sender", object)
+Coder: TypeAlias = Callable[[int, memoryview, bytes], bytes]
 
 def new_engine(bell: int, threads: int, room: int, /) -> Engine:
     """`bell` is an eventfd, which is readable while there is `news`. No thread is started.
@@ -17,13 +19,13 @@ def serve(engine: Engine, thread: int = ..., /) -> NoReturn:
 def new_sender(engine: Engine, thread: int, number: int, /) -> Sender:
     """It keeps what it is given until it is connected. `news` names it by `number`."""
 
-def connect_sender(sender: Sender, socket: int, /) -> None:
-    """Takes over the descriptor."""
+def connect_sender(sender: Sender, seal: Coder, socket: int, /) -> None:
+    """Takes over the descriptor. Its thread calls `seal` as `Seal.payload_code`, for each chunk."""
 
 def close_sender(sender: Sender, /) -> None:
     """Drops all that it has yet to send, and all that it is given later."""
 
-def add_receiver(engine: Engine, thread: int, socket: int, peer: int = 0, /) -> None:
+def add_receiver(engine: Engine, thread: int, seal: Coder, socket: int, peer: int, /) -> None:
     """Takes over the descriptor, until the agent whose id is `peer` closes the connection."""
 
 def start(

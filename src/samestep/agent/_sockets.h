@@ -18,6 +18,8 @@ struct receiver {
     struct receiver *next;
     int socket;
     uint64_t peer; /* The id of the agent at the other end. */
+    PyObject *seal;
+    uint64_t chunks; /* How many have ended. */
     enum reading reading;
     struct header header, next_header;
     size_t header_bytes, payload_bytes; /* How much has come of `next_header`, and of the payload. */
@@ -87,6 +89,7 @@ static void prepare(struct engine *engine, struct sender *sender) {
     if (compressed) sender->payload = compressed->data;
     header->wire_size = compressed ? compressed->header.wire_size : header->size;
     header->guard = guard_of(header);
+    make_code(header->code, sender->seal, sender->chunks++, header, sender->payload);
     sender->sent = 0;
 }
 
@@ -232,15 +235,25 @@ static bool deliver(struct engine *engine, struct receiver *receiver) {
     return !misfit;
 }
 
+/* Checks the code, expands the payload if it is compressed, and checks its sum. */
+static bool is_sound(const struct receiver *receiver) {
+    const struct header *header = &receiver->header;
+    char *data = destination(receiver), *wire = receiver->compressed ? receiver->compressed->data : data;
+    unsigned char code[CODE_BYTES];
+    volatile unsigned char difference = 0; /* The time taken must not show where they differ. */
+    make_code(code, receiver->seal, receiver->chunks, header, wire);
+    for (int i = 0; i < CODE_BYTES; i++) difference |= code[i] ^ header->code[i];
+    if (difference) return false;
+    if (receiver->compressed) level.expand(data, header->size, (uint8_t *)wire, header->wire_size);
+    return level.checksum(data, header->size, header->offset) == header->checksum;
+}
+
 /* Returns false if the payload was no chunk of its reduction. */
 static bool end_payload(struct engine *engine, struct receiver *receiver) {
     const struct header *header = &receiver->header;
     bool fitted = true;
     if (receiver->reading == PAYLOAD) {
-        char *data = destination(receiver);
-        if (receiver->compressed)
-            level.expand(data, header->size, (uint8_t *)receiver->compressed->data, header->wire_size);
-        if (level.checksum(data, header->size, header->offset) != header->checksum) {
+        if (!is_sound(receiver)) {
             LOCK(engine);
             report_damage(engine, header, receiver->peer);
             UNLOCK(engine);
@@ -253,6 +266,7 @@ static bool end_payload(struct engine *engine, struct receiver *receiver) {
     }
     drop_payload(engine, receiver);
     receiver->reading = HEADER;
+    receiver->chunks++;
     return fitted;
 }
 
@@ -309,6 +323,7 @@ static void end_receiver(struct thread *thread, struct receiver *receiver) {
     LOCK(thread->engine);
     UNLINK(thread->receivers, receiver);
     UNLOCK(thread->engine);
+    drop_seal(receiver->seal);
     free(receiver);
 }
 
@@ -339,6 +354,7 @@ static void forget_sender(struct thread *thread, struct sender *sender) {
     LOCK(thread->engine);
     UNLINK(thread->senders, sender);
     UNLOCK(thread->engine);
+    drop_seal(sender->seal);
     free(sender);
 }
 

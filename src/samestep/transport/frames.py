@@ -5,7 +5,7 @@ its message, because the sum that made the payload has already computed it. A me
 compressed, which the top bit of its length says.
 
 On a network, frames are sealed: a code of the lengths takes the checksum's place, and a code of
-the whole follows the message. See `seal.py`.
+the whole follows the message. A payload is preceded by a code of its own. See `seal.py`.
 """
 
 import hmac
@@ -87,6 +87,7 @@ class Parser:
         self._place = place
         self._rest = bytearray()
         self._unfinished: tuple[Any, memoryview] | None = None
+        self._payload_code = b""
 
     def feed(self, data: bytes) -> list[tuple[Any, memoryview | None]]:
         frames: list[tuple[Any, memoryview | None]] = []
@@ -103,11 +104,12 @@ class Parser:
                 if max(size, payload_bytes) > MAX_MESSAGE_BYTES:
                     raise BadFrame(f"a frame of {size + payload_bytes} bytes is over the limit")
                 end = at + _HEADER.size + size + (CODE_BYTES if self.seal else 0)
-                if end > len(view):
+                after = end + (CODE_BYTES if self.seal and payload_bytes else 0)
+                if after > len(view):
                     self.awaited_bytes = size
                     break
                 message = self._message(header, view[at + _HEADER.size : end], compressed)
-                at = end
+                at, self._payload_code = after, bytes(view[end:after])
                 if not payload_bytes:
                     frames.append((message, None))
                     continue
@@ -129,6 +131,8 @@ class Parser:
             self.hole = self.hole[count:]
             return []
         frame, self.hole, self._unfinished = self._unfinished, None, None
+        if self.seal:
+            _require(self._payload_code, self.seal.payload_code(self.seal.frames, frame[1]))
         return [frame]
 
     def _message(self, header: bytes, body: memoryview, compressed: int) -> Any:

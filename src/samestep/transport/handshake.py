@@ -11,7 +11,7 @@ import os
 from samestep.transport.frames import BadFrame
 from samestep.transport.seal import Seal
 
-_PROTOCOL = b"samestep wire 3 "
+_PROTOCOL = b"samestep wire 4 "
 _CHALLENGE_BYTES = 16
 _PROOF_BYTES = 32
 

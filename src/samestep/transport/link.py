@@ -10,17 +10,19 @@ from asyncio import AbstractEventLoop
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from itertools import islice
 from typing import Any, Protocol
 
 from samestep.transport.frames import BadFrame, Parser, Place, encode, sealed
 from samestep.transport.handshake import REFUSAL, Handshake, WrongSecret
 from samestep.transport.rights import MOST_AT_ONCE, RETRY_S, Rights
-from samestep.transport.seal import Seal
+from samestep.transport.seal import CODE_BYTES, Seal
 
 _READ_BYTES = 32 << 10  # Small, since a payload that is read along with its header is copied.
 _LOCAL_READ_BYTES = 120 << 10
 _MAX_BUFFERS = 512  # Per system call. Linux allows 1024.
+_CODED_AHEAD_BYTES = 2 << 20
 _RIGHTS_BYTES = socket.CMSG_SPACE(MOST_AT_ONCE * 4)
 
 
@@ -75,7 +77,7 @@ class Link:
         self._greeting = handshake.challenge if handshake else b""
         self._seal: Seal | None = None
         self._early: list[tuple[bytes, memoryview | None]] = []  # They await the seal.
-        self._queue: deque[bytes | memoryview] = deque()
+        self._queue: deque[bytes | memoryview | Callable[[], bytes]] = deque()
         self._files: deque[File] = deque()
         self._rights = Rights(sock)
         self._flush_due = self._blocked = False
@@ -86,6 +88,12 @@ class Link:
     @property
     def proven(self) -> bool:
         return self._handshake is None
+
+    @property
+    def seals(self) -> tuple[Seal, Seal]:
+        """Those of a proven link on a network, for what it sends and for what it receives."""
+        assert self._seal and self._parser.seal
+        return self._seal, self._parser.seal
 
     def send(
         self, message: object, payload: memoryview | None = None, file: File | None = None
@@ -107,7 +115,12 @@ class Link:
         if not self.proven:
             self._early.append((frame, payload))
             return
-        self._queue += (frame, payload) if payload else (frame,)
+        self._queue.append(frame)
+        if payload and self._seal:
+            self._queue.append(partial(self._seal.payload_code, self._seal.frames, payload))
+            self.queued_bytes += CODE_BYTES
+        if payload:
+            self._queue.append(payload)
         if not self._flush_due and not self._blocked:
             self._flush_due = True
             self._loop.call_soon(self.flush)
@@ -178,18 +191,31 @@ class Link:
 
     def _write(self) -> bool:
         """Returns False if descriptors must wait for room."""
-        buffers = list(islice(self._queue, _MAX_BUFFERS))
+        buffers = self._next_buffers()
         sent = self._write_with_files(buffers) if self._files else self.socket.sendmsg(buffers)
         if not sent:
             return False
         self.queued_bytes -= sent
-        while sent:
-            first = self._queue.popleft()
+        for first in buffers:
             if sent < len(first):
-                self._queue.appendleft(memoryview(first)[sent:])
+                self._queue[0] = memoryview(first)[sent:]
                 break
+            self._queue.popleft()
             sent -= len(first)
         return True
+
+    def _next_buffers(self) -> list[bytes | memoryview]:
+        """A payload gets its code as it leaves. Those of a whole state would hold up heartbeats."""
+        buffers: list[bytes | memoryview] = []
+        size = 0
+        for each in list(islice(self._queue, _MAX_BUFFERS)):
+            if callable(each):
+                if size > _CODED_AHEAD_BYTES:
+                    break
+                each = self._queue[len(buffers)] = each()
+            buffers.append(each)
+            size += len(each)
+        return buffers
 
     def _write_with_files(self, buffers: list[bytes | memoryview]) -> int:
         numbers = [file.fileno() for file in islice(self._files, self._rights.window)]
