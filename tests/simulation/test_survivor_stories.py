@@ -4,10 +4,11 @@ import pytest
 
 from samestep.core.entries import StateSource
 from samestep.core.errors import Exit
+from samestep.core.messages.agents import Action
 from samestep.protocol.member import recording
 
 from .test_checkpoint_stories import drifting
-from .test_pass_stories import finishes, leader_of
+from .test_pass_stories import agent_at, finishes, leader_of
 from .worker import Worker
 
 LAYOUTS = pytest.mark.parametrize("workers", [(2,), (1, 1), (1, 2)], ids=str)
@@ -18,11 +19,15 @@ def large_state(monkeypatch):
     monkeypatch.setattr(recording, "_STATE_BYTES_A_STEP", 1)
 
 
-def kill_all_but(job, survivor):
-    """Returns once the job replays for it."""
+def kill_others(job, survivor):
     for agent in job.agents():
         for worker in set(agent.local_workers.values()) - {survivor}:
             worker.crash()
+
+
+def kill_all_but(job, survivor):
+    """Returns once the job replays for it."""
+    kill_others(job, survivor)
     assert job.world.run(10, lambda: job.referee.history.view.ahead)
 
 
@@ -133,3 +138,126 @@ def test_a_pass_that_always_hangs_on_one_rank_is_given_up_and_reported(monkeypat
 def test_a_recording_ends_once_its_contributions_are_large(monkeypatch):
     monkeypatch.setattr(recording, "_MOST_BYTES", 1)
     assert all(each.state for each in drifting((2,)).referee.history.recent_commits)
+
+
+def ending_of(job):
+    job.referee.excused.add(Exit.NOT_REPRODUCIBLE)
+    assert job.world.run(400, job.ended)
+    return job.referee.ending
+
+
+def small_state(workers, **options):
+    """A job whose states are compared at every step."""
+    job = drifting(workers, **options)
+    job.habits.period = 1
+    return job
+
+
+@pytest.mark.parametrize("workers", [(3,), (1, 1, 1), (2, 2)], ids=str)
+def test_a_change_in_a_pass_that_several_faults_leave_to_one_worker_is_not_copied(workers):
+    job = small_state(workers)
+    survivor = in_the_pass(job, 25)
+    survivor.state = survivor.state + 1
+    survivor.pause(0.5)
+    kill_others(job, survivor)
+    assert finishes(job) and job.referee.history.view.source is StateSource.CHECKPOINT
+
+
+def test_a_pass_that_always_kills_all_ranks_but_one_is_replayed_once(monkeypatch):
+    job, end = small_state((3,)), Worker._end_pass
+
+    def end_or_die(worker, fresh):
+        worker.crash() if worker.step == 26 and worker._rank else end(worker, fresh)
+
+    monkeypatch.setattr(Worker, "_end_pass", end_or_die)
+    assert finishes(job)
+    views = job.referee.history.recent_views
+    assert sum(each.source is StateSource.CHECKPOINT for each in views) == 1
+    assert {rank for each in views for rank in each.cut_short} == {1, 2}
+
+
+def grow(job, machines):
+    for number in range(machines - len(job.homes)):
+        job.homes[f"new{number}"] = type(job.homes["a0"])(f"new{number}", job.homes["a0"].workers)
+    job.start_agents()
+    leader_of(job).leader.request_resize(machines)
+
+
+def kill_in_the_roll_call_of_a_resize(job, survivor):
+    grow(job, 3)
+    assert job.world.run(60, lambda: leader_of(job).leader.term.directive.action is Action.WAIT)
+    for agent in job.agents():
+        if agent.member.context.place is not None:
+            for worker in set(agent.local_workers.values()) - {survivor}:
+                agent.exited(worker, "was killed")
+
+
+@pytest.mark.parametrize("steps_later", [0, 1])
+def test_a_job_that_has_just_grown_from_one_worker_keeps_it_through_a_fault(steps_later):
+    job = drifting((1,), slots=4)
+    first, history = in_the_pass(job, 20), job.referee.history
+    grow(job, 3)
+    assert job.world.run(60, lambda: history.view.world_size == 3)
+    step = history.view.start + steps_later
+    assert job.world.run(60, lambda: history.cursor == step)
+    job.ledger.crash(*job.ledger.addresses)
+    job.ledger.start()
+    assert job.world.run(60, lambda: history.cursor > step + 2) and first.alive
+
+
+@pytest.mark.parametrize("workers", [(2,), (1, 1)], ids=str)
+def test_a_kill_in_the_roll_call_of_a_resize_hides_no_change(workers):
+    job = drifting(workers, slots=4)
+    survivor = in_the_pass(job, 20)
+    kill_in_the_roll_call_of_a_resize(job, survivor)
+    assert job.world.run(1, lambda: survivor.step == job.referee.history.cursor)
+    survivor.state = survivor.state + 1
+    assert "the state's key 'weights' differs" in ending_of(job).reason
+
+
+def test_a_resize_that_such_a_kill_puts_off_follows_the_replay():
+    job = drifting((2,), slots=4)
+    survivor, history = in_the_pass(job, 20), job.referee.history
+    kill_in_the_roll_call_of_a_resize(job, survivor)
+    assert job.world.run(60, lambda: history.view.world_size == 6) and survivor.alive
+    assert finishes(job)
+
+
+@pytest.mark.parametrize("changes", [True, False])
+def test_the_only_other_machine_is_swapped_once_the_states_are_compared(monkeypatch, changes):
+    job, end = drifting((1, 1, 1), machines=2), Worker._end_pass
+    history, survivor, slow = job.referee.history, *(agent_at(job, place) for place in (0, 1))
+    pace = leader_of(job).leader.term.pace
+    pace.to_swap = lambda _: [slow.machine] * (history.cursor >= 26 and history.view.number == 1)
+    pace.are_proven_slow = lambda _: True
+
+    def end_with_a_change(worker, fresh):
+        if worker.agent is survivor and worker.step == 26:
+            worker.state = worker.state + changes
+        end(worker, fresh)
+
+    leader_of(job).leader.term.prepare_next_view = lambda resize: True
+    monkeypatch.setattr(Worker, "_end_pass", end_with_a_change)
+    ending = ending_of(job)
+    if changes:
+        assert "before step 26: the state's key 'weights' differs" in ending.reason
+    else:
+        assert ending.code is Exit.FINISHED and "stayed slow" in history.view.reason
+        assert (history.view.start, history.view.ahead, history.view.cut_short) == (26, 0, ())
+
+
+@pytest.mark.parametrize("changes", [True, False])
+@pytest.mark.parametrize("workers", [(2,), (1, 1)], ids=str)
+def test_steps_that_outlast_the_deadline_do_not_restart_the_replay(workers, changes):
+    job = drifting(workers, deadline_s=1.0)
+    survivor, history = in_the_pass(job, 20), job.referee.history
+    survivor.state, job.referee._sound = survivor.state + changes, not changes
+    for home in job.homes.values():
+        home.slowness = 6 / job.compute_s
+    kill_all_but(job, survivor)
+    assert job.world.run(600, lambda: history.view.number == 3)
+    assert (history.view.start, history.view.ahead, history.view.cut_short) == (21, 0, ())
+    if changes:
+        assert "before step 21: the state's key 'weights' differs" in ending_of(job).reason
+    else:
+        assert job.world.run(600, lambda: history.cursor == 22) and survivor.alive

@@ -86,6 +86,7 @@ class History:
         self.edited = False  # The code or the command has changed, and has yet to prove itself.
         self.view: View | None = None
         self.step_in_view = 0  # How far the ledger shows the current view to have come.
+        self.restored_at = 0  # The cursor when a view last began from no live state.
         self.slots = 0  # How many slots the next step to be committed has.
         self.chain = 0
         self.commits = CommitIndex()
@@ -242,6 +243,8 @@ class History:
                 self.view, self.step_in_view, self.halt = entry, entry.start, None
                 self.job = self.job or first_job_id(entry.machines, entry.time)
                 self.recent_views.append(entry)
+                if entry.source is not StateSource.LIVE:
+                    self.restored_at = self.cursor
                 if self.resize and entry.policy and entry.policy.machines != self.resize.base:
                     self.resize = None  # Another `--machines` has replaced it.
                 if shared := as_given(entry.shared):

@@ -16,8 +16,10 @@ from samestep.protocol.tally import Tally
 
 
 def _without_waits(heartbeats: list[Heartbeat]) -> list[Heartbeat]:
-    """Ranks that are busy in a pass lag no other, since there is none that runs it now."""
-    if not any({*x.loop.passing} & {*x.activity.busy} for x in heartbeats):
+    """Ranks that are busy in a step or a pass lag no other, since none other runs it now."""
+    is_passing = any({*x.loop.passing} & {*x.activity.busy} for x in heartbeats)
+    all_admitted = all(all(x.trust) for x in heartbeats)
+    if not (is_passing or (all_admitted and any(x.activity.busy for x in heartbeats))):
         return heartbeats
     return [replace(x, activity=replace(x.activity, unhurried=True)) for x in heartbeats]
 
@@ -156,7 +158,7 @@ class Monitor:
         self, heartbeats: list[Heartbeat], *, everyone: bool, saving: bool
     ) -> None:
         term, cold = self._term, self._view.source is not StateSource.LIVE
-        if term.directive.step < self._view.ahead:  # New workers run passes that have ended before.
+        if term.directive.step < self._view.ahead:  # New workers run steps that have ended before.
             heartbeats = _without_waits(heartbeats)
         if miss := term.deadlines.review(
             heartbeats, term.roster.policy, everyone=everyone, cold=cold, saving=saving

@@ -169,7 +169,8 @@ def plan_recovery(
     answers = [heartbeats[each.id] for each in machines]
     last = latest_restore(history, policy, answers)
     live, holders = _live_state(history, machines, heartbeats, policy)
-    if _is_uncompared(history, live, heartbeats):  # It is kept only if there is no other state.
+    carries = carried.is_lost(history, policy, last, ())
+    if _is_uncompared(history, live, heartbeats, carries=carries):  # Unless there is no other.
         live = -1 if newest_checkpoint(history, heartbeats, 0, last) else live
     stateless = history.start is not None and history.start.settings.stateless
     if found := newest_checkpoint(
@@ -235,27 +236,35 @@ def _recorded_from(
 def _has_replayed(
     history: History, live: int, survivor: int, heartbeats: Mapping[int, Heartbeat]
 ) -> bool:
-    """Whether a new worker has come to the last pass. One that is still in it goes on.
+    """Whether a new worker has come to the last pass. One that is in it or past it goes on.
 
     If that pass has cost its rank a second worker, it may cost every one, and is given up.
     """
-    loops = (each.loop for each in heartbeats.values() if each.step == live)
-    has_begun = any({*each.cut_short, *each.passing} - {survivor} for each in loops)
+    there = [each for each in heartbeats.values() if each.step == live]
+    has_begun = any({*each.loop.cut_short} - {survivor} for each in there)
+    has_begun |= any(Trust.COMPUTE_UNTESTED in each.trust for each in there)
     return has_begun and any(each.ahead == live for each in history.recent_views)
 
 
-def _is_uncompared(history: History, live: int, heartbeats: Mapping[int, Heartbeat]) -> bool:
-    """Whether several faults have left one worker, whose state has not been compared for a while.
+def _is_uncompared(
+    history: History, live: int, heartbeats: Mapping[int, Heartbeat], *, carries: bool
+) -> bool:
+    """Whether several faults have left one worker, whose state nobody has compared.
 
     If one fault can do that, the survivor has a recording. With `balance`, one worker may go on
-    alone in any case.
+    alone in any case. The job goes back for the last pass alone only once, since that pass may kill
+    the others every time, and not if the survivor `carries` data without which it would halt.
     """
-    view, balances = history.view, history.start and history.start.balance
-    if view is None or balances or view.world_size == 1 or may_leave_one(view):
+    view, start = history.view, history.start
+    if view is None or start is None or start.balance or may_leave_one(view):
         return False
+    last_ran = next((x for x in reversed(history.recent_views) if x.start < live), view)
+    if 1 in (view.world_size, last_ran.world_size):
+        return False  # No other rank has had a state of its own.
     members = (heartbeats[each.id] for each in view.machines if each.id in heartbeats)
-    survivors = sum(each.trust.count(Trust.TRUSTED) for each in members)
-    return survivors == 1 and live > history.checks.step + 1
+    trusts = [trust for each in members for trust in each.trust if trust >= Trust.UPDATE_UNTESTED]
+    is_excused = carries or start.settings.stateless or live <= history.restored_at
+    return trusts == [Trust.TRUSTED] and live > history.checks.step + is_excused
 
 
 def _live_state(

@@ -312,7 +312,9 @@ class RollCall:
                 lost.update(heartbeat.loop.cut_short)
             if view.ahead == start:  # That view was to run the pass again, and so reported none.
                 trusts = zip_longest(ranks, heartbeat.trust if heartbeat else ())
-                lost.update(rank for rank, trust in trusts if trust is not Trust.TRUSTED)
+                arrived = heartbeat is not None and heartbeat.step == start
+                least = Trust.COMPUTE_UNTESTED if arrived else Trust.TRUSTED
+                lost.update(rank for rank, trust in trusts if (trust or Trust.NO_STATE) < least)
             if machine in staying:
                 continue
             if heartbeat is None or not self._is_answer(heartbeat):

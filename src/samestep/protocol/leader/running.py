@@ -14,7 +14,7 @@ from samestep.core.messages.agents import (
     Vote,
 )
 from samestep.protocol.agreement import Agreement
-from samestep.protocol.layout import among_contributors, vote_heads
+from samestep.protocol.layout import among_contributors, may_leave_one, vote_heads
 from samestep.protocol.leader import carried, proofs
 from samestep.protocol.leader.closing import REPLAYED, close_step
 from samestep.protocol.leader.cover import Cover
@@ -116,6 +116,8 @@ class Running:
                 resizing=self._resizing,
                 self_test=testing,
             )
+            if isinstance(closed, Commit) and self._swaps_after_votes and (end := self._swap()):
+                return end
             if isinstance(closed, Commit) and (written := self._tally.findings.written):
                 new = (name for name in written if name not in term.history.written)
                 closed = replace(closed, written=tuple(new))
@@ -182,6 +184,17 @@ class Running:
         """Whether a resize is to leave one machine, whose state must first meet the others'."""
         return self._term.wanted_machines == 1 < len(self._view.machines)
 
+    @property
+    def _may_leave_one(self) -> bool:
+        return may_leave_one(self._view) and not self._term.balances
+
+    @property
+    def _swaps_after_votes(self) -> bool:
+        """A machine that may leave one worker behind goes when its vote has compared the states."""
+        step = self._term.directive.step
+        is_plain = not (self._resizing or self._untested or self._needs_all(step))
+        return self._may_leave_one and is_plain and step > self._view.start
+
     def _saves_replay(self, step: int, date: float) -> bool:
         """Whether a long replay is due for a checkpoint, from which a resume could go on."""
         term, policy = self._term, self._term.roster.policy
@@ -218,7 +231,8 @@ class Running:
         for follower in map(term.members.__getitem__, self._cover.following):
             if term.roster.lost(follower):
                 return EndOfView(f"the machine at {follower.address} went silent")
-        return self._swap() if step == term.history.cursor and not self._needs_all(step) else None
+        is_free = step == term.history.cursor and not self._needs_all(step)
+        return self._swap() if is_free and not self._may_leave_one else None
 
     def _swap(self) -> EndOfView | None:
         """Ends the view if spares should take the places of machines that stay slow."""
