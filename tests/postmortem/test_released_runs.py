@@ -1,6 +1,7 @@
 """Runs that a release wrote (see `released/make.py`) end in the bits that it would give."""
 
 import json
+import re
 import shutil
 import tarfile
 from pathlib import Path
@@ -146,6 +147,31 @@ def test_a_run_whose_snapshots_lack_a_layers_mode_forks_and_resumes_to_its_model
     shell.run("fork", "frozen", "--at", 8, "--dir", "new", "--", "frozen_job.py")
     for folder in "new", "frozen":
         ends_as_expected(shell, "frozen", "--dir", folder, "frozen_job.py")
+
+
+def fork_goes_on(shell, name, *script, code=0):
+    """Forks a run at its end, which is step 12, and runs the fork to step 14."""
+    pytest.importorskip("torch")
+    longer = (shell.folder / "frozen_job.py").read_text().replace("steps=12", "steps=14")
+    (shell.folder / "longer.py").write_text(longer)
+    shell.run("fork", name, "--at", 12, "--dir", "new", "--workers", 2, *script)
+    return shell.run("run", "--workers", 2, "--dir", "new", "longer.py", code=code)
+
+
+@slow
+@only("d97963f-ended")
+def test_a_finished_run_that_froze_a_layer_early_is_forked_at_its_end(shell):
+    out = fork_goes_on(shell, "frozen", "--", "frozen_job.py").out
+    straight = shell.run("run", "--workers", 2, "--dir", "straight", "longer.py").out
+    assert re.findall(r"model \w+", out) == re.findall(r"model \w+", straight) != []
+    shell.run("verify", "--dir", "new")
+
+
+@slow
+@only("d97963f-ended")
+@pytest.mark.parametrize("script", [("--", "ends.py"), ()], ids=["rerun", "script gone"])
+def test_its_fork_does_not_train_in_a_mode_that_the_last_pass_may_have_set(shell, script):
+    assert "Fork it --at 11" in fork_goes_on(shell, "ends", *script, code=2).err
 
 
 @slow

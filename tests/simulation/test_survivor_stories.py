@@ -251,7 +251,8 @@ def test_the_only_other_machine_is_swapped_once_the_states_are_compared(monkeypa
 def test_steps_that_outlast_the_deadline_do_not_restart_the_replay(workers, changes):
     job = drifting(workers, deadline_s=1.0)
     survivor, history = in_the_pass(job, 20), job.referee.history
-    survivor.state, job.referee._sound = survivor.state + changes, not changes
+    survivor.state = survivor.state + changes
+    job.referee.excused.update([Exit.NOT_REPRODUCIBLE] * changes)
     for home in job.homes.values():
         home.slowness = 6 / job.compute_s
     kill_all_but(job, survivor)

@@ -115,6 +115,21 @@ def test_a_stop_waits_long_for_a_new_worker_of_the_only_machine(monkeypatch, sec
     assert (history.cursor in history.checkpoints) == saves
 
 
+@pytest.mark.parametrize("balance", [False, True])
+@pytest.mark.parametrize("workers", [(3,), (2, 2)], ids=str)
+def test_a_stop_saves_the_state_though_each_machine_has_a_worker_that_cannot_start(
+    monkeypatch, workers, balance
+):
+    job = job_at(6, workers=workers, balance=balance, deadline_s=0.4)
+    world, history = job.world, job.referee.history
+    for place in range(len(workers)):
+        wedge(job, monkeypatch, place)
+    job.referee.excused |= {Exit.STOPPED}
+    leader_of(job).leader.request_stop()
+    assert world.run(200, lambda: history.halt)
+    assert history.halt.code is Exit.STOPPED and history.cursor in history.checkpoints
+
+
 def test_a_stop_waits_only_once_for_a_runs_first_workers(monkeypatch):
     job = job_at(6, deadline_s=1)
     world, history = job.world, job.referee.history

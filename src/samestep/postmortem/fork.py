@@ -4,6 +4,7 @@ A fork gets a checkpoint of its own at the step where it begins, and no earlier 
 has to replay its parent's steps: its program may differ, and its parent may be deleted.
 """
 
+import sys
 import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -86,6 +87,18 @@ def create_fork(
                     )
                 source = rebuilt.files
                 checkpoint = _copy_checkpoint(source, source.history(), at, folder, job)
+        elif _doubts_modes(ledger, checkpoint, folder) and _is_of_old_release(ledger, at):
+            # Its ledger does not say which pass changed a mode. A rerun of the last one does.
+            try:
+                with rerun_to(at, files, ledger, script, workers) as rebuilt:
+                    source, old = rebuilt.files, checkpoint
+                    if rebuilt.checked or rebuilt.same_program:
+                        new = _copy_checkpoint(source, source.history(), at, folder, job)
+                        checkpoint = new or old
+                    if checkpoint.digest != old.digest:
+                        Checkpoints([folder]).discard({(at, old.digest)}, job=job)
+            except (UsageError, SystemExit) as failure:
+                _tell_of_doubt(at, failure)
         assert checkpoint is not None
         entry = replace(entry, doubts_modes=_doubts_modes(ledger, checkpoint, folder))
         names, metrics = ledger.history.names_of(at), entry.metrics.get(at - 1, {})
@@ -104,6 +117,19 @@ def _doubts_modes(ledger: LedgerReader, checkpoint: Checkpoint, folder: Path) ->
     if at != ledger.in_force(Start, at - 1).limit and at not in ends:
         return False
     return has_changed_modes(_load(Checkpoints([folder]), (at, checkpoint.digest)))
+
+
+def _is_of_old_release(ledger: LedgerReader, at: int) -> bool:
+    return ledger.in_force(Start, at - 1).harmless is None
+
+
+def _tell_of_doubt(at: int, failure: BaseException) -> None:
+    why = f" ({failure})" if isinstance(failure, UsageError) else ""
+    print(
+        f"samestep: step {at - 1} could not be run again{why}, so its pass may have changed a "
+        "train or eval mode. The fork trains only if its loss function sets the modes",
+        file=sys.stderr,
+    )
 
 
 def _load(store: Checkpoints, file: File) -> NDArray[np.uint8]:

@@ -1,6 +1,6 @@
 """Writes the runs of one release. Run `make.py COMMIT` with the Python that has that release.
 
-`make.py 6cfad21-frozen` writes one more run of that release, and `make.py 1d03edf` its only one.
+`6cfad21-frozen` and `d97963f-ended` name more runs of those releases, and `1d03edf` its only one.
 They go to COMMIT.tar.xz, and how each program ends goes to expected.json.
 """
 
@@ -95,6 +95,13 @@ def frozen_run(expected):
     return ["frozen"]
 
 
+def ended_runs(_):
+    Path("ends.py").write_text(Path("frozen_job.py").read_text().replace("== 2", "== 11"))
+    run("frozen", "frozen_job.py")
+    run("ends", "ends.py")
+    return ["frozen", "ends", "ends.py"]
+
+
 def run_of_the_first_release(_):
     script = Path("torch_job.py").read_text().replace("import samestep", "import samestep.torch")
     Path("torch_job.py").write_text(script)  # That release did not import it on demand.
@@ -108,6 +115,7 @@ with tempfile.TemporaryDirectory(prefix="runs-") as scratch:
         shutil.copy(script, ".")
     found = {}
     lone = {"6cfad21-frozen": frozen_run, "1d03edf": run_of_the_first_release}
+    lone["d97963f-ended"] = ended_runs
     names = lone.get(RELEASE, runs_of_every_release)(found)
     if RELEASE not in (*lone, "6cfad21"):
         names += runs_since_1f57569(found)

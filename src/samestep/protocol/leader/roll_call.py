@@ -233,6 +233,9 @@ class RollCall:
         if is_known and (view := self._view_to_stop(what, {each.machine for each in stuck})):
             return view
         if unstarted.ends_stop(term, answers):
+            can_compare = sum(each.trust.count(Trust.TRUSTED) for each in answers) > 1
+            if is_known and can_compare and (view := self._view_to_stop(what)):
+                return view
             self._wait_for(what)
         return None
 

@@ -4,7 +4,7 @@
     one deadline        is to stop                          the other machines save the state
     two                 has `balance`                       a spare takes over, or it shrinks
     the first of a run  is to stop, and has run no step     it stops, with nothing to save
-    five                is to stop, and needs that machine  it stops with no new checkpoint
+    five                is to stop, and needs that machine  its other workers save, if several
 
 Each deadline is twice the one before, so five are about as long as a hang of all ranks gets.
 """

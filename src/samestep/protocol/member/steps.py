@@ -179,7 +179,9 @@ class Steps:
             return context.transfer
         workers = context.local_workers
         workers.admits_absent = alone.excuse(context)
-        if not workers.admits_absent:
+        if view.stands_for:  # The view only saves the state that the others have.
+            workers.excuse(starting=True, joining=True)
+        elif not workers.admits_absent:
             workers.excuse(
                 starting=directive.covers or context.follows,
                 joining=directive.covers and directive.witness is None and not context.follows,
