@@ -395,3 +395,18 @@ def test_a_proof_costs_the_new_worker_one_compute_and_the_witness_none(shell, si
     proof = replay = 2  # The new worker of a job of two first replays its own slots of step 5.
     assert (done.out.count("on 0"), done.out.count("on 1")) == (2 * 12, 2 * 12 + replay + proof)
     assert (result(done), "in doubt" in done.err) == (12, False)
+
+
+@slow
+@pytest.mark.parametrize("machines", [1, 3])
+def test_a_change_in_a_pass_in_which_two_of_three_ranks_die_is_not_copied(shell, machines):
+    loop = """
+        if (n, job.rank) == (5, 0) and once("changed"): state["w"] += 100
+        if n == 5 and job.rank:
+            while not os.path.exists("changed"): time.sleep(0.01)
+            once(f"here-{job.rank}")
+            while not os.path.exists(f"here-{3 - job.rank}"): time.sleep(0.01)
+            die_once(f"died-{job.rank}")
+    """
+    write(shell, loop=loop)
+    assert result(run(shell, "--no-self-test", "--machines", machines, workers=3 // machines)) == 12
