@@ -11,12 +11,12 @@ must live on, and a correct program must not replay minutes of work for one kill
 | Let the new worker replay alone while the survivor waits, and then compare | Exact. But every kill in a job of two workers would replay from the checkpoint at half the speed, for any size of state, and under `balance` the job must go on meanwhile. One rank would also hold all slots in a job that does not balance. Not built |
 | Compare every job's states at every step | Every job pays for a case that takes all workers but one to die at once |
 | Compare at every step where one fault can leave one worker, and replay if several faults did | It left the last pass uncompared. Kept for two machines and for `balance` |
-| Replay from the last compared state, with a recording in the survivor's place | Kept. See the last section |
+| Replay from the last compared state, with a recording in the survivor's place | Kept. See [the recording](#the-recording) |
 
 One fault is a worker or a machine. So that means two workers, or two machines of which one has a single
 worker. A resize to one machine waits for a comparison as well.
 
-After several faults the survivor is given up only if its state has gone a step or more uncompared, and
+After several faults the survivor is given up if its state is uncompared, and
 if some machine has a checkpoint. The job then goes on as if all had died.
 
 ## The cost of comparing at every step
@@ -81,3 +81,22 @@ A copy took 4 ms of processor time for 32 MiB and 38 ms for 512 MiB, which is ab
 
 Under `balance` the copy would have to last, with all later results, until the new worker had started, and that worker would run
 every pass since. The steps would go on from a state that nobody has compared, and so would checkpoints. It was not built.
+
+## The cases that the recording left
+
+| Case | Outcome |
+| --- | --- |
+| Several faults in the very pass of the change | Mended. The job goes back to a checkpoint for the last pass too. It does so once for a step, or a pass that always kills the others would end the job. It does not if it would then halt for lack of the survivor's carried data |
+| The only other machine is swapped | Mended. The swap waits for the next step's votes, which compare the states, and that step is then tried again. No pass is repeated, as it would be with the recording |
+| A kill in the roll call of a resize | Mended. The new ranks made the recording useless, and up to 64 passes went uncompared. The resize is put off until the replay has ended |
+| Steps slower than the deadline | Mended. The recording answers at once, so the new worker was late in every step, and each miss began the replay again: five replays in the simulator for steps of up to 6 s a slot and a deadline of 1 s. It now lags nobody until it stands where the survivor does, and keeps its state if it is late there. One that hangs in the replay gets 30 deadlines |
+| A fault just after a job has grown from one worker | A mistake that the new tests found. That worker was taken for a survivor and given up, though no other had ever had a state |
+| The pass kills the other ranks again | Open, and no fix keeps the job alive. Only a second run of that pass can show the change, and a pass may kill every worker that tries. More tries would only move the limit |
+| A shrink to one worker | Open. From the next pass on, that worker may change the state as it likes, so this is what a shrink one step earlier gives, if the worker keeps its rank |
+| `balance` | Open. See below |
+
+Under `balance` the survivor commits steps while no other state exists, and a commit is final. So to keep a change out of the ledger, the job must
+wait for a second worker, which is what `balance` promises not to do. That was built, by giving such a survivor up as after several faults.
+It mended the expected failure. But in the simulator, one kill at step 50 of a job of two workers then held up the next two commits for 8.0 s on one
+machine and 6.3 s on two, in place of 0.3 s, and the survivor lost its variables. It was undone. To find the change afterwards would take the recording
+that the last section describes, which is not built.
