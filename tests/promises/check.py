@@ -199,6 +199,27 @@ def without_followers(history, known_at):
     return sorted(step for step in full if step + 1 in full)
 
 
+def may_have_lost(history, whole, reach):
+    """A function that says whether a `Yielded` may be for a pass that its rank did not end before.
+
+    A worker's life ended at that step, or the rank had never come to it. With `balance`, passes
+    may also be lost for `reach` steps before one that did not have every rank.
+    """
+    begun = {who: event.step for who, event in history.of(Began)}
+    breaks = {step - back for step in begun.values() for back in (0, 1)}
+    if reach:
+        breaks |= set(range(history.length)) - set(whole)
+    first = collections.defaultdict(lambda: math.inf)
+    for _, event in history.of(Yielded):
+        first[event.step, event.rank] = min(event.time, first[event.step, event.rank])
+
+    def is_excused(event):
+        is_first = first[event.step, event.rank] == event.time
+        return is_first or not breaks.isdisjoint(range(event.step, event.step + reach + 1))
+
+    return is_excused
+
+
 def check_not_lost(history, skew_s):
     """Once anyone has seen a step committed, whoever asks or joins later sees that too."""
     times, counts, _ = zip(*sorted(claims(history)), strict=True)
@@ -210,6 +231,7 @@ def check_not_lost(history, skew_s):
     (spec,) = {event.spec for _, event in history.of(Joining)}
     doubt = DRIFT_STEPS if spec.ballast else 1
     whole = [0, *without_followers(history, known_at)]
+    makes_up = may_have_lost(history, whole, doubt + 3 if spec.balance else 0)
     for who, events in history.files.items():
         floor, replaying = 0, None
         for event in events:
@@ -231,7 +253,7 @@ def check_not_lost(history, skew_s):
                     if event.step < floor and replaying != event.step:
                         yield "not lost", f"{who} committed step {event.step} anew after {floor}"
                     ended = event.step < owed_from - doubt and not spec.evaluates_after(event.step)
-                    if ended and not event.replayed:
+                    if ended and not event.replayed and not makes_up(event):
                         yield "replayed", f"{who} took pass {event.step} for new after {floor}"
                     floor = max(floor, event.step + 1)
 
