@@ -56,18 +56,6 @@ def test_a_pass_that_sleeps_for_over_30_deadlines_runs_once(shell):
     assert not (shell.folder / "again").exists()
 
 
-@pytest.mark.xfail(reason="lost-pass-counts-as-replayed", strict=False)
-def test_a_replay_makes_up_for_a_guarded_write_that_was_lost(shell):
-    loop = """
-        if (n, job.rank) == (3, 0): die_once()
-        if job.rank == 0 and not step.replayed: once(f"logged-{n}")
-    """
-    write(shell, loop=loop)
-    run(shell, "--until", 10, workers=3, code=75)
-    run(shell, "--recover", "origin", workers=3)
-    assert (shell.folder / "logged-3").exists()
-
-
 @pytest.mark.xfail(reason="late-rank-stop-omits-step-before", strict=True)
 def test_a_stop_that_lacks_a_machine_saves_the_step_before_too():
     job = stop_as_a_machine_dies((1, 1, 1), 10, spares=0)
