@@ -32,11 +32,35 @@ other C code or a tool rewrites in the loop, stops the job by name at its next n
 `test_a_new_worker_does_not_train_on_an_edited_file`, in `tests/open/test_gaps.py`, is an expected
 failure.
 
-**Ways to see C's reads.** None was built.
+`np.fromfile` and `torch.load` open theirs from Python, and are covered. safetensors, tokenizers, `torch.jit.load`, pyarrow, h5py and sqlite3 are not.
+The checks of a new worker still notice an edit that changes the steps which it repeats, or that makes its state differ from another rank's. With a
+number from a safetensors file, three such jobs all exited 4, though without naming the file. The jobs that went wrong used the number only in a later pass, and had no other rank.
+
+**Two attempts.** Both were built, and gave the files that they found to `Files` as inputs. Neither was kept.
+
+- *Strings:* at `join`, every argument, constant of the script and global variable that names a file which lies with the program.
+- *Preload:* a library in front of libc's `open`, `openat`, `fopen` and `rename`, which logs the reads and writes of each worker.
+
+Each ran eight jobs of one worker, which reads a number before `join` and is killed in step 4. In four, another process edits the file first, and the job should stop.
+In the other four the program writes the file itself, and the job should finish.
+
+| Library | Today, edited | Strings, edited | Strings, own export | Preload, edited | Preload, own export |
+| --- | --- | --- | --- | --- | --- |
+| safetensors 0.8 | 24 for 12 | Stops | **Stops** | Stops | **Stops** |
+| pyarrow 27 | 24 for 12 | Stops | **Stops** | Stops | Right |
+| h5py 3.16 | 24 for 12 | Stops | **Stops** | Stops | Right |
+| sqlite3 | 24 for 12 | Stops | **Stops** | **24 for 12** | Right |
+
+To find the reads is easy. What fails is to tell the program's own write from an edit. A string says nothing of who wrote. The preloaded library sees
+safetensors fill a temporary file, but not how that file gets its name. SQLite opens a database for writing even to read it.
+To stop a program that loads and saves its weights with safetensors would harm more users than the bug does.
+
+**Other ways.** These were only reasoned about.
 
 | Way | Why not |
 | --- | --- |
 | inotify | It does not say who read, so a log that someone follows would stop the job. A user gets 128 instances |
 | fanotify | It says who read, but needs Linux 5.13, and Docker's default profile forbids it |
-| The files that are open or mapped at `join` | A loader has closed its file by then |
-| A preloaded library in front of `open` and `rename` | It would work, and is the next thing to try. It must also see every write from C, even that of a worker which is killed at once, or a program's own exports would stop its job |
+| The files that are open or mapped at `join` | A loader has closed its file by then, and it shows no writer |
+| Wrapping each library's readers and writers | It leaves every other library open, and a writer that is missed stops a correct program |
+| The preloaded library, knowing a written file by its inode | It should mend the safetensors case, and is the next thing to try. Other machines know a file only by its name, so the writer would have to report that before it can be killed |
