@@ -2,6 +2,7 @@
 
 import os
 import signal
+import textwrap
 
 import pytest
 
@@ -12,17 +13,58 @@ pytestmark = pytest.mark.slow
 RUN = "run", "--coordinators", 1, "--dir", "run"
 LONG_S = FORMER_GRACE_S + 3
 
+HELD_CLOCK = """
+import sys
+from pathlib import Path
+
+if "agent" in sys.orig_argv:
+    from samestep.agent.farewell import Farewell
+
+    is_over, clocks = Farewell.is_over, {}
+
+    def is_over_by_held_clock(self, now, efforts):
+        shown, timed_at = clocks.get(self, (self._told_at, None))
+        is_timed = Path(f"timed-{self._process.pid}").exists()
+        shown += now - timed_at if is_timed and timed_at is not None else 0
+        clocks[self] = shown, now if is_timed else None
+        if not (over := is_over(self, shown, efforts)):
+            Path("spared").touch()
+        return over
+
+    Farewell.is_over = is_over_by_held_clock
+"""
+TAKE_LONG = f"""
+def take_long():
+    (mark := Path(f"timed-{{os.getpid()}}")).touch()
+    time.sleep({LONG_S})
+    mark.unlink()
+"""
+
+
+def hook(shell, text):
+    """Every Python process of the job runs this first."""
+    (hooks := shell.folder / "hooks").mkdir()
+    (hooks / "sitecustomize.py").write_text(text)
+    paths = str(hooks), os.environ.get("PYTHONPATH")
+    shell.environment["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
+
+
+def write_timed_program(shell, text):
+    """A worker's time to exit runs only in `take_long()`, so a busy machine uses none of it."""
+    hook(shell, HELD_CLOCK)
+    write_program(shell, TAKE_LONG + textwrap.dedent(text))
+
 
 def test_a_failure_waits_for_a_long_finally(shell):
-    write_program(
+    write_timed_program(
         shell,
-        f"""
+        """
         try:
             for step, total in job.map_reduce(body):
                 state["w"] += job.rank  # The ranks differ, so the job fails.
         finally:
-            time.sleep({LONG_S})
-            Path(f"exported-{{job.rank}}").touch()
+            take_long()
+            Path(f"exported-{job.rank}").touch()
         """,
     )
     shell.run(*RUN, "--workers", 2, "train.py", code=4)
@@ -143,14 +185,14 @@ def test_a_stop_kills_a_program_that_will_never_end(shell, ending):
 
 
 def test_an_unhurried_finally_has_any_time(shell):
-    write_program(
+    write_timed_program(
         shell,
-        f"""
+        """
         try:
             list(job.map_reduce(body))
         finally:
             with job.unhurried():
-                time.sleep({LONG_S})
+                take_long()
             Path("exported").touch()
         """,
     )
@@ -165,20 +207,37 @@ from samestep.launcher import supervisor
 supervisor._EXIT_S = 5
 main()
 """
+IMPATIENT_ONCE_BEGUN = """
+import asyncio, os
+from samestep.cli.main import main
+from samestep.launcher import supervisor
+
+wind_down = supervisor.Supervisor.wind_down
+
+async def wind_down_once_begun(self, end):
+    while not os.path.exists("begun"):
+        await asyncio.sleep(0.02)
+    await wind_down(self, end)
+
+supervisor._EXIT_S, supervisor.Supervisor.wind_down = 15, wind_down_once_begun
+main()
+"""
 
 
 def test_a_launcher_waits_for_an_agent_that_waits_for_its_program(shell):
     write_program(
         shell,
-        f"""
+        """
         try:
             list(job.map_reduce(body))
         finally:
-            time.sleep({LONG_S})
+            Path("begun").touch()
+            time.sleep(19)
             Path("exported").touch()
         """,
     )
-    shell.run(*RUN, "--until", 5, "train.py", program=(shell.program[0], "-c", IMPATIENT), code=75)
+    program = shell.program[0], "-c", IMPATIENT_ONCE_BEGUN
+    shell.run(*RUN, "--until", 5, "train.py", program=program, code=75)
     assert (shell.folder / "exported").exists()
 
 
@@ -224,11 +283,9 @@ def share_slowly(shell, seconds, deadline, code):
     """Runs a finished job again with its first shared folder, where each file takes that long."""
     write_program(shell)
     shell.run(*RUN, "--keep-every", 4, "train.py")
-    (hooks := shell.folder / "hooks").mkdir()
-    (hooks / "sitecustomize.py").write_text(SLOW_SHARE.format(seconds))
+    hook(shell, SLOW_SHARE.format(seconds))
     options = "--keep-every", 4, "--deadline", deadline, "--checkpoint-dir", "shared"
-    path = os.pathsep.join(filter(None, [str(hooks), os.environ.get("PYTHONPATH")]))
-    return shell.run(*RUN, *options, "train.py", env={"PYTHONPATH": path}, code=code)
+    return shell.run(*RUN, *options, "train.py", code=code)
 
 
 def test_a_slow_shared_folder_gets_every_earlier_checkpoint(shell):
@@ -241,7 +298,7 @@ def test_no_good_end_is_reported_if_a_copy_to_the_shared_folder_hangs(shell):
 
 
 def test_a_failure_ends_every_thread_that_waits_for_a_result(shell):
-    write_program(
+    write_timed_program(
         shell,
         """
         from concurrent.futures import ThreadPoolExecutor
@@ -255,10 +312,14 @@ def test_a_failure_ends_every_thread_that_waits_for_a_result(shell):
             with ThreadPoolExecutor(2) as pool:
                 return sum(pool.map(lambda key: Path(key).touch() or step.result(key), "ab"))
 
-        list(job.steps(wait))
+        try:
+            list(job.steps(wait))
+        finally:
+            Path(f"ended-{job.rank}").touch()
         """,
     )
     assert "did not exit" not in shell.run(*RUN, "--workers", 2, "train.py", code=1).err
+    assert (shell.folder / "ended-0").exists()
 
 
 def test_a_worker_whose_agent_has_gone_does_not_die_of_sigpipe(shell):
@@ -277,15 +338,22 @@ channel.flush()
 
 
 def test_exit_handlers_get_their_own_time_after_a_long_finally(shell):
-    write_program(
+    write_timed_program(
         shell,
-        f"""
+        """
         import atexit
-        atexit.register(lambda: time.sleep(0.5) or Path("handled").touch())
+
+        @atexit.register
+        def handle():
+            for _ in range(5):
+                Path("spared").unlink(missing_ok=True)
+                wait_for("spared")
+            Path("handled").touch()
+
         try:
             list(job.map_reduce(body))
         finally:
-            time.sleep({LONG_S})
+            take_long()
         """,
     )
     shell.run(*RUN, "--until", 5, "--deadline", 5, "train.py", code=75)
