@@ -15,8 +15,7 @@ pass get ten times as long by the same rule.
 computation and an endless one. Any limit restarts some correct program, and with none a hang is never ended. The bits are the same either
 way, and `job.unhurried()` settles it.
 
-Linux counts no bytes of `send` and `recv` for a process, so a transfer that takes under 5% of a core looks idle too. An independent test
-found that (`socket-upload-not-at-work`). The machine's own counters would count the job's heartbeats and every other program.
+For transfers on sockets, see `socket-upload-not-at-work`.
 
 **Tests.** `test_silent_work_is_not_taken_for_a_hang`, in `tests/faults/test_waits.py`, and `tests/protocol/test_deadlines.py`.
 The rest is an expected failure in `tests/open/test_repeats.py`.
