@@ -14,7 +14,16 @@
 `tests/interface/test_prepare_beside_the_program.py`. The hangs were seen on real jobs, and these tests were not
 run before the fix.
 
-**Cost.** A program must make such a pool in `prepare`. A thread of the program's own that serves a queue is not
-seen, and a wait for it still ends only at the deadline.
+**Cost.** A program must make such a pool in `prepare`.
 
-That remainder is open, and has an expected failure in `tests/open/test_stalls.py`.
+**A thread of the program's own.** No search finds the queue that such a thread serves, and to start the thread again would
+repeat whatever else it does. So the wait itself is found (`system/deadlock.py`). While a worker waits for a value, it looks at the
+preparer every 2 s. If all its threads sleep on private futexes with no time-out, and none has run since the last look, only a
+signal could wake one. The job then exits 2 and names the threads that the fork left behind. That also covers a lock that was held
+at the fork. The worker raises the error, since an `except` in `prepare` could turn it into a value.
+`test_a_wait_for_a_thread_of_the_programs_is_refused_by_name` hung before, and `test_a_wait_that_can_end_is_never_refused` guards
+the other side. It costs one `poll` for each part.
+
+**Still open.** A function that polls, or that has another thread which still wakes, cannot be told from a slow one. Nor is a wait
+found on a processor other than x86-64 and ARM64, or where `/proc` hides system calls. The expected failure is in
+`tests/open/test_stalls.py`.

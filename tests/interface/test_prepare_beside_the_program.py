@@ -13,6 +13,7 @@ from collections import Counter, OrderedDict, UserDict, defaultdict, namedtuple
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
 from multiprocessing.pool import ThreadPool
+from queue import Queue
 
 import numpy as np
 import pytest
@@ -289,3 +290,47 @@ def test_an_event_loop_that_another_thread_runs_is_refused_by_name():
         finally:
             loop.call_soon_threadsafe(loop.stop)
             thread.join()
+
+
+@pytest.mark.slow
+def test_a_wait_for_a_thread_of_the_programs_is_refused_by_name():
+    requests, answers = Queue(), Queue()
+
+    def serve():
+        for request in iter(requests.get, None):
+            answers.put(request)
+
+    def prepare(_part):
+        requests.put(1)
+        return answers.get()
+
+    threading.Thread(target=serve, name="server", daemon=True).start()
+    try:
+        assert prepare(None) == 1
+        with preparing(prepare) as value, pytest.raises(UsageError, match=r"for ever.*server"):
+            value(0)
+    finally:
+        requests.put(None)
+
+
+@pytest.mark.parametrize("waker", ["a time-out", "its own thread", "another process"])
+def test_a_wait_that_can_end_is_never_refused(monkeypatch, waker):
+    monkeypatch.setattr("samestep.worker.prepare.preparers._LOOK_EVERY_MS", 5)
+    shared = multiprocessing.get_context("fork").Semaphore(0)
+
+    def prepare(part):
+        if (part.step, part.slot) != (0, 0):
+            return None
+        if waker == "a time-out":
+            threading.Event().wait(0.3)
+        elif waker == "its own thread":
+            with ThreadPoolExecutor(1) as pool:
+                pool.submit(time.sleep, 0.3).result()
+        else:
+            shared.acquire()
+        return 7
+
+    with preparing(prepare) as value:
+        (timer := threading.Timer(0.3, shared.release)).start()
+        assert value(0) == 7
+        timer.join()

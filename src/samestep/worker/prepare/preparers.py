@@ -7,6 +7,7 @@ shared memory. See journal/prepare.md.
 
 import errno
 import os
+import select
 import signal
 import socket
 import struct
@@ -27,6 +28,7 @@ from samestep.core.order.order import Order
 from samestep.core.order.steps import whole_number
 from samestep.data.feed import Feed
 from samestep.state.tensors import imported_torch
+from samestep.system.deadlock import endless_waits
 from samestep.system.linux import die_with
 from samestep.system.offsets import hang_up, read_offsets, unshare_offsets
 from samestep.worker.prepare import value_file
@@ -36,6 +38,7 @@ from samestep.worker.seeding import prepare_seed, seed_generators
 PREPARERS = 2
 _PARTS_AHEAD = 2  # For each process, as in torch's DataLoader.
 _MOST_BEGUN = 16  # For each process. Answers that nobody wants must not fill its socket.
+_LOOK_EVERY_MS = 2000  # For a deadlock, while an answer is awaited.
 _HUNG_UP = errno.EPIPE, errno.EBADF
 _REQUEST = struct.Struct("4q")
 
@@ -155,6 +158,9 @@ class _Process:
         for end in self._socket, theirs:
             end.setblocking(True)  # The program may have set a default time-out.
         self._begun: deque[_Task] = deque()
+        self._left_behind = [
+            x.name for x in threading.enumerate() if x.ident != threading.get_ident()
+        ]
         offsets = read_offsets()
 
         def set_apart() -> None:
@@ -177,6 +183,7 @@ class _Process:
         return self._begun[-1]
 
     def receive(self) -> None:
+        self._await_answer()
         descriptors: list[int] = []
         with suppress(ConnectionError):
             _, descriptors, _, _ = socket.recv_fds(self._socket, 1, 1, socket.MSG_CMSG_CLOEXEC)
@@ -184,6 +191,20 @@ class _Process:
             cause = f" ({signal.strsignal(number)})" if (number := self.end()) else ""
             raise ChildProcessError(f"a process that runs `prepare` has died{cause}")
         self._begun.popleft().answer = FileIO(descriptors[0])
+
+    def _await_answer(self) -> None:
+        answers, before = select.poll(), None
+        answers.register(self._socket, select.POLLIN)
+        while not answers.poll(_LOOK_EVERY_MS):
+            waits = endless_waits(self._pid)
+            if waits and waits == before and not answers.poll(0):
+                names = ", ".join(self._left_behind[:8]) or "none"
+                raise UsageError(
+                    "`prepare` would wait for ever for a lock, a queue or a thread. The processes "
+                    f"that run it lack the program's other threads ({names}), and keep any lock "
+                    "that one of them held when the loop began. Make what it waits for in `prepare`"
+                )
+            before = waits
 
     def end(self) -> int:
         """Returns the signal that ended it, or 0. If it had died already, that cause stays."""
