@@ -22,3 +22,7 @@ the same file, byte for byte. A tar records neither its length nor a count of me
 accepts the first drops 14 records of the second in silence.
 `test_a_lost_tail_with_the_bytes_of_joined_shards_is_refused` builds both, and
 `test_shards_that_tar_has_joined_are_indexed` is the expected failure.
+
+GNU tar 1.34 confirms this: the two files that it writes are equal once the tail is zeroed. `tar -A` copies the second archive with
+its padding and then fills a record, and leaves no mark. In 15 joins of shards of three sizes, 7,680 to 20,480 bytes followed the
+last member, all of them zeros. To allow that many would nearly double the tail that can be lost unseen.
