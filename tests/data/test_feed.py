@@ -205,3 +205,46 @@ def test_a_records_offset(corpus, indexed):
 def test_importing_the_feed_loads_nothing_heavy():
     check = "import sys, samestep.data.feed; print({'pyarrow', 'rich', 'typer'} & {*sys.modules})"
     assert subprocess.check_output([sys.executable, "-c", check], text=True) == "set()\n"
+
+
+def test_the_end_of_a_job_does_not_wait_for_a_hung_read_ahead(corpus, indexed, monkeypatch):
+    monkeypatch.setattr("samestep.data.feed._CLOSE_S", 0.01)
+    write_lines(corpus, [100])
+    manifest = indexed()
+    feed = Feed(manifest, order := Order(manifest, seed=1, global_batch=10))
+    fetch, hangs, answers = feed.reader._fetch, threading.Event(), threading.Event()
+    ended = []
+
+    def hang_after_step_0(source, ids, lanes):
+        if ids[0] != order.slot_ids(0, 0, 1)[0]:
+            hangs.set()
+            ended.append(answers.wait(60))
+        return fetch(source, ids, lanes)
+
+    monkeypatch.setattr(feed.reader, "_fetch", hang_after_step_0)
+    assert len(read_alone(feed, 0)) == 10
+    hangs.wait()
+    feed.close()
+    assert not ended
+    answers.set()
+    feed.reader.close()
+
+
+def test_nothing_is_read_beyond_the_last_step(corpus, indexed, monkeypatch):
+    write_lines(corpus, [200])
+    manifest = indexed()
+    feed = Feed(manifest, order := Order(manifest, seed=1, global_batch=10), limit=5)
+    fetch, read = feed.reader._fetch, []
+    monkeypatch.setattr(feed.reader, "_fetch", lambda *x: read.extend(x[1]) or fetch(*x))
+    records = [int(record) for step in range(5) for record in read_alone(feed, step)]
+    feed.close()
+    assert read == records == [x for step in range(5) for x in order.slot_ids(step, 0, 1)]
+
+
+def test_a_rank_with_no_slot_of_its_own_keeps_the_blocks_of_one(tmp_path, feed_of, monkeypatch):
+    monkeypatch.setattr(blocks, "SPARE_BYTES", 0)
+    pq.write_table(pa.table({"id": range(4000)}), tmp_path / "a.parquet", row_group_size=40)
+    feed, order = feed_of(build([tmp_path / "a.parquet"], tmp_path / "a.json", lanes=32), 160)
+    for step in range(order.steps_in(1)):
+        feed.records(step, 1, 8, among=0)
+    assert feed.reader.decoded_bytes / (8 * 500) < 2

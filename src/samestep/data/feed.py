@@ -11,7 +11,7 @@ is touched until the program first asks for records, and no record of a skipped 
 import sys
 import threading
 from collections.abc import Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
@@ -31,6 +31,7 @@ STRETCH_RECORDS, STRETCH_BYTES = 2048, 512 << 10
 """Limits on a stretch of several steps. Two stretches should fit in a CPU core's own cache."""
 STORE_STRETCH_BYTES = 16 << 20
 """All lanes begin their next blocks at once, and an object store needs time to send them."""
+_CLOSE_S = 5.0
 
 
 @dataclass(slots=True)
@@ -48,15 +49,24 @@ class Feed:
     """Safe to share between threads."""
 
     def __init__(
-        self, manifest: Manifest, order: Order, skips: Sequence[tuple[int, int]] = ()
+        self,
+        manifest: Manifest,
+        order: Order,
+        skips: Sequence[tuple[int, int]] = (),
+        limit: int = sys.maxsize,
     ) -> None:
-        """`skips` has the start and stop of each run of steps that the job leaves out."""
+        """`skips` has the start and stop of each run of steps that the job leaves out.
+
+        No step from `limit` on is read ahead, since the process cannot exit during a read.
+        """
+        self._limit = limit
         self._manifest, self._order, self._skips = manifest, order, sorted(skips)
         self._lock = threading.RLock()
         self._held, self._slots = range(0), 0
         self._now = _Stretch(range(0), [0], np.empty(0, np.int64))
         self._next: _Stretch | None = None
         self._thread: ThreadPoolExecutor | None = None
+        self._reads: list[Future[Sequence[Any]]] = []  # All that may not be done.
 
     def expect(self, step: int, held: range, slots: int) -> None:
         """Say which slots this rank holds at `step`. A hint: it never changes an answer."""
@@ -93,16 +103,16 @@ class Feed:
         with self._lock:
             if (span := self._span(step, slot, slots)) is None:
                 ids = self._order.slot_ids(step, slot, slots)
-                lanes = self._order.lanes_read(step, len(ids) * among) if len(ids) else 1
+                lanes = self._order.lanes_read(step, len(ids) * max(among, 1)) if len(ids) else 1
                 return self.reader.decode(ids, self.reader.fetch(ids, lanes), step)
             if self._now.stored is None and len(self._now.steps) > 1:
                 self._now = self._plan(step, 1)  # The program is waiting, so read this step alone.
                 return self.records(step, slot, slots)
             if self._next is None:
                 self._read_ahead(self._now)
-                following = self.unskipped(self._now.steps.stop).start
-                self._next = self._plan(following, 2 * len(self._now.steps))
-                self._read_ahead(self._next)
+                if (following := self.unskipped(self._now.steps.stop).start) < self._limit:
+                    self._next = self._plan(following, 2 * len(self._now.steps))
+                    self._read_ahead(self._next)
             ids = self._now.ids[span]
             try:
                 stored = self._read_ahead(self._now).result()[span]
@@ -120,12 +130,14 @@ class Feed:
         return Reader(self._manifest)
 
     def close(self) -> None:
+        """Leaves the files open if a read hangs. Nobody needs it, and the program must go on."""
         self._forget()
         self._slots = 0
+        hung = wait([each for each in self._reads if not each.cancel()], _CLOSE_S).not_done
         if self._thread:
-            self._thread.shutdown()
+            self._thread.shutdown(wait=not hung)
             self._thread = None
-        if "reader" in vars(self):
+        if "reader" in vars(self) and not hung:
             self.reader.close()
 
     def _span(self, step: int, slot: int, slots: int) -> slice | None:
@@ -142,7 +154,8 @@ class Feed:
         most = self._records_ahead if self._thread else STRETCH_IDS
         edges = cut_starts(size, self._slots, np.arange(self._held.start, self._held.stop + 1))
         bounds = (edges - edges[0]).tolist()
-        steps = min(steps, most // max(1, bounds[-1]), self.unskipped(step).stop - step)
+        stop = min(self.unskipped(step).stop, self._limit)
+        steps = min(steps, most // max(1, bounds[-1]), stop - step)
         ids = self._order.ahead(step, max(1, steps), self._held, self._slots)
         return _Stretch(range(step, step + len(ids)), bounds, ids.ravel())
 
@@ -156,6 +169,7 @@ class Feed:
             self._thread = self._thread or ThreadPoolExecutor(1, "samestep-prefetch")
             lanes = self._lanes(stretch)
             stretch.stored = self._thread.submit(self.reader.fetch_once, stretch.ids, lanes)
+            self._reads = [*(each for each in self._reads if not each.done()), stretch.stored]
         return stretch.stored
 
     def _lanes(self, stretch: _Stretch) -> int:

@@ -121,7 +121,7 @@ class Job:
             slots=settings.slots,
             version=reading.order_version,
         )
-        self._feed = feed = Feed(corpus, order, reading.skips)
+        self._feed = feed = Feed(corpus, order, reading.skips, start.limit)
         self.first_step = admit.step
         """The step at which this process's loop begins."""
         self.restarted = admit.step > 0 or admit.replayed
