@@ -262,6 +262,7 @@ class Target:
     def stop(self, timeout_s: float = TIMEOUT_S) -> Status:
         """Asks the job to save a checkpoint and stop, and returns its status once it has."""
         self._refuse_copy()
+        self._refuse_if_sitting_out(timeout_s)
         with self.connected() as target:
             return target._stop(timeout_s)
 
@@ -287,15 +288,33 @@ class Target:
         self._refuse_if_elsewhere()
         return status
 
+    def _refuse_if_sitting_out(self, timeout_s: float) -> None:
+        """The other hosts of a launch may have resumed its job, or may only be slow to leave."""
+        if self.folder is None or self.folder.live or not self.folder.has_fellows:
+            return
+        give_up = time.monotonic() + timeout_s
+        while not self.folder.live and (found := self._tenants()):
+            if time.monotonic() > give_up:
+                raise self._unreachable(found)
+            time.sleep(_REPEAT_S)
+
     def _refuse_if_elsewhere(self) -> None:
         """A resumed job's shared history ends in its last halt, until the job has got further."""
+        found = self._tenants()
+        if self.folder and found and found != sorted(self.folder.note().coordinators):
+            raise self._unreachable(found)
+
+    def _tenants(self) -> list[str]:
         if self.folder is None or self.folder.original() or not (shared := self.folder.shared()):
-            return
-        if (found := tenants(shared)) and found != sorted(self.folder.note().coordinators):
-            raise UsageError(
-                f"the job cannot be reached through {self.folder.given}, and its shared folder is "
-                f"held by other coordinators. To stop it, give --coordinators {','.join(found)}"
-            )
+            return []
+        return tenants(shared)
+
+    def _unreachable(self, found: list[str]) -> UsageError:
+        assert self.folder is not None
+        return UsageError(
+            f"the job cannot be reached through {self.folder.given}, and its shared folder is "
+            f"held by other coordinators. To stop it, give --coordinators {','.join(found)}"
+        )
 
     def _refuse_copy(self) -> None:
         """Otherwise the copy would say that the job is over, while it may be running."""

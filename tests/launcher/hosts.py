@@ -8,19 +8,24 @@ from samestep.client import Target
 from samestep.storage.run_files import RunFiles
 
 
+def network_of_this_process():
+    return f"127.{1 + os.getpid() // 250 % 250}.{os.getpid() % 250}"  # Apart from other tests'.
+
+
 class Hosts:
-    def __init__(self, shell, letters, *arguments, moved=0, disks=None):
+    def __init__(self, shell, letters, *arguments, moved=0, disks=None, without=""):
         """With `moved`, the same disks have other addresses. `disks` gives each host another's."""
         self._shell, self.letters = shell, letters
         if not (secret := shell.folder / "secret").exists():
             secret.write_text(shell.secret)
         shell.environment["SAMESTEP_SECRET_FILE"] = "secret"
-        network = f"127.{1 + os.getpid() // 250 % 250}.{os.getpid() % 250}"  # Apart from others.
+        network = network_of_this_process()
         names = {letter: f"{network}.{ord(letter) + moved}" for letter in letters}
         hosts = "--hosts", ",".join(names.values())
         self.commands = [
             shell.start("launch", *hosts, "--host", name, "--dir", disk, *arguments)
             for disk, name in zip(disks or letters, names.values(), strict=True)
+            if disk not in list(without)
         ]
         self.target = Target(
             None,

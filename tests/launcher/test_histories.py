@@ -7,8 +7,10 @@ from contextlib import closing
 
 import pytest
 
+from samestep import load_state
 from samestep.client import Target
 from samestep.core import entries
+from samestep.core.errors import UsageError
 from samestep.launcher.outdated import retire_outdated_ledgers
 from samestep.launcher.renumber import note_new_name, renumber
 from samestep.protocol.consensus import Block, Outline, Write
@@ -81,6 +83,44 @@ def test_a_lost_leaders_last_entry_does_not_cost_it_its_vote(shell):
         ledger.write([Write(1, Outline(((1, 0),), len(own)), True, Block(1, 0, own))])
     retire_outdated_ledgers(RunFiles(folder.parent), shell.folder / "shared")
     assert entries_in(folder) == own
+
+
+def test_a_lost_leaders_last_entry_does_not_keep_it_from_other_coordinators(shell):
+    job = Hosts(shell, "ABC", "--spares", 1, *SHARED, shell.script, "--gate", "open")
+    job.reach(10)
+    copies = [shell.folder / f"{x}/coordinator-{at}" for at, x in enumerate("ABC")]
+    shell.until(lambda: all(steps_in(each) == 10 for each in copies))
+    job.kill()
+    Hosts(shell, "ABC", "--spares", 1, shell.script, without="A").ends_with(0)
+    with closing(Ledger(shell.folder / "A/coordinator-0", coordinators=3)) as ledger:
+        was = ledger.outline
+        block = Block(was.term, was.length, [entries.encode(entries.Resize(2, 1))])
+        ledger.write([Write(ledger.promised, Outline(was.openings, block.stop), True, block)])
+    Hosts(shell, "ADE", *SHARED, shell.script, "--steps", 30).ends_with(0)
+    assert steps_in(shell.folder / "shared") == 30
+
+
+def test_a_host_that_died_in_the_job_gives_a_state_only_by_its_step(shell):
+    job = Hosts(shell, "ABC", "--keep-every", 4, shell.script, "--gate", "open")
+    job.reach(10)
+    shell.until(lambda: 4 in RunFiles(shell.folder / "A").history().checkpoints)
+    assert load_state(shell.folder / "A")
+    job.kill()
+    with pytest.raises(UsageError, match="may have gone on"):
+        load_state(shell.folder / "A")
+    assert load_state(shell.folder / "A", 4)
+
+
+def test_a_launch_after_run_takes_the_best_of_that_runs_ledgers(shell):
+    Hosts(shell, "ABC", "--until", 5, shell.script).ends_with(75)
+    shell.run("run", "--dir", "A", "--until", 8, shell.script, code=75)
+    shutil.copytree(lagging := shell.folder / "A/coordinator-0", shell.folder / "earlier")
+    shell.run("run", "--dir", "A", "--until", 15, shell.script, code=75)
+    shutil.rmtree(lagging)
+    (shell.folder / "earlier").rename(lagging)
+    confirmed = entries_in(shell.folder / "A")[:-1]
+    Hosts(shell, "ABC", shell.script).ends_with(0)
+    assert max(ledgers(shell, "BC"), key=len)[: len(confirmed)] == confirmed
 
 
 def test_a_fork_holds_no_election_with_its_parent(shell):

@@ -20,9 +20,10 @@ from samestep.storage import claims, tenancy
 from samestep.storage.archive import Archive
 from samestep.storage.claims import FolderClaim
 from samestep.storage.ledger import read_log
-from samestep.storage.run_files import RunFiles
+from samestep.storage.run_files import Note, RunFiles
 from samestep.storage.tenancy import Tenancy
-from tests.launcher.hosts import Hosts, entries_in, kill_all, steps_in
+from tests.launcher.hosts import Hosts, entries_in, kill_all, network_of_this_process, steps_in
+from tests.launcher.test_hosts_with_faults import with_hook
 
 slow = pytest.mark.slow
 SHARED = "--checkpoint-dir", "shared"
@@ -523,3 +524,81 @@ def test_a_copy_of_an_earlier_releases_launch_leaves_the_originals_folder_alone(
     Hosts(shell, "A", *options, "--steps", 30, disks=["copy/run"]).ends_with(0)
     assert contents(shell.folder / "old") == before
     assert steps_in(shell.folder / "copy/shared") == 30
+
+
+@slow
+def test_a_copy_whose_first_start_was_refused_keeps_out_of_the_originals_folder(shell):
+    shell.run(*run("run", "--coordinators", 1, *SHARED, "--until", 5), shell.script, code=75)
+    shutil.copytree(shell.folder / "run", shell.folder / "trial")
+    shutil.copytree(shell.folder / "shared", shell.folder / "copied")
+    (shell.folder / "run").rename(shell.folder / "renamed")
+    before, own = contents(shell.folder / "shared"), ("--checkpoint-dir", "copied")
+    shell.run(*run("trial", *own), shell.script, "--seed", 8, code=2)
+    assert "may be a copy" in shell.run(*run("trial"), shell.script, code=2).err
+    shell.run(*run("trial", *own), shell.script)
+    shell.run(*run("trial"), shell.script, "--steps", 30)
+    assert contents(shell.folder / "shared") == before
+    assert steps_in(shell.folder / "copied") == 30
+
+
+def test_a_copy_that_was_started_and_never_had_a_leader_may_still_be_a_copy(tmp_path):
+    original = RunFolder(tmp_path / "run")
+    original.remember(tmp_path / "shared")
+    original.publish(Note(["127.0.0.1:1"]))
+    shutil.copytree(tmp_path / "run", tmp_path / "trial")
+    (tmp_path / "run").rename(tmp_path / "renamed")
+    (copy := RunFolder(tmp_path / "trial")).publish(Note(["127.0.0.1:2"]))
+    with pytest.raises(UsageError, match="may be a copy"):
+        copy.choose_shared(None)
+
+
+@slow
+@pytest.mark.parametrize("shared", ["shared", "run/shared"])
+def test_a_backup_in_a_former_place_does_not_follow_its_original(shell, shared):
+    options = "--coordinators", 1, "--checkpoint-dir", f"A/{shared}", "--until", 4
+    shell.run(*run("A/run", *options), shell.script, code=75)
+    (shell.folder / "A").rename(shell.folder / "B")
+    shell.run(*run("B/run", "--until", 8), shell.script, code=75)
+    shutil.copytree(shell.folder / "B", shell.folder / "A")
+    shell.run(*run("B/run"), shell.script)
+    shell.run(*run("A/run", "--until", 12), shell.script, code=75)
+    assert steps_in(shell.folder / "A" / shared) == 12
+
+
+IMPATIENT = """
+from samestep.launcher import mounts
+mounts._CACHED_S = 1.0
+"""
+
+
+@slow
+def test_a_new_job_does_not_stop_well_if_the_leaders_share_is_not_mounted(shell):
+    """The path leads through the working folder, which stands in for a mount."""
+    (unmounted := shell.folder / "unmounted").mkdir()
+    hosts = [f"{network_of_this_process()}.{each}" for each in (1, 2)]
+    shell.environment["SAMESTEP_SECRET"] = shell.secret
+    options = "--coordinators", 1, "--checkpoint-dir", "/proc/self/cwd/shared", "--until", 5
+
+    def launch(place, mount, env=None):
+        own = "--host", hosts[place], "--dir", shell.folder / "AB"[place]
+        common = "launch", "--hosts", ",".join(hosts), *own, *options, shell.script
+        return shell.start(*common, cwd=mount, env=env)
+
+    blind, other = launch(0, unmounted), launch(1, shell.folder, with_hook(shell, IMPATIENT))
+    assert "Mount it on every host" in other.ends_with(1).err
+    blind.ends_with(75)
+    (shell.folder / "shared/history").mkdir(parents=True, exist_ok=True)
+    for each in [launch(place, shell.folder) for place in (0, 1)]:
+        each.ends_with(75)
+    assert steps_in(shell.folder / "shared") == 5
+
+
+@slow
+def test_stop_on_a_host_that_sits_out_a_resume_does_not_say_that_the_job_has_stopped(shell):
+    Hosts(shell, "ABC", *SHARED, "--until", 5, shell.script).ends_with(75)
+    job = Hosts(shell, "ABC", "--spares", 1, shell.script, "--gate", "open", without="C")
+    job.reach(10)
+    assert "give --coordinators" in shell.run("stop", "--dir", "C", code=2).err
+    (shell.folder / "open").touch()
+    job.ends_with(0)
+    shell.run("stop", "--dir", "C")

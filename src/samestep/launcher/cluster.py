@@ -21,7 +21,7 @@ from samestep.launcher.handover import hand_over, heritages, leave_former_coordi
 from samestep.launcher.hosts import await_own_name
 from samestep.launcher.logs import log_as
 from samestep.launcher.missed_end import note_missed_end, shared_halt
-from samestep.launcher.mounts import require_leaders_folder, require_ledgers_folder
+from samestep.launcher.mounts import lacks_history, require_leaders_folder, require_ledgers_folder
 from samestep.launcher.occupancy import occupy
 from samestep.launcher.options import AgentOptions, check_coordinator_count
 from samestep.launcher.outdated import retire_outdated_ledgers
@@ -100,7 +100,7 @@ def run_one_machine(
         if commands.coordinators:
             require_ledgers_folder(home, shared)
         note_new_name(home, names, place)
-        retire_outdated_ledgers(home, shared)
+        retire_outdated_ledgers(home, shared, has_new_company=not is_same)
         leave_former_coordinators(home, names[place], commands.addresses, shared)
         renumber(home, names, place=place, coordinators=commands.coordinators)
         if commands.coordinators:
@@ -113,8 +113,24 @@ def run_one_machine(
             home.note_end(end.entries)
         elif commands.coordinators and supervisor.missed_end:
             note_missed_end(home, supervisor.commands.after_halt)
+    if failure := _why_unshared(end, supervisor.commands.options.checkpoint_dir):
+        return RunResult(Exit.FAILED, failure, is_untold=True)
     is_told = any(agent.has_spoken for agent in supervisor.agents.values())
     return end._replace(is_untold=not is_told and end.code not in (Exit.FINISHED, Exit.STOPPED))
+
+
+def _why_unshared(end: RunResult, shared: Location | None) -> str | None:
+    """A good end promises that other machines can go on from the shared folder."""
+    if end.status is None or end.code not in (Exit.FINISHED, Exit.STOPPED):
+        return None
+    is_leaders = isinstance(shared, Path) and str(shared) == as_given(end.status.checkpoint_dir)
+    if not (is_leaders and asyncio.run(lacks_history(Path(str(shared)), end.entries))):
+        return None
+    return (
+        f"the job has {end.code.name.lower()}, but this host does not find all of its history in "
+        f"{shared}, so the leader's host has another folder at that path. Every commit is safe in "
+        "--dir, so keep that. Mount it on every host, and run the same command again"
+    )
 
 
 async def _answers(shared: Location | None, patience_s: float | None) -> bool:

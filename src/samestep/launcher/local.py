@@ -47,7 +47,7 @@ def run_job(
     require_own_shared(shared)
     options = replace(options, checkpoint_dir=shared)
     refuse_ledgers_left_behind(home, shared)
-    retire_outdated_ledgers(home, shared)
+    retire_outdated_ledgers(home, shared, has_new_company=home.has_fellows)
     heritages = heritages_for_run(home, shared)
     fresh = not home.ledgers() and options.checkpoint_dir is None
     with ExitStack() as stack:

@@ -5,18 +5,20 @@ copy of the history, write it again, and delete checkpoints on the strength of i
 """
 
 import asyncio
+import time
 from contextlib import suppress
 from pathlib import Path
 
-from samestep.core.errors import UsageError
+from samestep.core.errors import DataError, UsageError
 from samestep.launcher.renumber import history_of
-from samestep.storage.archive import FOLDER
+from samestep.storage.archive import FOLDER, Archive
 from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
 from samestep.system.event_loop import on_a_thread
 from samestep.system.paths import Location
 
 _PATIENCE_S = 10.0  # A disk that hangs must not keep a machine from its job.
+_CACHED_S = 65.0  # A client of a file server may show a listing that is a minute old.
 
 
 def require_ledgers_folder(home: RunFiles, shared: Location | None) -> None:
@@ -37,6 +39,22 @@ async def require_leaders_folder(shared: Path) -> None:
         async with asyncio.timeout(_PATIENCE_S):
             if await on_a_thread(lambda: _is_bare(shared)):
                 raise UsageError(_unmounted(shared))
+
+
+async def lacks_history(shared: Path, entries: int) -> bool:
+    """Call once the leader has reported a good halt, and so has all that came before at this path.
+
+    If this host finds less there, the two see different folders. One that fails shows nothing.
+    """
+    give_up = time.monotonic() + _CACHED_S
+    with suppress(TimeoutError, DataError, UsageError):
+        while (
+            await asyncio.wait_for(on_a_thread(Archive(shared).length), _PATIENCE_S) < entries - 1
+        ):
+            if time.monotonic() > give_up:
+                return True
+            await asyncio.sleep(1.0)
+    return False
 
 
 def _is_bare(shared: Path) -> bool:

@@ -20,7 +20,10 @@ from samestep.system.paths import Location
 log = logging.getLogger(__name__)
 
 
-def retire_outdated_ledgers(home: RunFiles, shared: Location | None) -> None:
+def retire_outdated_ledgers(
+    home: RunFiles, shared: Location | None, *, has_new_company: bool = False
+) -> None:
+    """With `has_new_company`, the coordinators that are to run are not those of the last run."""
     if shared is None:
         return
     archive = Archive(shared)
@@ -37,13 +40,15 @@ def retire_outdated_ledgers(home: RunFiles, shared: Location | None) -> None:
             if not useful or continues(own, archive):
                 continue
             at = first_difference(own, copy())
-            if at is not None and useful <= at < len(copy()) and not _was_outvoted(own, copy(), at):
+            if at is None or not useful <= at < len(copy()):
+                continue
+            if has_new_company or not _was_outvoted(own, copy(), at):
                 aside = retire(folder)
                 log.warning("the job has gone on elsewhere, so this ledger is kept in %s", aside)
 
 
 def _was_outvoted(own: list[bytes], copy: list[bytes], at: int) -> bool:
-    """Whether the same run went on without its last entry. An election mends that."""
+    """Whether the same run went on without its last entry. An election among its own mends it."""
     is_another_run = isinstance(entries.decode(own[at - 1]), entries.Halt) or isinstance(
         entries.decode(copy[at]), entries.TakeUp
     )

@@ -32,6 +32,11 @@ def note_new_name(home: RunFiles, hosts: list[str], place: int) -> None:
     if len({split_address(address)[0] for address in home.note().elected}) > 1:
         # Had those hosts shared this --dir, each would have marked a ledger. The rest were copied.
         folders = [each for each in folders if host_of(each, []) is not None]
+    elif len(marks := {host_of(each, []) for each in folders} - {None}) == 1:
+        # `run` has used that machine's folder since, and marks nothing that it adds.
+        for folder in folders:
+            if host_of(folder, []) is None and not home.note().launched:
+                write_durably(folder / _HOST_FILE, str(*marks).encode())
     names, ledgers = {host_of(each, []) for each in folders}, set(folders) & set(home.ledgers())
     if len(names) != 1 or (name := names.pop()) in (None, hosts[place]):
         return

@@ -97,9 +97,15 @@ class RunFolder(RunFiles):
             shared = shared.relative_to(self.path)
         note = self.note()
         note.checkpoint_dir, note.home = (str(shared), str(self.path)) if shared else (None, None)
+        note.home_inode = self.path.stat().st_ino if shared and self.path.exists() else None
         if elected:
             note.elected, note.successors, note.ended_with = elected, [], 0
         self._write(note)
+
+    def go_back(self, before: Note) -> None:
+        """Undoes `remember`, so that a copy is known for one again."""
+        kept = {key: getattr(before, key) for key in ("checkpoint_dir", "home", "home_inode")}
+        self._write(msgspec.structs.replace(self.note(), **kept))
 
     def leave_behind(self, successors: list[str]) -> None:
         """Records that the job goes on with these coordinators, none of which is here."""
@@ -110,6 +116,7 @@ class RunFolder(RunFiles):
         old, former = self.note(), self.former_path()
         note.checkpoint_dir, note.elected = old.checkpoint_dir, old.elected or old.coordinators
         note.home = str(former) if former and old.checkpoint_dir else None
+        note.home_inode = old.home_inode or old.inode
         note.inode, note.successors = self.path.stat().st_ino, old.successors
         note.ended_with = old.ended_with
         self._write(note)

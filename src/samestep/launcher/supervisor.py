@@ -123,6 +123,9 @@ class Supervisor(ABC):
         home, shared = RunFolder(self.commands.folder), self.commands.options.checkpoint_dir
         if shared and self._coordinators and (former := home.former_shared(shared)):
             self.commands = replace(self.commands, former=former, is_copy=bool(home.original()))
+        elif shared and self._coordinators and home.has_brought(shared):
+            self.commands = replace(self.commands, is_copy=True)
+        before = home.note()
         # A mistaken folder must not be remembered, so that waits for a leader. But an empty ledger
         # begins to take up the folder's history before that, and is of no use without it.
         if on_trial := bool(shared and self._coordinators) and home.is_blank():
@@ -138,7 +141,7 @@ class Supervisor(ABC):
         if is_refused and (former := self.commands.former) and not self.commands.is_copy:
             with suppress(OSError, DataError):
                 if FolderClaim(former).owner():  # Otherwise the user has moved it.
-                    home.remember(former)
+                    home.go_back(before)
         return end
 
     @abstractmethod

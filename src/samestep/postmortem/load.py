@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from samestep.core.errors import DataError, Exit, trying_to
+from samestep.core.errors import DataError, Exit, UsageError, trying_to
 from samestep.core.order.steps import whole_number
 from samestep.core.reduce.spec import spell
 from samestep.protocol.history import History
@@ -31,6 +31,13 @@ def load_state(run: str | os.PathLike[str], step: int | str | None = None) -> di
     known = history.checkpoints
     if not known:
         raise DataError(f"{files.location} has no checkpoint yet")
+    is_in_doubt = not history.halt and files.is_cut_short and files.shared() is None
+    if is_in_doubt and (step is None or isinstance(step, str)):
+        raise UsageError(
+            f"the job may have gone on without the ledger in {files.given}, whose host did not see "
+            "it end. Use a host that did, or ask for a step by number. This ledger has "
+            f"checkpoints of steps [{spell(set(known))}], and the names {history.named}"
+        )
     step = _step_meant(history, step, files.location)
     found = [file for file in store.paths() if file[0] in known and file in known[file[0]].files]
     kept = {at for at, _ in found}

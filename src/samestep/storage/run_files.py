@@ -43,6 +43,7 @@ class Note(msgspec.Struct):
     checkpoint_dir: str | None = None  # Relative if it is inside, so that the two can move.
     version: int = 1
     home: str | None = None  # Where this folder was when `checkpoint_dir` was noted.
+    home_inode: int | None = None  # Which folder it then was.
     elected: list[str] = []  # The coordinators of the last run that had a leader.
     inode: int | None = None  # Of the folder in which `coordinators` were noted.
     successors: list[str] = []  # The coordinators with which the job has left the ledgers here.
@@ -65,6 +66,21 @@ class RunFiles:
     def live(self) -> bool:
         """Whether the job is running, as far as this folder shows."""
         return is_locked(self.path) or ((note := self.note()).launched and not self.is_copied(note))
+
+    @property
+    def has_fellows(self) -> bool:
+        """Whether the last run had coordinators on several hosts."""
+        note = self.note()
+        return len({each.rpartition(":")[0] for each in note.elected or note.coordinators}) > 1
+
+    @property
+    def is_cut_short(self) -> bool:
+        """Whether it has only a few of a job's ledgers, whose launcher was ended with no halt."""
+        note = self.note()
+        if not (note.launched and self.has_fellows) or self.is_copied(note):
+            return False
+        is_few = 2 * len(self.ledgers()) <= len(note.coordinators)
+        return is_few and not is_locked(self.path, shared=True)
 
     def is_copied(self, note: Note) -> bool:
         """Whether the note's coordinators are another folder's. A path differs between mounts."""
@@ -118,13 +134,21 @@ class RunFiles:
 
     def may_be_copy(self) -> bool:
         """Whether it was copied, or moved to another disk, without its shared folder."""
-        former = self.former_path()
-        if former in (None, self.path) or not self.is_copied(self.note()):
+        former, note = self.former_path(), self.note()
+        inode = note.home_inode or note.inode
+        if former in (None, self.path) or inode in (None, self.path.stat().st_ino):
             return False
         if (shared := self.shared()) is None:
             return False
         is_inside = isinstance(shared, Path) and shared.is_relative_to(self.path)
         return not is_inside and not _is_same(self._place_beside(shared, former), self.path)
+
+    def has_brought(self, shared: Location) -> bool:
+        """Whether it was copied or moved since its last run, and this shared folder with it."""
+        named = self.note().checkpoint_dir
+        if named is None or self.former_path() in (None, self.path) or is_url(named):
+            return False
+        return shared == self.shared() and shared != Path(named)
 
     def former_shared(self, now: Location | None) -> Location | None:
         """The shared folder of the last run, if `now` is another.
