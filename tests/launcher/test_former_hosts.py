@@ -84,6 +84,25 @@ def test_ledgers_that_a_host_gave_up_earlier_make_no_majority(shell, marks):
     assert is_refused(shell, Hosts(shell, "ADE", *options, moved=100))
 
 
+def test_ledgers_that_a_host_gave_up_do_not_stand_in_for_the_one_that_it_kept(shell):
+    Hosts(shell, "A", "--until", 3, *shell.endless).ends_with(75)
+    Hosts(shell, "ABC", "--until", 9, *shell.endless).ends_with(75)
+    shutil.rmtree(shell.folder / "A/coordinator-0")
+    options = "--until", 6, *shell.endless
+    assert "may lack commits" in shell.run("run", "--dir", "A", *options, code=2).err
+    assert is_refused(shell, Hosts(shell, "A", *options))
+
+
+def test_ledgers_that_run_has_used_again_count_again(shell):
+    Hosts(shell, "A", "--until", 3, *shell.endless).ends_with(75)
+    Hosts(shell, "ABC", "--until", 6, *shell.endless).ends_with(75)
+    shell.run("run", "--dir", "A", "--until", 9, *shell.endless, code=75)
+    shutil.rmtree(shell.folder / "A/coordinator-0")
+    confirmed = entries_in(shell.folder / "A")[:-1]
+    Hosts(shell, "ABC", "--until", 12, *shell.endless).ends_with(75)
+    assert max(ledgers(shell, "BC"), key=len)[: len(confirmed)] == confirmed
+
+
 def test_a_later_host_does_not_give_up_a_ledger_that_is_ahead(shell):
     Hosts(shell, "ABC", "--until", 3, *shell.endless).ends_with(75)
     Hosts(shell, "ABD", "--until", 9, *shell.endless).ends_with(75)

@@ -123,3 +123,22 @@ def test_a_limit_on_open_files_is_met_or_named(shell, workers, layers, code):
     run = shell.run(*RUN, "--workers", workers, "layers.py", layers, program=program, code=code)
     assert not code or re.search("too many open files: the hard limit is 160", run.err), run.err
     assert "memory" not in run.err.splitlines()[-1] if code else "restarting" not in run.err
+
+
+@pytest.mark.slow
+def test_a_log_that_nobody_reads_holds_up_no_coordinator(shell):
+    outlet, inlet = os.pipe2(os.O_NONBLOCK)
+    with suppress(BlockingIOError):
+        while True:
+            os.write(inlet, b"\n" * 4096)
+    os.set_blocking(inlet, True)
+    job = shell.start(
+        "run", "--dir", "run", "--verbose", shell.script, "--gate", "open", stderr=inlet
+    )
+    os.close(inlet)
+    shell.status_when(lambda now: now.committed_steps == 10)
+    (shell.folder / "open").touch()
+    os.set_blocking(outlet, True)
+    with open(outlet, "rb") as reader:
+        reader.read()
+    job.ends_with(0)

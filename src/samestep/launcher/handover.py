@@ -11,6 +11,7 @@ from samestep.core.errors import DataError, UsageError
 from samestep.core.messages.status import Status
 from samestep.launcher.renumber import history_of, host_of
 from samestep.launcher.run_folder import RunFolder
+from samestep.protocol.consensus.heritage import LEFT_OUT
 from samestep.protocol.consensus.messages import Heritage
 from samestep.storage.archive import Archive
 from samestep.storage.ledger import read_log
@@ -22,7 +23,6 @@ from samestep.system.trusted_files import open_no_link
 from samestep.transport.tcp import split_address
 
 _COMPANY_FILE = "samestep.coordinators"
-_LEFT_OUT = "none"  # The mark of a ledger that its host has run coordinators without.
 
 
 def leave_former_coordinators(
@@ -61,7 +61,7 @@ def heritages(
     newest = max((at.term for company, at, _ in logs.values() if not company), default=0)
     for folder, (company, position, name) in logs.items():
         if not company and position.term < newest:
-            logs[folder] = _LEFT_OUT, position, name
+            logs[folder] = LEFT_OUT, position, name
     is_exempt = not former  # Deleting the note is how a user accepts the ledgers as they are.
     is_exempt = is_exempt or (bool(logs) and _is_shared(shared))
     # A stopped job may shrink to any of its hosts, and may lose one that had several ledgers.
@@ -78,8 +78,8 @@ def heritages(
             company, position, _ = logs[folder]
             ids = tuple(x for its, at, x in logs.values() if its == company and at <= position)
             is_most = 2 * len(ids) > len(now)
-            suffices = is_exempt or is_most or (is_stop_enough and saw_end(folder, position.length))
-            found[place] = Heritage(company, ids, suffices)
+            is_whole = is_most or (is_stop_enough and saw_end(folder, position.length))
+            found[place] = Heritage(company, ids, is_exempt or (is_whole and company != LEFT_OUT))
     return found
 
 
@@ -102,12 +102,19 @@ def heritages_for_run(home: RunFolder, shared: Location | None) -> dict[int, Her
 def note_company(home: RunFolder, places: Sequence[int], now: list[str]) -> None:
     """Marks the ledgers here, once the coordinators `now` have a leader."""
     own = {_hosts(now)[place] for place in places}
-    marks = {x: _LEFT_OUT for x in home.folders_of("coordinator") if host_of(x, []) in own}
+    marks = {x: LEFT_OUT for x in home.folders_of("coordinator") if host_of(x, []) in own}
     marks |= {home.path / f"coordinator-{place}": ",".join(now) for place in places}
     for folder, mark in marks.items():
         with suppress(OSError):  # An unmarked ledger counts for less, so a full disk is no harm.
             if _company_of(folder) != mark:
                 _write_mark(folder / _COMPANY_FILE, mark.encode())
+
+
+def forget_company(home: RunFolder, places: Sequence[int]) -> None:
+    """Call once `run` has a leader. Its ledgers are all here, so terms tell which are behind."""
+    for place in places:
+        with suppress(OSError):
+            (home.path / f"coordinator-{place}" / _COMPANY_FILE).unlink()
 
 
 def _write_mark(path: Path, mark: bytes) -> None:

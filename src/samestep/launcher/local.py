@@ -12,8 +12,9 @@ from itertools import chain, count
 from pathlib import Path
 
 from samestep.core.errors import Exit, UsageError
+from samestep.core.messages.status import Status
 from samestep.launcher.commands import Commands
-from samestep.launcher.handover import heritages_for_run, refuse_ledgers_left_behind
+from samestep.launcher.handover import forget_company, heritages_for_run, refuse_ledgers_left_behind
 from samestep.launcher.logs import log_as
 from samestep.launcher.options import MAX_LOCAL_MACHINES, AgentOptions, check_coordinator_count
 from samestep.launcher.outdated import retire_outdated_ledgers
@@ -84,6 +85,10 @@ class _WholeJob(Supervisor):
     def __init__(self, commands: Commands, *, fresh: bool, spares: int) -> None:
         super().__init__(commands, fresh=fresh)
         self._spares, self._savers = spares, _agents_with_checkpoints(commands.folder)
+
+    def meet_leader(self, first: Status | None) -> None:
+        forget_company(RunFolder(self.commands.folder), self.commands.coordinators)
+        super().meet_leader(first)
 
     def ensure_agents(self, machines: int) -> None:
         free = (number for number in chain(self._savers, count()) if number not in self.agents)

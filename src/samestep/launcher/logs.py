@@ -3,7 +3,7 @@
 import logging
 
 from samestep.system.log_files import LogFiles
-from samestep.system.streams import drop_unwritable_output
+from samestep.system.streams import LogStream, drop_unwritable_output
 
 
 def log_as(name: str, *, verbose: bool, files: LogFiles | None = None) -> None:
@@ -17,7 +17,7 @@ def log_as(name: str, *, verbose: bool, files: LogFiles | None = None) -> None:
         format=f"%(asctime)s {name.replace('%', '%%')}: %(message)s",
         datefmt="%H:%M:%S",
         level=logging.INFO if verbose else logging.WARNING,
-        handlers=[logging.StreamHandler(), *kept],
+        handlers=[logging.StreamHandler(LogStream()), *kept],
         force=True,
     )
 

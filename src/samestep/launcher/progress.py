@@ -17,6 +17,7 @@ from rich.table import Table
 from rich.text import Text
 
 from samestep.core.messages.status import Status
+from samestep.system.streams import LogStream
 
 _LINE_EVERY_S = 10.0
 _REDRAWN = re.compile(rb"(?m)^.*\r(?=[^\r\n])")  # The part of a line that a later part overwrites.
@@ -49,6 +50,7 @@ class Progress:
 
     def __init__(self, *, silent: bool = False) -> None:
         self._due = math.inf if silent else time.monotonic() + _LINE_EVERY_S / 2
+        self._stream = LogStream()
 
     @staticmethod
     def open() -> "Progress":
@@ -61,7 +63,7 @@ class Progress:
     def wait(self, reason: str) -> None:
         if time.monotonic() >= self._due:
             self._due = time.monotonic() + _LINE_EVERY_S
-            sys.stderr.write(f"samestep: {reason}\n")
+            self._stream.write(f"samestep: {reason}\n")
 
     def close(self) -> None:
         pass

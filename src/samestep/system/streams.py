@@ -7,6 +7,8 @@ import sys
 from contextlib import suppress
 from typing import Any
 
+_STALLED_S = 0.5  # A reader that leaves a stream full for so long has stalled.
+
 
 def write_or_drop(descriptor: int, data: bytes) -> None:
     with suppress(OSError):
@@ -37,3 +39,17 @@ def drop_unwritable_output() -> None:
         )
         for number in (1, 2)
     )
+
+
+class LogStream(io.TextIOBase):
+    """Standard error for an event loop, which drops lines rather than wait for a stalled reader."""
+
+    def __init__(self) -> None:
+        self._patience_s = _STALLED_S
+
+    def write(self, text: str, /) -> int:
+        room = select.poll()
+        room.register(2, select.POLLOUT)
+        has_room = bool(room.poll(1000 * self._patience_s))
+        self._patience_s = _STALLED_S if has_room else 0.0
+        return sys.stderr.write(text) if has_room else len(text)

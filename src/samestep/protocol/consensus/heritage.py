@@ -9,6 +9,8 @@ from collections.abc import Collection
 
 from samestep.protocol.consensus.messages import PeerStatus
 
+LEFT_OUT = "none"  # The company of a ledger that its host has run coordinators without.
+
 
 def is_minority(everyone: Collection[PeerStatus]) -> bool:
     """Whether the log that all these coordinators would adopt may lack commits."""
@@ -47,7 +49,7 @@ def _fellows(best: PeerStatus, everyone: Collection[PeerStatus]) -> set[str]:
             continue
         if not each.heritage:  # It has had a leader among the present coordinators.
             found.add(each.sender)
-        elif (
+        elif best.heritage.company != LEFT_OUT and (
             each.heritage.company == best.heritage.company
             or each.position.term == best.position.term
         ):
