@@ -17,4 +17,4 @@ The note goes when the host next meets a leader.
 `tests/launcher/test_hosts_with_faults.py`.
 
 **Cost.** Such a host answers nothing about the job until it has run again. A host that was killed with the job was
-told nothing, so its ledger is still read as it is.
+told nothing, so its ledger is read as it is, but for `dead-hosts-folder-gives-old-model.md`.

@@ -15,4 +15,4 @@ directions was built, and failed: a leader without the mount has written its fal
 
 **Test.** `test_a_host_whose_share_is_not_mounted_takes_no_part`, in `tests/launcher/test_shared_folder.py`.
 
-**Cost.** That one `mkdir` after a deletion. A share that hangs delays a host's agent by 10 s. `run`, roles that are started by hand, and a share that is unmounted under a running host are not checked.
+**Cost.** That one `mkdir` after a deletion. A share that hangs delays a host's agent by 10 s. `run` and roles that are started by hand are not checked. `first-start-without-share.md` has the check at the job's end.

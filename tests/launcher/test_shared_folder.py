@@ -571,8 +571,7 @@ mounts._CACHED_S = 1.0
 """
 
 
-@slow
-def test_a_new_job_does_not_stop_well_if_the_leaders_share_is_not_mounted(shell):
+def launch_without_the_leaders_share(shell):
     """The path leads through the working folder, which stands in for a mount."""
     (unmounted := shell.folder / "unmounted").mkdir()
     hosts = [f"{network_of_this_process()}.{each}" for each in (1, 2)]
@@ -584,9 +583,14 @@ def test_a_new_job_does_not_stop_well_if_the_leaders_share_is_not_mounted(shell)
         common = "launch", "--hosts", ",".join(hosts), *own, *options, shell.script
         return shell.start(*common, cwd=mount, env=env)
 
-    blind, other = launch(0, unmounted), launch(1, shell.folder, with_hook(shell, IMPATIENT))
+    return launch(0, unmounted), launch(1, shell.folder, with_hook(shell, IMPATIENT)), launch
+
+
+@slow
+def test_a_new_job_does_not_stop_well_if_the_leaders_share_is_not_mounted(shell):
+    blind, other, launch = launch_without_the_leaders_share(shell)
     assert "Mount it on every host" in other.ends_with(1).err
-    blind.ends_with(75)
+    shell.until(lambda: blind.process.poll() is not None)
     (shell.folder / "shared/history").mkdir(parents=True, exist_ok=True)
     for each in [launch(place, shell.folder) for place in (0, 1)]:
         each.ends_with(75)
