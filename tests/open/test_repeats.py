@@ -62,3 +62,19 @@ def test_a_stop_that_lacks_a_machine_saves_the_step_before_too():
     history = job.referee.history
     assert job.world.run(20, lambda: history.halt)
     assert history.cursor - 1 in history.checkpoints
+
+
+SLOW_TRANSFER = """
+import socket
+ours, theirs = socket.socketpair()
+for _ in range(50):
+    ours.sendall(bytes(50_000)), theirs.recv(50_000, socket.MSG_WAITALL), time.sleep(0.1)
+"""
+
+
+@pytest.mark.xfail(reason="socket-upload-not-at-work", strict=False)
+def test_a_pass_with_a_slow_transfer_on_a_unix_socket_runs_once(shell):
+    loop = f"if n == 5: exec({SLOW_TRANSFER!r})"
+    write(shell, before="if not once('started'): once('again')", loop=loop)
+    run(shell, "--deadline", 0.1, workers=1)
+    assert not (shell.folder / "again").exists()

@@ -1,8 +1,13 @@
 """A wait ends badly. Each reason names the bug's file in journal/bugs."""
 
+import threading
+
 import pytest
 
 from samestep.core.errors import Exit
+from samestep.core.order.order import Order
+from samestep.data.feed import Feed
+from samestep.data.manifest import Manifest
 from tests.simulation.test_pass_stories import job_at, leader_of
 from tests.simulation.test_wait_stories import wedge
 
@@ -19,7 +24,7 @@ def test_a_stop_saves_the_state_of_a_machine_whose_other_worker_cannot_start(mon
 
 
 OWN_THREAD = """
-import queue, threading, samestep
+import queue, threading, time, samestep
 
 requests, answers = queue.Queue(), queue.Queue()
 serve = lambda: [answers.put(x) for x in iter(requests.get, None)]
@@ -27,7 +32,10 @@ threading.Thread(target=serve, daemon=True).start()
 
 def prepare(part):
     requests.put(1)
-    return answers.get(timeout=3)  # With no time-out, it would wait for the job's deadline.
+    for _ in range(60):  # With no bound, it would wait for the job's deadline.
+        if answers.empty():
+            time.sleep(0.1)
+    return answers.get_nowait()
 
 data = samestep.Manifest.from_counts([16])
 with samestep.join(data, seed=7, global_batch=8, slots=2, state=None) as job:
@@ -38,7 +46,23 @@ with samestep.join(data, seed=7, global_batch=8, slots=2, state=None) as job:
 @pytest.mark.slow
 @pytest.mark.usefixtures("leave_nothing")
 @pytest.mark.xfail(reason="prepare-hangs-on-other-pools", strict=False)
-def test_prepare_is_served_by_a_thread_of_the_programs_or_refused_by_name(shell):
+def test_prepare_that_polls_is_served_by_the_programs_thread_or_refused_by_name(shell):
     (shell.folder / "job.py").write_text(OWN_THREAD)
     job = shell.start("run", "--coordinators", 1, "--dir", "run", "job.py")
     assert job.process.wait(120) in (0, 2)
+
+
+@pytest.mark.xfail(reason="hung-read-ahead-holds-exit", strict=True)
+def test_python_need_not_wait_at_exit_for_the_thread_that_reads_ahead(monkeypatch):
+    data = Manifest.from_counts([100])
+    feed = Feed(data, Order(data, seed=1, global_batch=10))
+    fetch, readers = feed.reader.fetch_once, []
+    monkeypatch.setattr(
+        feed.reader,
+        "fetch_once",
+        lambda *x: readers.append(threading.current_thread()) or fetch(*x),
+    )
+    feed.expect(0, range(1), 1)
+    feed.records(0, 0, 1)
+    feed.close()
+    assert readers[0].daemon
