@@ -22,7 +22,14 @@ again compares the whole snapshot.
 reference to it, strong or weak, and NumPy then refuses `resize`. Remembering only its address fails when a pass rebinds
 twice, which reuses the address.
 
-**What is left.** A module lists detached tensors. Their storage shows other views, as from `.data`, but not a variable that refers
-to the very buffer. By reading, the bug also remains where the other ranks drop their reference after `join`, which looks like a variable
-that has moved on with the state, and for a rank that a resize adds after the array was left. The first has an expected failure in
-`tests/open/test_silent_results.py`.
+## Buffers, and references that are dropped
+
+A module lists detached tensors, which do not show a variable that refers to the very buffer. So the references to each layer's own buffers are
+counted too. And a rank that had dropped its reference after `join` looked like one whose variable moves with the state. Now the references are
+counted again when the loop begins, and one that is gone by then counts as never held. That costs one more walk of the state.
+`test_so_does_a_first_buffer` and the test after it, in `tests/state/test_identities.py`, show both.
+
+**What is left.** Both by reasoning, with nothing built. A reference that is dropped during the loop cannot be told from
+`state["w"] = w = w - update`, whose variable must get the saved values. And for a rank that a resize adds after the array was left, no
+process has followed that array, so nothing knows whether it was left. Following every array is among the other ways above, and refusing such a
+rank would stop one that rightly holds an array which is updated in place. It has an expected failure in `tests/open/test_silent_results.py`.

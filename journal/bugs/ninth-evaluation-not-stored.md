@@ -7,6 +7,7 @@ With eight ranks it is not.
 
 **Cause.** The ledger keeps eight results of one call.
 
-**Not fixed.** Each result may take 256 KiB, and a job may have hundreds of ranks.
+**Not fixed.** Each result may take 256 KiB, and a job may have hundreds of ranks. A limit in bytes was reasoned about, and not built. Each new result writes the
+call's whole entry again, so 512 ranks with 100 bytes each could add 13 MB to the ledger for one call. Avoiding that takes a new kind of entry.
 
 **Test.** An expected failure in `tests/open/test_repeats.py`.

@@ -10,7 +10,6 @@
 
 **Test.** `test_some_losses_may_have_no_graph`, in `tests/pytorch/test_stops.py`.
 
-**Cost.** A detached loss is stopped one step later. By reading, `torch.func.grad` refuses those hooks, so it fails in the one
-step that follows a first doubtful one.
+**Cost.** A detached loss is stopped one step later. The hooks also [broke `torch.func`](torch-func-after-graphless-step.md).
 
 **Other ways.** Running the slot again under the hooks would repeat a call with no fault.

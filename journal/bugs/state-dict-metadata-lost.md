@@ -14,5 +14,12 @@ value is refused by name.
 
 **Cost.** Some bytes for each layer of each kept dict.
 
-**What is left.** `load_state` gives dicts without them. Recording a module's own would change the first snapshot of every torch job,
-which a replay with no checkpoint compares with the ledger. It has an expected failure in `tests/open/test_silent_results.py`.
+## In `load_state`
+
+It gave dicts without them too. Now a snapshot's header has the versions of each dict in which any is not 1 (`state/versions.py`), and only
+`load_state` reads them. A model whose layers are all of version 1 keeps its bytes. `test_only_snapshots_after_the_first_have_the_layers_versions`
+shows it. It costs about 60 bytes for each layer.
+
+**What is left.** The snapshot of step 0 has none, since a replay with no checkpoint compares its digest with the one that an earlier release
+recorded. Older checkpoints never had them. Claiming the newest version for each layer was only reasoned about: layers test for exact versions too.
+It has an expected failure in `tests/open/test_silent_results.py`.

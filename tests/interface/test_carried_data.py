@@ -133,10 +133,10 @@ UNSEEN = {
     "a queue": ("import queue; box = queue.SimpleQueue()", "box.put(1); count = box.qsize()"),
     "a file's offset": ("file = os.memfd_create('')", "count = os.lseek(file, 1, os.SEEK_CUR)"),
 }
+OPEN = pytest.mark.xfail(strict=True, reason="unseen-data-lost-at-resume")
 
 
-@pytest.mark.xfail(strict=True, reason="no search sees this data, so a resume loses it in silence")
-@pytest.mark.parametrize("place", UNSEEN)
+@pytest.mark.parametrize("place", ["a queue", pytest.param("a file's offset", marks=OPEN)])
 def test_data_that_no_search_sees_is_kept_or_refused_by_default(shell, place):
     before, counts = UNSEEN[place]
     write(shell, before=before, loop=f"{counts}\nif count == 10: state['w'] += 100")

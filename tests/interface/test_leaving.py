@@ -159,6 +159,35 @@ def test_a_loop_that_asks_for_no_more_steps_ends_there(shell, loop):
     assert saved(shell) == (7, 7)
 
 
+UNREAD = {
+    "for": "for step, _ in held:\n        if update(step) == 6: state['v'] += 1; break",
+    "while": "while True:\n        if update(next(held)[0]) < 6: continue\n"
+    "        state['v'] += 1\n        break",
+}
+
+
+@slow
+@pytest.mark.parametrize("loop", UNREAD)
+def test_a_held_loop_with_no_source_ends_where_it_is_left(shell, loop):
+    text = "with join() as job:\n    held = (each for each in job.map_reduce(gradient))\n"
+    text += f"    {UNREAD[loop]}\n    state['w'] *= 10"
+    write(shell, f"exec({text!r})")
+    run(shell)
+    assert saved(shell) == (7, 8)
+
+
+@slow
+@pytest.mark.parametrize("then", ["for step, _ in held: update(step)", "state['w'] *= 10"])
+def test_a_loop_at_a_prompt_may_be_followed_by_more_steps_but_by_no_change(shell, then):
+    typed = ["held = iter(Bar(job.map_reduce(gradient)))", "while update(next(held)[0]) < 6: pass"]
+    write(shell, "with join() as job:" + "".join(f"\n    exec({x!r})" for x in [*typed, then]))
+    if "held" in then:
+        run(shell)
+        assert saved(shell) == (12, 12)
+    else:
+        assert "cannot tell where the program left its loop" in run(shell, code=2).err
+
+
 @slow
 def test_sums_from_after_a_held_loop_are_computed_at_each_launch(shell):
     write(

@@ -4,7 +4,6 @@ from pathlib import Path
 
 import pytest
 
-from samestep import load_state
 from samestep.core.errors import Exit
 from tests.interface.small_jobs import result, write
 from tests.simulation.test_request_stories import job_at_step_three, leader_of
@@ -28,29 +27,6 @@ def test_a_change_by_a_worker_that_goes_on_alone_is_not_copied(shell):
     script.write_text(script.read_text().replace("slots=4", "slots=4, balance=True"))
     job = shell.start(*RUN, "run", "--workers", 2, "train.py")
     assert job.process.wait(120) == 4 or result(job) == 12
-
-
-NO_SOURCE = """
-import numpy as np, samestep
-
-state, data = {"w": np.zeros(1)}, samestep.Manifest.from_counts([48])
-exec('''
-with samestep.join(data, seed=1, global_batch=4, state=state) as job:
-    held = (each for each in job.map_reduce(lambda part: {"g": 1}))
-    for step, _ in held:
-        state["w"] += 1
-        if step.number == 5:
-            break
-    state["w"] += 100
-''')
-"""
-
-
-@pytest.mark.xfail(reason="05-break-behind-wrappers", strict=False)
-def test_a_change_after_a_held_loop_with_no_source_is_not_saved(shell):
-    (shell.folder / "train.py").write_text(NO_SOURCE)
-    job = shell.start(*RUN, "run", "train.py")
-    assert job.process.wait(120) == 2 or load_state(shell.folder / "run")["w"] == 6
 
 
 @pytest.mark.xfail(reason="30-late-spare-resumes-a-stopped-job", strict=False)

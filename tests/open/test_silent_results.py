@@ -2,6 +2,7 @@
 
 from copy import deepcopy
 
+import numpy as np
 import pytest
 
 from samestep.state.state import State, decode
@@ -31,19 +32,15 @@ def test_an_objects_equal_list_in_an_older_checkpoint_stays_apart():
 
 
 @pytest.mark.xfail(reason="later-ranks-first-array", strict=True)
-def test_a_first_buffer_that_one_rank_keeps_outlives_a_restore_from_another():
-    torch = pytest.importorskip("torch")
-    theirs, ours = (torch.nn.BatchNorm1d(1) for _ in range(2))
-    first = ours.running_var
-    donor, keeper = State({"model": theirs}), State({"model": ours})
-    for each in donor, keeper:
-        each.follow(keeper.memory.unannounced())
-    theirs.running_var = theirs.running_var + 1
-    keeper.restore(snapshot(donor))
+def test_a_first_array_that_only_an_added_rank_keeps_outlives_its_restore():
+    donor, values = State({"w": np.ones(1)}), {"w": np.ones(1)}
+    first = values["w"]
+    donor.values["w"] = donor.values["w"] + 1
+    State(values).restore(snapshot(donor))
     assert first.item() == 1
 
 
 @pytest.mark.xfail(reason="state-dict-metadata-lost", strict=True)
-def test_a_loaded_model_has_its_layers_versions():
+def test_the_model_of_step_0_has_its_layers_versions():
     model = pytest.importorskip("torch").nn.BatchNorm1d(1)
     assert hasattr(decode(snapshot(State({"model": model})))["model"], "_metadata")

@@ -166,6 +166,15 @@ def test_a_loss_that_trains_nothing_is_named(shell, forward, step):
     assert f"at step {step}: the loss has no graph" in message
 
 
+def test_torch_func_works_after_a_step_with_no_graph(shell):
+    forward = f"""slope = torch.func.grad(torch.sin)(torch.zeros(()))
+    with torch.set_grad_enabled(state['next'] > 2): return slope * {LOSS}"""
+    update = "optimizer.step(); state['next'] += 1"
+    changes = {"before": "state['next'] = 0", "forward": forward, "update": update}
+    (shell.folder / "train.py").write_text(PROGRAM.format(**changes))
+    assert "exported" in shell.run("run", "--dir", "run", "train.py").out
+
+
 def test_some_losses_may_have_no_graph(shell):
     forward = f"""at, loss = state['next'], lambda: {LOSS}
     if at < 3 or at == 39:

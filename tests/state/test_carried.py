@@ -117,6 +117,12 @@ CARRIED = {
     "an iterator": ("rates = iter(range(99))", "next(rates)", "", ["rates"]),
     "an array's iterator": ("rates = iter(np.ones(99))", "next(rates)", "", ["rates"]),
     "a cycle": ("rates = itertools.cycle([1, 2])", "next(rates)", "", ["rates"]),
+    "a chain": ("rates = itertools.chain([1] * 3, [2] * 9)", "next(rates)", "", ["rates"]),
+    "a mapped range": ("rates = map(float, range(99))", "next(rates)", "", ["rates"]),
+    "a slice": ("r = itertools.islice(itertools.count(), 99)", "next(r)", "", ["r"]),
+    "a repeat": ("rates = itertools.repeat(1, 99)", "next(rates)", "", ["rates"]),
+    "a dict's iterator": ("keys = iter(dict.fromkeys(range(99)))", "next(keys)", "", ["keys"]),
+    "a reversed list": ("rates = reversed([1] * 99)", "next(rates)", "", ["rates"]),
     "a typed list": ("import array; log = array.array('d')", "log.append(n)", "", ["log"]),
     "a buffer": ("import io; best = io.BytesIO()", "np.save(best, state['w'])", "", ["best"]),
     "a schedule": (
@@ -200,6 +206,19 @@ CARRIED = {
         "pool.shutdown(); out.close()",
         [],
     ),
+    "a queue to a thread": (
+        "import queue; box, go = queue.Queue(), threading.Event()\n"
+        "(writer := threading.Thread(target=go.wait)).start()",
+        "box.put(n)",
+        "go.set(); writer.join()",
+        [],
+    ),
+    "a queue that each pass empties": (
+        "import queue; box = queue.SimpleQueue()",
+        "box.put(n); box.put(n); box.get(); box.get()",
+        "",
+        [],
+    ),
     "the seeded generators": ("from random import choice", "choice([1, 2])", "", []),
     "marked": (STOPPER + "stop = Stopper(); stop.samestep_scratch = True", "stop()", "", []),
 }
@@ -211,6 +230,19 @@ places = pytest.mark.parametrize("in_function", [False, True])
 def test_what_is_carried_is_named(tmp_path, case, in_function):
     *program, expected = CARRIED[case]
     assert names(tmp_path, *program, in_function=in_function) == expected
+
+
+@pytest.mark.parametrize("kind", ["Queue", "LifoQueue", "PriorityQueue", "SimpleQueue"])
+@pytest.mark.parametrize("inside", ["box.put(0)", "box.put(box.get() + 1)"])
+def test_a_queue_that_no_other_thread_serves_is_named(tmp_path, monkeypatch, kind, inside):
+    monkeypatch.setattr("threading.enumerate", list)  # The test runner has threads of its own.
+    before = f"import queue; box = queue.{kind}(); box.put(0)"
+    assert names(tmp_path, before, inside, in_function=True) == ["box"]
+
+
+def test_a_held_wrapper_of_the_loop_carries_nothing(tmp_path):
+    before = "rest = map(tuple, steps(state)); held = itertools.chain([next(rest)], rest)"
+    assert names(tmp_path, before, "", loop="n, total in held", in_function=True) == []
 
 
 @pytest.mark.parametrize(

@@ -397,6 +397,46 @@ def test_so_does_an_objects_first_tensor(owner, rebinds):
     assert first.item() == (1 if rebinds else 2)
 
 
+@pytest.mark.parametrize("rebinds", [True, False])
+def test_so_does_a_first_buffer(rebinds):
+    torch = pytest.importorskip("torch")
+    theirs, ours = (torch.nn.BatchNorm1d(1) for _ in range(2))
+    first = ours.running_var
+    donor, keeper = State({"model": theirs}), State({"model": ours})
+    held = keeper.memory.unannounced()
+    assert held == ("model.running_var",) and not donor.memory.unannounced()
+    donor.follow(held), keeper.follow(held)
+    theirs.running_var = (torch.Tensor.add if rebinds else torch.Tensor.add_)(theirs.running_var, 1)
+    keeper.restore(snapshot(donor))
+    assert (first.item(), ours.running_var.item()) == (1 if rebinds else 2, 2)
+
+
+@pytest.mark.parametrize("kind", ["array", "tensor"])
+def test_so_does_an_array_that_the_other_ranks_drop_before_the_loop(kind):
+    ones = np.ones if kind == "array" else pytest.importorskip("torch").ones
+
+    def joined(*, keeps, held=(), saved=None):
+        values = {"w": ones(1)}
+        first = values["w"]
+        (state := State(values)).follow(held)
+        if saved:
+            state.restore(saved)
+        first = first if keeps else None
+        state.begin_loop()
+        return state, first
+
+    donor, _ = joined(keeps=False)
+    held = joined(keeps=True)[0].memory.unannounced()
+    assert held == ("w",)
+    donor.follow(held)
+    for value in 2, 3:  # The second donor has itself been restored.
+        donor.values["w"] = donor.values["w"] + 1
+        donor.end_pass()
+        keeper, first = joined(keeps=True, held=held, saved=snapshot(donor))
+        assert (first[0], keeper.values["w"][0]) == (1, value)
+        donor, _ = joined(keeps=False, held=held, saved=snapshot(donor))
+
+
 def scaled(factor):
     return lambda value: factor * value
 

@@ -51,6 +51,26 @@ def test_a_state_that_needs_no_record_keeps_its_bytes(name):
     assert snapshot(state) == written(name, 1)
 
 
+def test_only_snapshots_after_the_first_have_the_layers_versions():
+    torch = pytest.importorskip("torch")
+
+    def made():
+        model = torch.nn.Sequential(torch.ao.quantization.MinMaxObserver(eps=2**-12))
+        return State({"model": model, "kept": [deepcopy(model.state_dict())]})
+
+    state, other = made(), made()
+    first = snapshot(state)
+    assert b"samestep.layers" not in first
+    state.end_pass()
+    loaded, model = decode(later := snapshot(state)), state.values["model"]
+    for each in loaded["model"], loaded["kept"][0]:
+        model.load_state_dict(each)
+        assert model[0].eps.item() == 2**-12
+    for saved in later, first:
+        other.restore(saved)
+        assert snapshot(other) == saved
+
+
 def test_an_older_checkpoint_leaves_modes_and_tied_weights_as_the_program_set_them():
     state, _ = start("tied")
     state.restore(written("tied", 1))

@@ -20,7 +20,8 @@ all ranks follow those arrays from that commit on, which precedes the loop's fir
 import math
 import sys
 import weakref
-from collections.abc import Callable, Collection, Iterable
+from collections import OrderedDict
+from collections.abc import Callable, Collection
 from typing import Any
 
 import numpy as np
@@ -43,13 +44,14 @@ from samestep.state.bulk import copy_changed
 from samestep.state.digest import array_digest
 from samestep.state.tensors import (
     imported_torch,
+    is_module,
     is_tensor,
     new_tensor,
     skew_of,
     storage_of,
     view_of,
 )
-from samestep.state.tree import array_of
+from samestep.state.tree import Flattener, array_of
 
 Arrays = dict[str, NDArray[Any]]
 Kinds = dict[str, TensorKind]
@@ -113,11 +115,8 @@ class _Home:
 class Aliasing:
     """Records how the state's arrays share memory, and lays them out so again in a restore."""
 
-    def __init__(self, sources: dict[str, Any], in_objects: Iterable[str]) -> None:
-        held = _held_by_program(sources)
-        # A module lists detached tensors, which cannot show every reference to their memory.
-        listed = {name for name in in_objects if name in sources and is_tensor(sources[name])}
-        held |= {name for name in listed if _has_other_views(sources[name])}
+    def __init__(self, flat: Flattener) -> None:
+        sources, held, listed = flat.sources, _held_by_program(flat), _listed(flat)
         arrays = views_of(sources)
         shared = {name for group in overlapping(arrays) if len(group) > 1 for name in group}
         self._orders = {name: order_of(array) for name, array in arrays.items()}
@@ -140,6 +139,16 @@ class Aliasing:
         self._forgotten: set[str] = set()
         self._resized: set[str] = set()
         self._restored: tuple[dict[str, MemoryPlace], Record] | None = None
+
+    def begin_loop(self, flat: Flattener) -> None:
+        """A reference that this rank has dropped since `join` may be one that another keeps."""
+        held = _held_by_program(flat) if self._held else set()
+        sources, homes = flat.sources, self.live_homes()
+        for name in self._held - self._forgotten - held:
+            now = place_of(array_of(sources[name], name)) if name in sources else None
+            if name not in homes or place_of(homes[name]) == now:
+                self._held.remove(name)
+                self._held_elsewhere |= {name} & self.announced
 
     def unannounced(self) -> tuple[str, ...]:
         return tuple(sorted(self._held - self.announced))
@@ -373,13 +382,42 @@ class Aliasing:
         self._follow_homes()
 
 
-def _held_by_program(sources: dict[str, Any]) -> set[str]:
-    """The arrays that something refers to besides `sources` and one container or attribute."""
-    holder = [np.empty(0)]
+def _listed(flat: Flattener) -> set[str]:
+    """A module lists detached tensors, which cannot show every reference to their memory."""
+    return {name for name in flat.owners.keys() & flat.sources if is_tensor(flat.sources[name])}
+
+
+def _held_by_program(flat: Flattener) -> set[str]:
+    """The arrays that something refers to besides one container or attribute.
+
+    It counts references, so it leaves `flat` with none but those in `sources`.
+    """
+    for others in flat.odd_floats, flat.arrays, flat.mutable:
+        others.clear()
+    sources, holder = flat.sources, [np.empty(0)]
     counted = sources | {"": holder[0]}
     counts = {name: _references(counted, name) for name in counted}
     usual = counts.pop("") + 1  # Each real array has one more reference, from `sources`.
-    return {name for name, count in counts.items() if count > usual}
+    buffers = _held_buffers(flat)
+    return {name for name, count in counts.items() if count > usual} | {
+        name
+        for name in _listed(flat)
+        if _has_other_views(sources[name]) or sources[name].data_ptr() in buffers
+    }
+
+
+def _held_buffers(flat: Flattener) -> set[int]:
+    """The addresses of the buffers that something refers to besides their layers."""
+    layers = (layer for each in flat.code.values() if is_module(each) for layer in each.modules())
+    return {
+        buffers[key].data_ptr()
+        for buffers in (layer._buffers for layer in layers)
+        if type(buffers) in (dict, OrderedDict)  # TorchScript keeps them elsewhere.
+        for key in buffers
+        if sys.getrefcount(buffers[key]) > 2  # The layer, and that call.
+        if type(buffers[key]) is imported_torch().Tensor
+        if buffers[key].layout is imported_torch().strided
+    }
 
 
 def _has_other_views(tensor: Any) -> bool:
@@ -389,11 +427,15 @@ def _has_other_views(tensor: Any) -> bool:
 
 
 def _references(arrays: dict[str, Any], name: str) -> int:
-    count = sys.getrefcount(arrays[name])
+    count = sys.getrefcount(arrays[name]) - _is_followed(arrays[name])
     if isinstance(arrays[name], np.ndarray) and isinstance(arrays[name].base, np.ndarray):
         # Leave out the references from this view and this call.
-        count += sys.getrefcount(arrays[name].base) - 2
+        count += sys.getrefcount(arrays[name].base) - 2 - _is_followed(arrays[name].base)
     return count
+
+
+def _is_followed(array: Any) -> bool:
+    return (held := _held.get(id(array))) is not None and held() is array
 
 
 def _bounds(owner: Any) -> tuple[int, int]:

@@ -47,6 +47,7 @@ from samestep.state.tree import (
     is_array,
     items_of,
 )
+from samestep.state.versions import VersionedBuilder, versions_in
 
 Record = dict[str, Any]
 
@@ -72,15 +73,14 @@ class State:
         # came from another program. How the state began can, so every snapshot carries that.
         self._declared = _outline(self.values, "")
         self._attributes = Attributes(flat)
-        flat.odd_floats.clear()
-        flat.arrays.clear()  # `Aliasing` counts the references to each array.
-        flat.mutable.clear()
-        self.memory, self._flags = Aliasing(flat.sources, flat.owners), _gradient_flags(flat)
+        self.memory, self._flags = Aliasing(flat), _gradient_flags(flat)
         self._layout, self.modes = Structure(found, flat.code), Modes(found)
         self._guard: Guard | None = None
         self._files: MappedFiles | None = None
         self._check_s, self._pass_ended_at = 0.0, time.monotonic()
         self._is_checked = False  # Whether it has been checked since the loop's last pass.
+        # A replay compares the first snapshot with that of whichever release began the job.
+        self._saves_versions = False
 
     def admitted(self, step: int, tidy_from: int = 0) -> None:
         """Call once it is the state of `step`.
@@ -98,6 +98,7 @@ class State:
     def begin_loop(self) -> None:
         """Call once, when the program's own preparations are over."""
         self.modes.begin()
+        self.memory.begin_loop(self._flatten()[1])
         self._files = MappedFiles(self._flatten()[1].arrays)
         self._guard, self._is_checked = Guard(self.values), False
 
@@ -107,7 +108,7 @@ class State:
         self.modes.note()
         settle_sets(self.values)
         self._tidy(step)
-        self._is_checked = False
+        self._is_checked, self._saves_versions = False, True
         before, self._pass_ended_at = self._pass_ended_at, time.monotonic()
         # A step waits for every rank that checks, so all ranks should check at the same steps. Each
         # takes the multiples of some power of two, and those coincide even if the powers differ.
@@ -147,13 +148,15 @@ class State:
         }
         if record:
             metadata["samestep.record"] = json.dumps(record, separators=(",", ":"))
+        if self._saves_versions and (versions := versions_in(flat)):
+            metadata["samestep.layers"] = json.dumps(versions, separators=(",", ":"))
         repeated = record.get("memory", {}).get("same", {})
         arrays = {name: array for name, array in flat.arrays.items() if name not in repeated}
         return safetensors_file.write(arrays, metadata, allocate)
 
     def restore(self, buffer: Any) -> None:
         """Loads the snapshot in `buffer` into the state, in place, and keeps no reference to it."""
-        tree, arrays, declared, record = _read(buffer)
+        tree, arrays, declared, record, versions = _read(buffer)
         for name in sorted(declared.keys() | self._declared.keys()):
             saved, ours = declared.get(name, "absent"), self._declared.get(name, "absent")
             if saved != ours:
@@ -161,6 +164,7 @@ class State:
                     f"state {name!r} is {ours} in this program, but was {saved} when the job "
                     "began; give every rank and every restart the same state, or start a new run"
                 )
+        self._saves_versions = bool(versions)
         record = self._identities.as_seen_here(record)
         if twins := self._identities.undescribed(record):
             shared = still_shared(twins, tree, arrays, self._flatten()[1].mutable_owners)
@@ -260,8 +264,8 @@ def decode(buffer: Any) -> dict[Any, Any]:
 
     Tensors come back as tensors if torch has been imported, and as arrays otherwise.
     """
-    tree, arrays, *_ = _read(buffer)
-    values: dict[Any, Any] = Builder(arrays).build(tree)
+    tree, arrays, *_, versions = _read(buffer)
+    values: dict[Any, Any] = VersionedBuilder(arrays, versions).build(tree)
     return values
 
 
@@ -270,7 +274,7 @@ def has_changed_modes(buffer: Any) -> bool:
     return any("training" in own for own in _read(buffer)[3].get("modes", {}).values())
 
 
-def _read(buffer: Any) -> tuple[Node, Arrays, dict[str, str], Record]:
+def _read(buffer: Any) -> tuple[Node, Arrays, dict[str, str], Record, dict[str, Node]]:
     arrays, metadata = safetensors_file.read(buffer)
     if (version := metadata.get("samestep.version")) not in _VERSIONS:
         raise DataError(
@@ -281,7 +285,7 @@ def _read(buffer: Any) -> tuple[Node, Arrays, dict[str, str], Record]:
     for name, stored in record.get("memory", {}).get("same", {}).items():
         arrays[name] = arrays[stored]
     tree, declared = (json.loads(metadata[f"samestep.{key}"]) for key in ("tree", "declared"))
-    return tree, arrays, declared, record
+    return tree, arrays, declared, record, json.loads(metadata.get("samestep.layers", "{}"))
 
 
 def _differing(saved: Arrays, ours: Arrays) -> list[str]:

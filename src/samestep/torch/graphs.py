@@ -4,9 +4,11 @@ A slot may return such a loss on purpose: a constant for a masked batch, one tha
 in a phase under `no_grad`. So it counts only in a step in which no slot gives a gradient.
 """
 
-from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, nullcontext
 from enum import IntEnum
+from threading import get_ident
+from typing import Any
 
 import torch
 from torch import Tensor
@@ -33,14 +35,14 @@ class GraphCheck:
 
     @contextmanager
     def around_loss(self) -> Iterator[None]:
-        """Hooks would disturb `torch.func`, so only the step after a first suspect one has them."""
+        """Hooks cost time, so only the step after a first suspect one has them."""
 
         def save(tensor: Tensor) -> Tensor:
             self._made = Graphless.CUT
             return tensor.detach()
 
         self._made, nodes = Graphless.UNRECORDED, _nodes_made()
-        with saved_tensors_hooks(save, lambda x: x) if self._suspect_steps == 1 else nullcontext():
+        with _hooked(save) if self._suspect_steps == 1 else nullcontext():
             yield
         if _nodes_made() > nodes:
             self._made = max(self._made, Graphless.SUSPECT)
@@ -63,6 +65,24 @@ class GraphCheck:
             )
         elif worst is Graphless.SUSPECT:
             self._suspect_steps += 1
+
+
+@contextmanager
+def _hooked(save: Callable[[Tensor], Tensor]) -> Iterator[None]:
+    """`torch.func` raises if it finds such hooks, so they go when it is about to look."""
+    autograd: Any = torch._C._autograd
+    forbid, thread = autograd._saved_tensors_hooks_disable, get_ident()
+
+    def give_way(*arguments: Any, **keywords: Any) -> None:
+        if get_ident() == thread:
+            hooks.close()
+        forbid(*arguments, **keywords)
+
+    with ExitStack() as hooks:
+        hooks.enter_context(saved_tensors_hooks(save, lambda x: x))
+        hooks.callback(setattr, autograd, "_saved_tensors_hooks_disable", forbid)
+        autograd._saved_tensors_hooks_disable = give_way
+        yield
 
 
 def _nodes_made() -> int:

@@ -6,8 +6,11 @@ calls none of the program's properties, iterators or operators.
 """
 
 import gc
+import itertools
 import random
 import re
+import sys
+import threading
 from argparse import Namespace
 from array import ArrayType
 from collections import UserDict, deque
@@ -18,11 +21,12 @@ from decimal import Decimal
 from fractions import Fraction
 from functools import lru_cache, partial
 from io import BytesIO, IOBase
-from itertools import count, cycle, islice
+from itertools import count, cycle, islice, repeat
 from logging import Handler
 from mmap import mmap
+from operator import length_hint
 from pathlib import PurePath
-from threading import Thread
+from queue import LifoQueue, PriorityQueue, Queue, SimpleQueue
 from types import FunctionType, GeneratorType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple, cast
 
@@ -47,6 +51,14 @@ from samestep.system.own_code import is_own
 _PLAIN = int, float, complex, str, bytes, np.number, np.bool_, date, timedelta, Decimal, Fraction
 _CONTAINERS = dict, list, tuple, deque, set, frozenset, bytearray, ArrayType
 _POSITIONS: set[type] = {count, *map(type, map(iter, ([], (), range(1), np.empty(0))))}
+_SHRINKING: set[type] = {  # Iterators that say how many items they have left.
+    repeat,
+    *map(type, map(iter, ("", "é", b"", set(), deque(), {}, {}.values(), {}.items()))),
+    type(reversed([])),
+}
+_WRAPPERS = {map, filter, zip, enumerate} | {
+    kind for kind in vars(itertools).values() if hasattr(kind, "__next__")
+} - {count, cycle, repeat}
 HOOKS = "(hooks)"
 # What torch itself keeps on any optimizer, for its hooks and for its schedulers' warnings.
 _OF_TORCH = re.compile("_opt_called|_step_count|_warned_.*|_optimizer_.*_hooks")
@@ -107,6 +119,28 @@ class Sampler:
 
     def position(self, value: Any, name: str) -> None:
         self._note(name, repr(value) if type(value) is count else _place_of_iterator(value))
+
+    def remainder(self, value: Any, name: str) -> None:
+        self._note(name, length_hint(value))
+
+    def wrapper(self, value: Any, name: str) -> None:
+        """Where its sources are. `carried.py` judges one that is around the loop."""
+        sources = _sources_of(value)
+        if not any(map(_is_running, sources)):
+            for each in sources:
+                self._visit(each, name)
+
+    def queue(self, value: Any, name: str) -> None:
+        """Beside another thread, it may be a way to that thread, and chance decides its content."""
+        others = set(threading.enumerate()) - {threading.current_thread()}
+        if not all(each.name.startswith("samestep") for each in others):
+            self._note(name, None, saved=True)
+        elif type(value) is not SimpleQueue:
+            self._visit(attributes_of(value).get("queue"), name)
+        elif size := SimpleQueue.qsize(value):
+            # Its list may begin with places that it has emptied.
+            held = [x for x in gc.get_referents(value) if x is not SimpleQueue]
+            self._visit((held[0] if sys.version_info < (3, 13) else held)[-size:], name)
 
     def buffer(self, value: Any, name: str) -> None:
         self.ndarray(np.frombuffer(value.getvalue(), np.uint8), name)
@@ -236,6 +270,21 @@ class Sampler:
         return {key: x for key, x in found.items() if key[:1] != "_" or key not in theirs}
 
 
+def _sources_of(wrapper: Any) -> list[Any]:
+    """The iterators behind it. It may also hold its last item, which carries nothing."""
+    found = [wrapper]
+    for each in islice(found, _END_ITEMS):
+        for held in gc.get_referents(each) if type(each) in _WRAPPERS else ():
+            items = held[:_END_ITEMS] if type(held) is tuple else [held]
+            found += (x for x in items if any("__next__" in vars(y) for y in type(x).__mro__))
+    return [each for each in found if type(each) not in _WRAPPERS]
+
+
+def _is_running(iterator: Any) -> bool:
+    is_ours = type(iterator).__module__.startswith("samestep.")
+    return is_ours or (type(iterator) is GeneratorType and iterator.gi_running)
+
+
 def _place_of_iterator(iterator: Any) -> Any:
     _, (source,), *index = iterator.__reduce__()
     return source if type(source) is range else None, *index
@@ -270,7 +319,7 @@ def _visitor(kind: type) -> Callable[[Sampler, Any, str], None] | None:
     is_plain_object = (
         issubclass(kind, SimpleNamespace | Namespace | UserDict)
         or any(map(is_own_code, kind.__mro__))
-    ) and not issubclass(kind, Thread | Handler | IOBase)
+    ) and not issubclass(kind, threading.Thread | Handler | IOBase)
     choices = [
         (kind.__module__.startswith("samestep."), None),
         (issubclass(kind, (*_PLAIN, PurePath)), Sampler.plain),
@@ -281,6 +330,9 @@ def _visitor(kind: type) -> Callable[[Sampler, Any, str], None] | None:
         (kind in _POSITIONS, Sampler.position),
         (kind is BytesIO, Sampler.buffer),
         (kind in (MethodType, partial, cycle, GeneratorType), Sampler.holder),
+        (kind in _SHRINKING, Sampler.remainder),
+        (kind in _WRAPPERS, Sampler.wrapper),
+        (kind in (SimpleQueue, Queue, LifoQueue, PriorityQueue), Sampler.queue),
         (issubclass(kind, type | ModuleType | FunctionType), Sampler.code),
         (is_plain_object or has_state_dict(kind), Sampler.instance),
     ]

@@ -12,13 +12,14 @@ from traceback import walk_stack
 from types import FrameType
 from typing import Any
 
-from samestep.system.own_code import is_own
 from samestep.worker.leaving.statements import (
     LoopLines,
     calls_next,
     enters_handler,
     instruction,
+    is_a_prompts,
     is_lazy,
+    is_program,
     loops_around,
     may_repeat,
 )
@@ -58,13 +59,18 @@ class Departure:
         frames = list(self._frames_since_join(caller))
         loops = [(frame, loop) for frame in frames for loop in self._loops_in(frame)]
         holder = loops[0][0] if any(loop.body for _, loop in loops) else None
+        if holder is not None and is_a_prompts(holder.f_code) and not self._has_joined(holder):
+            # The next statement that is typed may ask for more steps.
+            self._calls, self._driver = {holder: holder.f_lasti}, (holder, loops[0][1].whole)
+            self._tracing.add(holder, opcodes=False)
+            return
         if holder is not None:
             self._lines = loops[0][1].whole
             self._tracing.add(holder, opcodes=False)
             if not is_lazy(holder):
                 return
         stack = (frame for frame, _ in walk_stack(holder or caller) if frame is not holder)
-        self._calls = {frame: frame.f_lasti for frame in stack if is_own(frame.f_code)}
+        self._calls = {frame: frame.f_lasti for frame in stack if is_program(frame.f_code)}
         for frame in self._calls:
             self._tracing.add(frame, opcodes=False)
         drivers = [frame for frame in frames if frame in self._calls and not is_lazy(frame)]
@@ -90,10 +96,14 @@ class Departure:
         """The outermost first. They end at a library's loop, whose end cannot be seen."""
         for frame, _ in reversed(list(walk_stack(caller))):
             code = frame.f_code
-            has_joined = any(each is code for each, _ in self._joined_at)
-            if not (has_joined or is_own(code)) and may_repeat(code, frame.f_lasti):
+            if not (self._has_joined(frame) or is_program(code)) and may_repeat(
+                code, frame.f_lasti
+            ):
                 return
             yield frame
+
+    def _has_joined(self, frame: FrameType) -> bool:
+        return any(code is frame.f_code for code, _ in self._joined_at)
 
     def _loops_in(self, frame: FrameType) -> list[LoopLines]:
         """Those that began after `join`."""

@@ -4,7 +4,6 @@ import ast
 import dis
 import inspect
 import linecache
-import re
 from collections.abc import Iterator
 from enum import Enum, auto
 from functools import cache
@@ -12,6 +11,7 @@ from types import CodeType, FrameType
 from typing import NamedTuple
 
 from samestep.system.own_code import is_own
+from samestep.worker.leaving.cycles import loop_lines
 
 _SCOPES = ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef
 _COMPREHENSIONS = ast.ListComp | ast.SetComp | ast.DictComp | ast.GeneratorExp
@@ -56,8 +56,18 @@ def is_lazy(frame: FrameType) -> bool:
 
 def calls_next(frame: FrameType) -> bool:
     """Whether its line takes a single item, so that the code after it is that item's pass."""
-    line = linecache.getline(frame.f_code.co_filename, frame.f_lineno or 0)
-    return not line or bool(re.search(r"\b(next|__next__|send)\(", line))
+    return frame.f_lineno in _lines_with_next(frame.f_code)
+
+
+def is_program(code: CodeType) -> bool:
+    """The program's own code, with that from `exec`, `python -c` or a prompt."""
+    name = code.co_filename
+    return is_own(code) or (name.startswith("<") and not name.startswith("<frozen"))
+
+
+def is_a_prompts(code: CodeType) -> bool:
+    """Whether it may be one statement of many, as at a prompt or in a notebook."""
+    return code.co_name == "<module>" and _loops_in_source(code) is None
 
 
 def instruction(frame: FrameType) -> str:
@@ -78,17 +88,32 @@ def may_repeat(code: CodeType, offset: int) -> bool:
 
 
 @cache
+def _lines_with_next(code: CodeType) -> set[int | None]:
+    named = (each for each in dis.get_instructions(code) if each.opcode in dis.hasname)
+    calls = (each.positions for each in named if each.argval in ("next", "__next__", "send"))
+    return {where.lineno for where in calls if where}
+
+
+@cache
 def _loops_of(code: CodeType) -> list[LoopLines]:
-    """It is empty if the source is not at hand, or has been edited since it was compiled."""
-    if not is_own(code):
+    if not is_program(code):
         return []
+    if (loops := _loops_in_source(code)) is not None:
+        return loops
+    found = (LoopLines(*each) for each in loop_lines(code))
+    return sorted(found, key=lambda loop: (loop.whole.start, -loop.whole.stop, not loop.body))
+
+
+@cache
+def _loops_in_source(code: CodeType) -> list[LoopLines] | None:
+    """None if the source is not at hand, or has been edited since it was compiled."""
     try:
         tree = ast.parse("".join(linecache.getlines(code.co_filename)))
         module = compile(tree, code.co_filename, "exec", dont_inherit=True)
     except (SyntaxError, ValueError):
-        return []
+        return None
     if code not in _codes_in(module):
-        return []
+        return None
     scopes = [tree] if code == module else [x for x in ast.walk(tree) if _defines(x, code)]
     return [loop for scope in scopes for loop in _loops_in(scope)]
 
