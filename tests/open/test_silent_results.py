@@ -6,7 +6,9 @@ import numpy as np
 import pytest
 
 from samestep.state.state import State, decode
+from tests.interface.small_jobs import result, run, write
 from tests.launcher.hosts import Hosts
+from tests.state.test_carried import names
 from tests.state.test_identities import Holder
 from tests.state.test_older_snapshots import snapshot
 
@@ -44,3 +46,25 @@ def test_a_first_array_that_only_an_added_rank_keeps_outlives_its_restore():
 def test_the_model_of_step_0_has_its_layers_versions():
     model = pytest.importorskip("torch").nn.BatchNorm1d(1)
     assert hasattr(decode(snapshot(State({"model": model})))["model"], "_metadata")
+
+
+@pytest.mark.xfail(reason="range-around-next-lost-at-resume", strict=True)
+def test_the_count_of_a_for_around_next_is_named(tmp_path):
+    before = "held = steps(state)"
+    assert names(tmp_path, before, "next(held)", loop="_ in range(5)", in_function=True)
+
+
+@pytest.mark.xfail(reason="pass-local-variable-called-carried", strict=True)
+def test_a_variable_that_is_set_and_read_under_one_condition_is_not_named(tmp_path):
+    inside = "if n % 2: x = n\nif n % 2: state['w'] += x"
+    assert not names(tmp_path, "", inside, in_function=True)
+
+
+@pytest.mark.xfail(reason="copy-after-join-is-restored-state", strict=True)
+def test_a_first_value_that_is_read_after_join_is_kept_or_refused(shell):
+    write(shell, loop="if n == 9: state['w'] += base")
+    script, loop = shell.folder / "train.py", "for step, total in"
+    script.write_text(script.read_text().replace(loop, f"base = state['w'][0] + 100\n    {loop}"))
+    run(shell, "--until", 6, workers=1, code=75)
+    job = shell.start("run", "--dir", "run", "train.py")
+    assert job.process.wait() in (2, 4) or result(job) == 112

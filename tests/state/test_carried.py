@@ -192,6 +192,43 @@ CARRIED = {
         "both",
         [],
     ),
+    "first values that the state lets go": (
+        "a = state['a'] = collections.OrderedDict(w=np.ones(2)); b = state['b'] = list(range(99))\n"
+        "c = state['c'] = np.random.default_rng(0)",
+        "if n == 2: state.update(a={}, b=[], c=None)",
+        "a, b, c",
+        [],
+    ),
+    "a list that changed before the state let it go": (
+        "a = state['a'] = [np.ones(2)]",
+        "if n == 2: a[0] += 1; state['a'] = []",
+        "a",
+        ["a"],
+    ),
+    "set and read under one flag": (
+        "",
+        "due = n % 2 == 1\nif due: x = n\nif due and x: print(x)\nif not due: continue\nprint(x)",
+        "",
+        [],
+    ),
+    "read under the opposite flag": (
+        "x = 0",
+        "due = n % 2 == 1\nif due: x = n\nif not due: print(x)",
+        "",
+        ["x"],
+    ),
+    "read under a flag that was set again": (
+        "x = 0",
+        "due = n % 2 == 1\nif due: x = n\ndue = n > 3\nif due: print(x)",
+        "",
+        ["x"],
+    ),
+    "the name of a function's own variable": (
+        "def f():\n  y = 1; return sum(y for _ in 'a')",
+        "y = n; f()",
+        "",
+        [],
+    ),
     "the first weights": ("w = state['w']", "state['w'] = w + n; w[:] = w * 0", "", []),
     "threads": (
         "class Saver(threading.Thread): pass\nsaver, savers = None, []",
@@ -238,6 +275,12 @@ def test_a_queue_that_no_other_thread_serves_is_named(tmp_path, monkeypatch, kin
     monkeypatch.setattr("threading.enumerate", list)  # The test runner has threads of its own.
     before = f"import queue; box = queue.{kind}(); box.put(0)"
     assert names(tmp_path, before, inside, in_function=True) == ["box"]
+
+
+def test_what_is_read_under_a_flag_that_a_function_sets_is_named(tmp_path):
+    before = "x = 0\ndef flip():\n  global due; due = True"
+    inside = "due = n % 2 == 1\nif due: x = n\nflip()\nif due: print(x)"
+    assert names(tmp_path, before, inside, in_function=False) == ["x"]
 
 
 def test_a_held_wrapper_of_the_loop_carries_nothing(tmp_path):

@@ -136,7 +136,9 @@ def _running_scopes() -> list[Scope]:
     frames, scopes = _own_frames(), []
     for frame in frames:
         code, variables = frame.f_code, variables_of(frame) or {}
-        scopes.append(Scope(_scope_id(frame), "", variables.copy, temporaries(code, frame.f_lasti)))
+        flags = frozenset(name for name, value in variables.items() if type(value) is bool)
+        temporary = temporaries(code, frame.f_lasti, flags)
+        scopes.append(Scope(_scope_id(frame), "", variables.copy, temporary))
     return scopes + [Scope(id(frame.f_globals), "", frame.f_globals.copy) for frame in frames]
 
 

@@ -43,24 +43,35 @@ def variables_of(frame: FrameType) -> dict[str, Any] | None:
 
 
 @cache
-def temporaries(code: CodeType, offset: int) -> frozenset[str]:
+def temporaries(code: CodeType, offset: int, flags: frozenset[str]) -> frozenset[str]:
     """The variables that code which waits at `offset` is sure to set before it reads them again.
 
     They carry nothing. If a `for` is waiting, it is taken to have at least one more pass.
+    `flags` hold a bool, so two tests of one agree unless it is set in between.
     """
     listing = _listing(code)
     places = {each.offset: place for place, each in enumerate(listing)}
     uses, jumps = list(map(_uses, listing)), {*dis.hasjrel, *dis.hasjabs}
     start = max(place for at, place in places.items() if at <= offset) + 1
 
-    def reached(unless_set: str = "") -> Iterator[int]:
-        todo, seen = [start], {start}
-        for place in todo:
+    tests = dict(_tests(listing, uses))
+    inner = (x for each in code.co_consts if isinstance(each, CodeType) for x in _set_outside(each))
+    flags = flags.intersection(name for name, _ in tests.values()).difference(inner)
+
+    def reached(unless_set: str = "", flag: str = "") -> Iterator[int]:
+        todo: list[tuple[int, bool | None]] = [(start, None)]  # With the flag's value, if known.
+        seen = set(todo)
+        for place, known in todo:
             yield place
             if not (unless_set and ("STORE", unless_set) in uses[place]):
                 each = listing[place]
-                following = set() if _DEAD_END.match(each.opname) else {place + 1}
-                following |= {places[each.argval]} if each.opcode in jumps else set()
+                value = None if ("STORE", flag) in uses[place] else known
+                following = set() if _DEAD_END.match(each.opname) else {(place + 1, value)}
+                following |= {(places[each.argval], value)} if each.opcode in jumps else set()
+                if place in tests and tests[place][0] == flag:
+                    jumps_if = tests[place][1]
+                    ways = (places[each.argval], jumps_if), (place + 1, not jumps_if)
+                    following = {way for way in ways if value in (None, way[1])}
                 todo += following - seen
                 seen |= following
 
@@ -75,7 +86,8 @@ def temporaries(code: CodeType, offset: int) -> frozenset[str]:
     unread = (
         name
         for name in candidates
-        if not any(_reads_first(uses[place], name) for place in reached(name))
+        for flag in flags or [""]
+        if not any(_reads_first(uses[place], name) for place in reached(name, flag))
     )
     return frozenset([*unread, *names("STORE", targets)])
 
@@ -83,6 +95,28 @@ def temporaries(code: CodeType, offset: int) -> frozenset[str]:
 @cache
 def _listing(code: CodeType) -> list[dis.Instruction]:
     return list(dis.get_instructions(code))
+
+
+def _tests(
+    listing: list[dis.Instruction], uses: list[list[tuple[str, str]]]
+) -> Iterator[tuple[int, tuple[str, bool]]]:
+    """The place of each jump that one variable decides, its name, and the value that jumps."""
+    name = ""
+    for place, each in enumerate(listing):
+        name = "" if each.is_jump_target else name
+        if name and (test := re.search("JUMP.*_IF_(TRUE|FALSE)", each.opname)):
+            yield place, (name, test[1] == "TRUE")
+        if each.opname not in ("EXTENDED_ARG", "TO_BOOL"):
+            verb, used = (uses[place] or [("", "")])[-1]
+            name = used if verb == "LOAD" and not isinstance(each.argval, CodeType) else ""
+
+
+def _set_outside(function: CodeType) -> Iterator[str]:
+    for each in _listing(function):
+        if isinstance(each.argval, CodeType):
+            yield from _set_outside(each.argval)
+        elif each.opname in ("STORE_GLOBAL", "STORE_DEREF"):
+            yield each.argval
 
 
 def _reads_first(uses: list[tuple[str, str]], name: str) -> bool:
@@ -94,7 +128,8 @@ def _uses(instruction: dis.Instruction) -> list[tuple[str, str]]:
     argument = instruction.argval
     if isinstance(argument, CodeType):
         inner = (use for each in _listing(argument) for use in _uses(each))
-        return [(verb, x) for verb, x in inner if verb == "LOAD" and x not in argument.co_varnames]
+        own = argument.co_varnames + argument.co_cellvars
+        return [(verb, x) for verb, x in inner if verb == "LOAD" and x not in own]
     if not _OF_A_VARIABLE.search(instruction.opname):
         return []
     # Since Python 3.13 one instruction may do two things, as STORE_FAST_LOAD_FAST does.

@@ -45,7 +45,6 @@ from samestep.state.outside.methods import library_words, saved_words
 from samestep.state.outside.saved import Saved
 from samestep.state.tensors import as_array, imported_torch, is_optimizer
 from samestep.state.torch.modules import unsaved_attributes
-from samestep.state.tree import is_array
 from samestep.system.own_code import is_own
 
 _PLAIN = int, float, complex, str, bytes, np.number, np.bool_, date, timedelta, Decimal, Fraction
@@ -148,12 +147,14 @@ class Sampler:
     def generator(self, value: Any, name: str) -> None:
         torch = imported_torch()
         seeded = vars(random)["_inst"], np.random.mtrand._rand, torch and torch.default_generator
-        if not self._saved.has(value) and all(value is not each for each in seeded):
+        if self._saved.has(value):
+            self._in_the_state(value, name)
+        elif all(value is not each for each in seeded):
             self._visit(generators.get_state(value), name)
 
     def container(self, value: Any, name: str) -> None:
         if self._saved.has(value):
-            self._saved_container(value, name)
+            self._in_the_state(value, name)
             return
         base: Any = next(kind for kind in _CONTAINERS if is_a(value, kind))
         items, length = dict.values(value) if base is dict else value, base.__len__(value)
@@ -170,14 +171,11 @@ class Sampler:
         if len(self._sample.outside) > outside or len(self._sample.saved) > saved:
             self._note(name, length, saved=len(self._sample.outside) == outside)
 
-    def _saved_container(self, value: Any, name: str) -> None:
+    def _in_the_state(self, value: Any, name: str) -> None:
         """The state may take up a constant, such as a group's `betas`, or let go of it."""
         as_if = Sampler(_NOTHING_SAVED, deque())
         as_if._sample, as_if._limit, as_if._root = Sample(set(), set()), _MOST_VALUES, self._root
-        if type(value) in _CONTAINERS and len(value) <= _END_ITEMS:
-            items = value.values() if type(value) is dict else value
-            if not any(has_state_dict(type(x)) or is_array(x) for x in items):
-                as_if.container(value, name)
+        as_if._visit(value, name)
         self._sample.saved |= as_if._sample.outside
 
     def ndarray(self, value: Any, name: str) -> None:
