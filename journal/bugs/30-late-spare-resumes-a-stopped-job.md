@@ -17,6 +17,10 @@ That is open, and has an expected failure on the simulator in `tests/open/test_r
 And a coordinator learns of a halt a little after its leader. An agent that is started by hand in between, and is first heard once that coordinator leads, is sent away and must be
 started again. The simulator's operator extends a job in the very instant of its halt, and with ages alone 37 of 1,500 `job` seeds met this. The operator now names the halt as a launcher does.
 
+**An attempt that failed.** A rule with no dates was built: a leader that does not know the halt's age sends away every such agent that is older than its own process.
+The expected failure then passed. But a coordinator without its note, as after a reboot, that was started together with an agent refused that resume in three runs of three.
+A late spare and an agent that is merely up first send the same heartbeat, and only dates tell them apart. So the rule was dropped.
+
 **Tests.** `test_a_spare_that_only_a_later_leader_hears_does_not_resume_a_stopped_job` on real processes, and
 `test_a_spare_that_no_leader_had_heard_does_not_resume_a_stopped_job`, with clocks 1,000 s off either way.
 `test_a_late_spare_does_not_resume_once_coordinators_restart_with_a_wrong_clock` restarts a real coordinator.
