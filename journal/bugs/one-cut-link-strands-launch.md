@@ -21,5 +21,5 @@ gets no exit order, and stays too.
 **Tests.** `test_a_host_that_is_cut_from_the_leader_hears_of_the_stop_from_a_follower` and `test_a_host_that_is_cut_off_reads_the_end_in_the_shared_folder`, in
 `tests/launcher/test_hosts_with_faults.py`, beside the expected failure for what is left.
 
-**Cost.** While there is no leader, the hosts list the shared history, two a second at most in all. Such a host exits up to a minute after the others, and
+**Cost.** While there is no leader, the hosts list the shared history, two a second at most in all. Such a host exits some seconds after the others, and
 its ledger counts as behind even if it lacks only the halt.

@@ -6,6 +6,7 @@ few keep asking the leader for the job's status, so its load does not grow with 
 
 import asyncio
 import logging
+import signal
 import time
 from contextlib import suppress
 from dataclasses import replace
@@ -236,4 +237,7 @@ class _OneMachine(Supervisor):
             # The coordinators stay a little longer, since other machines may still ask them how the
             # job ended.
             await asyncio.sleep(3 * _POLL_S)
+        # One that has missed the halt would wait for agents whose links have only fallen silent.
+        for service in self._coordinators if self.missed_end else ():
+            service.signal(signal.SIGINT)
         await super().wind_down(end)
