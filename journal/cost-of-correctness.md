@@ -55,3 +55,20 @@ d97963f and 64a5bf3, in the same way.
 | The gap after one of those is killed, s | 0.12, 0.12, 0.13 | 1.51, 1.31, 2.04 |
 
 A job of two compares its states, and copies them for a lone survivor, as `lone-survivor.md` says. The two shares were not measured apart.
+
+## With keyed codes on vectors
+
+d97963f and 0e057a3, in the same way.
+
+| Figure | d97963f | 0e057a3 |
+| --- | --- | --- |
+| 8 workers sum 64 MiB, median step in ms | 16.6, 14.6, 14.9 | 45.4, 41.7, 39.2 |
+| Their 99th percentile, ms | 20.9, 21.6, 20.4 | 61.3, 58.2, 47.7 |
+| Their peak memory, MiB | 945, 945, 945 | 1,551, 1,742, 1,424 |
+| 4 machines of 8 workers on one host sum 64 MiB, ms | 69, 70, 71 | 240, 225, 225 |
+| Their 99th percentile, ms | 81, 81, 85 | 299, 264, 272 |
+| A step of a tiny model on 4 workers, ms | 11, 9, 7 | 12, 11, 13 |
+| The gap after one of them is killed, s | 0.14, 0.15, 0.14 | 1.54, 1.36, 1.54 |
+| The gap after a killed leader, s | 0.04, 0.03, 0.05 | 0.05, 0.06, 0.05 |
+
+The four machines pay for both the copies of results and the codes. `bugs/relay-alters-vectors.md` has the codes' own share.
