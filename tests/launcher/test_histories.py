@@ -106,9 +106,10 @@ def test_a_host_that_died_in_the_job_gives_a_state_only_by_its_step(shell):
     shell.until(lambda: 4 in RunFiles(shell.folder / "A").history().checkpoints)
     assert load_state(shell.folder / "A")
     job.kill()
-    with pytest.raises(UsageError, match="may have gone on"):
-        load_state(shell.folder / "A")
-    assert load_state(shell.folder / "A", 4)
+    for folder in shell.folder / "A", shutil.copytree(shell.folder / "A", shell.folder / "copy"):
+        with pytest.raises(UsageError, match="may have gone on"):
+            load_state(folder)
+        assert load_state(folder, 4)
 
 
 def test_a_launch_after_run_takes_the_best_of_that_runs_ledgers(shell):

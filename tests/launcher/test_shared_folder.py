@@ -1,5 +1,6 @@
 """The shared folder is part of the job: it is known, kept up to date, and held by one run."""
 
+import asyncio
 import errno
 import json
 import os
@@ -15,6 +16,7 @@ import pytest
 from samestep import load_state
 from samestep.client import Target
 from samestep.core.errors import DataError, UsageError
+from samestep.launcher import mounts
 from samestep.launcher.run_folder import RunFolder
 from samestep.storage import claims, tenancy
 from samestep.storage.archive import Archive
@@ -491,12 +493,12 @@ def test_a_host_whose_share_is_not_mounted_takes_no_part(shell, blind):
     (unmounted := shell.folder / "unmounted").mkdir()
     hosts = [address.partition(":")[0] for address in first.target.addresses[:2]]
     common = "launch", "--hosts", ",".join(hosts), "--secret-file", shell.folder / "secret"
-    mounts = [shell.folder, unmounted] if blind else [unmounted, shell.folder]
+    folders = [shell.folder, unmounted] if blind else [unmounted, shell.folder]
     launches = [
         shell.start(
             *common, "--host", host, "--dir", shell.folder / name, *options, shell.script, cwd=mount
         )
-        for host, name, mount in zip(hosts, "AB", mounts, strict=True)
+        for host, name, mount in zip(hosts, "AB", folders, strict=True)
     ]
     assert "Mount it" in launches[blind].ends_with(2).err
     kill_all(shell, *launches)
@@ -606,3 +608,12 @@ def test_stop_on_a_host_that_sits_out_a_resume_does_not_say_that_the_job_has_sto
     (shell.folder / "open").touch()
     job.ends_with(0)
     shell.run("stop", "--dir", "C")
+
+
+@pytest.mark.parametrize("owner", [0, 8], ids=["moved away", "given to another job"])
+def test_a_folder_that_is_no_longer_the_jobs_shows_no_missing_mount(tmp_path, monkeypatch, owner):
+    monkeypatch.setattr(mounts, "_CACHED_S", 0.0)
+    if owner:
+        FolderClaim(tmp_path).make(owner)
+    assert not asyncio.run(mounts.lacks_history(tmp_path, job=7, entries=9))
+    assert not asyncio.run(mounts.lacks_history(tmp_path, job=0, entries=9))

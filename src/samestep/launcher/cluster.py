@@ -124,8 +124,10 @@ def _why_unshared(end: RunResult, shared: Location | None) -> str | None:
     """A good end promises that other machines can go on from the shared folder."""
     if end.status is None or end.code not in (Exit.FINISHED, Exit.STOPPED):
         return None
-    is_leaders = isinstance(shared, Path) and str(shared) == as_given(end.status.checkpoint_dir)
-    if not (is_leaders and asyncio.run(lacks_history(Path(str(shared)), end.entries))):
+    if not (isinstance(shared, Path) and str(shared) == as_given(end.status.checkpoint_dir)):
+        return None
+    job = int(end.status.job or "0", 16)
+    if not asyncio.run(lacks_history(shared, job=job, entries=end.entries)):
         return None
     return (
         f"the job has {end.code.name.lower()}, but this host does not find all of its history in "

@@ -41,16 +41,20 @@ async def require_leaders_folder(shared: Path) -> None:
                 raise UsageError(_unmounted(shared))
 
 
-async def lacks_history(shared: Path, entries: int) -> bool:
+async def lacks_history(shared: Path, *, job: int, entries: int) -> bool:
     """Call once the leader has reported a good halt, and so has all that came before at this path.
 
-    If this host finds less there, the two see different folders. One that fails shows nothing.
+    If this host finds the job there with less, the two see different folders. One that fails, or
+    that the user has moved away since, shows nothing.
     """
+
+    def look() -> bool:
+        is_jobs = job != 0 and FolderClaim(shared).owner() == job
+        return is_jobs and Archive(shared).length() < entries - 1
+
     give_up = time.monotonic() + _CACHED_S
-    with suppress(TimeoutError, DataError, UsageError):
-        while (
-            await asyncio.wait_for(on_a_thread(Archive(shared).length), _PATIENCE_S) < entries - 1
-        ):
+    with suppress(OSError, DataError, UsageError):  # A time-out is an OSError too.
+        while await asyncio.wait_for(on_a_thread(look), _PATIENCE_S):
             if time.monotonic() > give_up:
                 return True
             await asyncio.sleep(1.0)

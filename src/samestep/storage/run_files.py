@@ -77,7 +77,7 @@ class RunFiles:
     def is_cut_short(self) -> bool:
         """Whether it has only a few of a job's ledgers, whose launcher was ended with no halt."""
         note = self.note()
-        if not (note.launched and self.has_fellows) or self.is_copied(note):
+        if not (note.launched and self.has_fellows):
             return False
         is_few = 2 * len(self.ledgers()) <= len(note.coordinators)
         return is_few and not is_locked(self.path, shared=True)

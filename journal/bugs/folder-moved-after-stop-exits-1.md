@@ -1,0 +1,15 @@
+# Moving the shared folder right after a stop made every host exit 1
+
+**Found by** an independent test of the fix for `first-start-without-share`, which had brought it.
+
+**How it showed.** After `samestep stop && mv shared elsewhere`, each `launch` waited 65 s and blamed a missing
+mount.
+
+**Cause.** The hosts look for the history after their processes have gone, which is later than `stop` returns.
+
+**Fix.** A host blames the mount only if the folder that it sees is claimed by this job, and lacks the history.
+
+**Test.** `test_a_folder_that_is_no_longer_the_jobs_shows_no_missing_mount`, in
+`tests/launcher/test_shared_folder.py`. Only the independent script was seen failing.
+
+**Cost.** A host that has written nothing to its folder does not notice a leader without the mount.
