@@ -19,7 +19,7 @@ run before the fix.
 **A thread of the program's own.** No search finds the queue that such a thread serves, and to start the thread again would
 repeat whatever else it does. So the wait itself is found (`system/deadlock.py`). While a worker waits for a value, it looks at the
 preparer every 2 s. If all its threads sleep on private futexes with no time-out, and none has run since the last look, only a
-signal could wake one. The job then exits 2 and names the threads that the fork left behind. That also covers a lock that was held
+signal could wake one. The worker then fails, as `lock-at-fork-ends-job.md` says, and names the threads that the fork left behind. That also covers a lock that was held
 at the fork. The worker raises the error, since an `except` in `prepare` could turn it into a value.
 `test_a_wait_for_a_thread_of_the_programs_is_refused_by_name` hung before, and `test_a_wait_that_can_end_is_never_refused` guards
 the other side. It costs one `poll` for each part.

@@ -307,7 +307,10 @@ def test_a_wait_for_a_thread_of_the_programs_is_refused_by_name():
     threading.Thread(target=serve, name="server", daemon=True).start()
     try:
         assert prepare(None) == 1
-        with preparing(prepare) as value, pytest.raises(UsageError, match=r"for ever.*server"):
+        with (
+            preparing(prepare) as value,
+            pytest.raises(ChildProcessError, match=r"for ever.*server"),
+        ):
             value(0)
     finally:
         requests.put(None)
@@ -334,3 +337,29 @@ def test_a_wait_that_can_end_is_never_refused(monkeypatch, waker):
         (timer := threading.Timer(0.3, shared.release)).start()
         assert value(0) == 7
         timer.join()
+
+
+HELD_ONCE = """
+import os, threading, types
+import numpy as np, samestep
+shared = types.SimpleNamespace(samestep_scratch=True, lock=threading.Lock())
+if not os.path.exists("held"):  # As if another thread had it at the moment of the fork.
+    open("held", "w").close()
+    shared.lock.acquire()
+def prepare(part):
+    with shared.lock:
+        return float(part.ids.sum())
+data, state = samestep.Manifest.from_counts([40]), {"w": np.zeros(1)}
+with samestep.join(data, seed=3, global_batch=8, state=state) as job:
+    for step, total in job.map_reduce(lambda part: {"g": part.prepared}, prepare=prepare):
+        state["w"] += total["g"]
+print("total", state["w"][0])
+"""
+
+
+@pytest.mark.slow
+def test_a_lock_that_one_fork_finds_held_costs_only_that_worker(shell):
+    (shell.folder / "train.py").write_text(HELD_ONCE)
+    done = shell.run("run", "--dir", "run", "--coordinators", 1, "train.py")
+    assert f"total {float(sum(range(40)))}" in done.out
+    assert "would wait for ever" in done.err

@@ -88,7 +88,14 @@ def test_every_promise_holds(scenario, first):
 
 @pytest.mark.parametrize(
     ("scenario", "seed"),
-    [("job", 32107625), ("job", 17571359), ("links", 2081), ("pairs", 249), ("job", 2428)],
+    [
+        ("job", 32107625),
+        ("job", 17571359),
+        ("links", 2081),
+        ("pairs", 249),
+        ("job", 2428),
+        ("alone", 41100095),
+    ],
 )
 def test_a_seed_that_once_failed(scenario, seed):
     run_seed(scenario, seed)

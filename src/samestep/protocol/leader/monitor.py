@@ -147,7 +147,8 @@ class Monitor:
         ]
         if not directive.inquire:
             self._term.tell_all(replace(directive, inquire=True))
-        elif len(stalls) == len(heartbeats):
+        # Once the job has finished, ranks are meant to exit, and another's report may be older.
+        elif len(stalls) == len(heartbeats) and directive.action is not Action.FINISH:
             about = suspects(stalls, tally.doubled_names())
             if all(stall.about == about for stall in stalls):
                 diagnose(stalls, step=directive.step)

@@ -199,7 +199,7 @@ class _Process:
             waits = endless_waits(self._pid)
             if waits and waits == before and not answers.poll(0):
                 names = ", ".join(self._left_behind[:8]) or "none"
-                raise UsageError(
+                raise ChildProcessError(  # The next worker's fork may find the lock free.
                     "`prepare` would wait for ever for a lock, a queue or a thread. The processes "
                     f"that run it lack the program's other threads ({names}), and keep any lock "
                     "that one of them held when the loop began. Make what it waits for in `prepare`"
