@@ -1,5 +1,7 @@
 """An agent that is started by hand, and turns up late or wiped, changes nothing."""
 
+import time
+
 import pytest
 
 from samestep.core.errors import Exit
@@ -61,9 +63,16 @@ class HeldWithAWrongClock(Cluster):
     hook = HELD_AT_BIRTH + WRONG_CLOCK
 
 
-def stop_before_a_spare_is_heard(job):
-    running, born = job.hold("computing", 5, 0), job.trap("born", 0, "late")
+def start_unheard(job):
+    """A leader takes an agent for younger than it is, by the time that its heartbeat took."""
+    born = job.trap("born", 0, "late")
     job.start("agent-9").caught(born)
+    time.sleep(8)
+    return born
+
+
+def stop_before_a_spare_is_heard(job):
+    running, born = job.hold("computing", 5, 0), start_unheard(job)
     job.stop()
     running.release()
     before = job.status(lambda status: status.state == "stopped")
@@ -97,11 +106,25 @@ def test_a_stop_reaches_a_resume_whose_agent_has_yet_to_call(make, fault_free):
     running = job.hold("computing", 5, 0)
     job.stop()
     running.release()
-    before, born = job.ends(Exit.STOPPED), job.trap("born", 0, "late")
-    job.start("agent-9").caught(born)
+    before, born = job.ends(Exit.STOPPED), start_unheard(job)
     assert job._target.stop(120).state == "stopped"
     born.release()
     job.until(lambda: not job.agents, "the agent to exit")
     assert job.processes["agent-9"].returncode == Exit.STOPPED
     assert job.status().view == before.view
     assert job.start().result() == fault_free(job)
+
+
+@pytest.mark.xfail(reason="stop-misses-resuming-job", strict=False)
+def test_such_a_stop_outlives_a_restart_of_the_coordinators(make):
+    job = make(HeldWithAWrongClock, machines=1, coordinators=1)
+    running = job.hold("computing", 5, 0)
+    job.stop()
+    running.release()
+    job.ends(Exit.STOPPED)
+    born = start_unheard(job)
+    job._target.stop(120)
+    job.restart("coordinator-0")
+    born.release()
+    job.until(lambda: not job.agents, "the agent to exit")
+    assert job.processes["agent-9"].returncode == Exit.STOPPED

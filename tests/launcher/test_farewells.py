@@ -26,6 +26,9 @@ if "agent" in sys.orig_argv:
         shown, timed_at = clocks.get(self, (self._told_at, None))
         is_timed = Path(f"timed-{self._process.pid}").exists()
         shown += now - timed_at if is_timed and timed_at is not None else 0
+        if (tick := Path("half-a-second")).exists():
+            shown += 0.5
+            tick.unlink()
         clocks[self] = shown, now if is_timed else None
         if not (over := is_over(self, shown, efforts)):
             Path("spared").touch()
@@ -212,7 +215,12 @@ import asyncio, os
 from samestep.cli.main import main
 from samestep.launcher import supervisor
 
-wind_down = supervisor.Supervisor.wind_down
+wind_down, hear_notice = supervisor.Supervisor.wind_down, supervisor.Supervisor._hear_notice
+
+def count_notice(self, pid):
+    with open("notices", "a") as notices:
+        notices.write(".")
+    hear_notice(self, pid)
 
 async def wind_down_once_begun(self, end):
     while not os.path.exists("begun"):
@@ -220,6 +228,7 @@ async def wind_down_once_begun(self, end):
     await wind_down(self, end)
 
 supervisor._EXIT_S, supervisor.Supervisor.wind_down = 15, wind_down_once_begun
+supervisor.Supervisor._hear_notice = count_notice
 main()
 """
 
@@ -239,6 +248,7 @@ def test_a_launcher_waits_for_an_agent_that_waits_for_its_program(shell):
     program = shell.program[0], "-c", IMPATIENT_ONCE_BEGUN
     shell.run(*RUN, "--until", 5, "train.py", program=program, code=75)
     assert (shell.folder / "exported").exists()
+    assert len((shell.folder / "notices").read_text()) > 19 / FORMER_GRACE_S
 
 
 def test_a_paused_agent_gets_no_deadline_at_a_stop(shell):
@@ -346,6 +356,9 @@ def test_exit_handlers_get_their_own_time_after_a_long_finally(shell):
         @atexit.register
         def handle():
             for _ in range(5):
+                (tick := Path("half-a-second")).touch()
+                while tick.exists():
+                    time.sleep(0.02)
                 Path("spared").unlink(missing_ok=True)
                 wait_for("spared")
             Path("handled").touch()

@@ -3,14 +3,14 @@
 import os
 import shutil
 import signal
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
 from samestep import load_state
 from samestep.client import Target
 from samestep.core import entries
-from samestep.core.errors import UsageError
+from samestep.core.errors import DataError, UsageError
 from samestep.launcher.outdated import retire_outdated_ledgers
 from samestep.launcher.renumber import note_new_name, renumber
 from samestep.protocol.consensus import Block, Outline, Write
@@ -103,8 +103,13 @@ def test_a_lost_leaders_last_entry_does_not_keep_it_from_other_coordinators(shel
 def test_a_host_that_died_in_the_job_gives_a_state_only_by_its_step(shell):
     job = Hosts(shell, "ABC", "--keep-every", 4, shell.script, "--gate", "open")
     job.reach(10)
-    shell.until(lambda: 4 in RunFiles(shell.folder / "A").history().checkpoints)
-    assert load_state(shell.folder / "A")
+
+    def has_saved():  # The ledger may name a checkpoint before this host has its copy.
+        with suppress(DataError):
+            is_named = 4 in RunFiles(shell.folder / "A").history().checkpoints
+            return is_named and load_state(shell.folder / "A", 4) and load_state(shell.folder / "A")
+
+    shell.until(has_saved)
     job.kill()
     for folder in shell.folder / "A", shutil.copytree(shell.folder / "A", shell.folder / "copy"):
         with pytest.raises(UsageError, match="may have gone on"):

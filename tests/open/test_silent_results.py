@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from samestep.state.state import State, decode
-from tests.interface.small_jobs import result, run, write
+from tests.interface.small_jobs import result, run, status, write
 from tests.launcher.hosts import Hosts
 from tests.state.test_carried import names
 from tests.state.test_identities import Holder
@@ -66,5 +66,6 @@ def test_a_first_value_that_is_read_after_join_is_kept_or_refused(shell):
     script, loop = shell.folder / "train.py", "for step, total in"
     script.write_text(script.read_text().replace(loop, f"base = state['w'][0] + 100\n    {loop}"))
     run(shell, "--until", 6, workers=1, code=75)
+    assert 5 in status(shell)["checkpoints"]  # A replay from step 0 would hide the bug.
     job = shell.start("run", "--dir", "run", "train.py")
-    assert job.process.wait() in (2, 4) or result(job) == 112
+    assert job.process.wait(120) in (2, 4) or result(job) == 112

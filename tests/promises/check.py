@@ -202,20 +202,33 @@ def without_followers(history, known_at):
 def may_have_lost(history, whole, reach):
     """A function that says whether a `Yielded` may be for a pass that its rank did not end before.
 
-    A worker's life ended at that step, or the rank had never come to it. With `balance`, passes
-    may also be lost for `reach` steps before one that did not have every rank.
+    The life of that rank's worker ended there, or the rank had never come to it. Where ranks may
+    have been dealt anew, any worker's counts. With `balance`, passes may also be lost for `reach`
+    steps before one that did not have every rank.
     """
     begun = {who: event.step for who, event in history.of(Began)}
     breaks = {step - back for step in begun.values() for back in (0, 1)}
+    lost = {
+        (begun[who] - back, event.rank)
+        for who, event in history.of(Began, Yielded)
+        for back in (0, 1)
+        if who in begun and event.step >= begun[who] - 1
+    }
     if reach:
         breaks |= set(range(history.length)) - set(whole)
+    else:
+        sizes = collections.defaultdict(set)
+        for _, event in history.of(Began):
+            sizes[event.step].add(event.world_size)
+        breaks = {step for step in breaks if len(sizes[step] | sizes[step + 1]) > 1}
     first = collections.defaultdict(lambda: math.inf)
     for _, event in history.of(Yielded):
         first[event.step, event.rank] = min(event.time, first[event.step, event.rank])
 
     def is_excused(event):
-        is_first = first[event.step, event.rank] == event.time
-        return is_first or not breaks.isdisjoint(range(event.step, event.step + reach + 1))
+        if first[event.step, event.rank] == event.time or (event.step, event.rank) in lost:
+            return True
+        return not breaks.isdisjoint(range(event.step, event.step + reach + 1))
 
     return is_excused
 

@@ -19,9 +19,13 @@ def large_state(monkeypatch):
     monkeypatch.setattr(recording, "_STATE_BYTES_A_STEP", 1)
 
 
+def others_of(agent, survivor):
+    return [each for each in agent.local_workers.values() if each is not survivor]
+
+
 def kill_others(job, survivor):
     for agent in job.agents():
-        for worker in set(agent.local_workers.values()) - {survivor}:
+        for worker in others_of(agent, survivor):
             worker.crash()
 
 
@@ -188,7 +192,7 @@ def kill_in_the_roll_call_of_a_resize(job, survivor):
     assert job.world.run(60, lambda: leader_of(job).leader.term.directive.action is Action.WAIT)
     for agent in job.agents():
         if agent.member.context.place is not None:
-            for worker in set(agent.local_workers.values()) - {survivor}:
+            for worker in others_of(agent, survivor):
                 agent.exited(worker, "was killed")
 
 
