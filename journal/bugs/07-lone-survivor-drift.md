@@ -23,4 +23,4 @@ the last pass again, or up to 64 if the state is large and the sums are small. S
 **What is left.** Under `balance` a survivor goes on alone, and its state is the job's. A change is also kept if the last pass kills the
 other ranks a second time, or if the job shrinks to one worker or stops without the other machine. After several faults it is kept if the survivor carries
 data without which the job would halt, or if the job has been restored since that step's commit. So it is if one fault's spare has another size and changes the ranks.
-The expected failures are in `tests/open/test_survivors.py` and `test_remainders.py`.
+The expected failures are in `tests/open/test_survivors.py` and `test_remainders.py`. The case of carried data was only reasoned about, and has none.

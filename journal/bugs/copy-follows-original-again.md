@@ -14,5 +14,8 @@ that the former folders are another run's.
 **Test.** `test_a_backup_in_a_former_place_does_not_follow_its_original`, in
 `tests/launcher/test_shared_folder.py`.
 
-**Cost.** None. By reading, such a backup still follows its original if its very first start is also given a new,
-empty `--checkpoint-dir`. It then logs that it takes up a history.
+**Cost.** None.
+
+**What is left (open).** Such a backup still follows its original if its very first start is also given a new,
+empty `--checkpoint-dir`. It then logs that it takes up a history. No fix was built. The expected failure is in
+`tests/open/test_mounts.py`.

@@ -15,7 +15,10 @@ has the flag false on every rank already.
 A flag that is false on all ranks was weighed and not built. The loss of any machine would repeat rank 0's writes.
 
 **Test.** `tests/interface/test_lost_passes.py`. The outside check asked for the flag to be true in every old pass. It now excuses a pass at
-which some worker's life ended, or that the rank had never come to, and under `balance` those that a follower may have owed then.
+which the life of that rank's worker ended (any worker's, if the world size changed there), or that the rank had never come to, and under `balance` those that a follower may have owed then.
 
 **Cost.** A rank that is named may well have ended its pass, and then writes twice. Under `balance` that holds for each pass since the
-last comparison. The ledger does not say which passes a new worker missed while it started under `balance`, so those are not made up.
+last comparison.
+
+**What is left (open).** The ledger does not say which passes a new worker missed while it started under `balance`, so those are not made up.
+No fix was built. The expected failure is in `tests/open/test_repeats.py`.

@@ -12,5 +12,12 @@
 
 **Cost.** The test of the watch takes 13 s longer.
 
-**What is left.** Several tests in `tests/launcher/test_farewells.py` need a worker or an agent to answer within
-5 s, the grace that they are about.
+## A second reading
+
+| Test | Race | Fix |
+| --- | --- | --- |
+| Four in `tests/launcher/test_farewells.py` | A worker had to answer within 5 s, the grace that they are about | The agent's clock for that grace runs only where the program says so |
+| `test_a_launcher_waits_for_an_agent_that_waits_for_its_program` | An agent had to give notice within 5 s | It has 15 s, the program takes 19, and the notices are counted |
+| Two in `tests/faults/test_arrivals.py` | An agent was a fraction of a second older than the stop, and a heartbeat that took longer would make it look younger | It is 8 s older |
+| `test_a_host_that_died_in_the_job_gives_a_state_only_by_its_step` | The ledger could name a checkpoint before that host had its copy | It waits for the copy |
+| The stories of a lone survivor | Workers were killed in the order of their addresses in memory | They are killed by rank |

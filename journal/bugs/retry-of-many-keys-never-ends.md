@@ -29,7 +29,7 @@ So no work in an agent can fail every attempt, whatever it is.
 **Tests.** `test_a_finished_reduction_leaves_no_work_for_the_collector_or_the_steps_end`, and
 `test_a_machine_that_was_only_busy_gets_twice_as_long_until_a_step_passes`.
 
-**What is left.** To hand a worker its results, to begin a retry and to end the step still take one turn each, of 0.3 to 1 s of processor time at 50,000 keys.
+To hand a worker its results, to begin a retry and to end the step still take one turn each, of 0.3 to 1 s of processor time at 50,000 keys.
 On the two crowded cores, the case now commits after one retry and no machine is taken for silent.
 
 **Cost.** A machine that pauses and then dies within one step is replaced after two time-outs.

@@ -10,7 +10,7 @@
 If either is taken for 3 s, it exits 2 and names `--port`. That serves hosts without a coordinator too. A host that the first job does not use is refused when a leader answers that was started with
 another list of coordinators. A launcher also keeps to the job id that it first saw, and names it when it asks for a stop.
 
-**What is left.** A host that the first job does not use, whose list begins with the very same coordinators, is a spare for that job. That is how machines are added.
+A host that the first job does not use, whose list begins with the very same coordinators, is a spare for that job. That is how machines are added.
 
 **Tests.** `test_a_second_launch_on_the_same_hosts_is_refused` and `test_a_launch_that_shares_one_coordinators_address_does_not_join_that_job`.
 

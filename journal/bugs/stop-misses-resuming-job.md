@@ -10,7 +10,9 @@
 
 Coordinators that are started by hand cannot know whether agents will follow, and report the halt until one does. So `stop` by address always sends its request,
 and every coordinator of a halted job notes when it came. An agent that was started by hand before then is sent away with that halt. No dates are compared.
-The note is in memory: it serves the seconds in which agents are starting, and is lost if the coordinators restart in them.
+
+**What is left (open).** The note is in memory. It serves the seconds in which agents are starting, and is lost if the coordinators restart in them.
+No fix was built. The expected failure is in `tests/faults/test_arrivals.py`.
 
 **Tests.** `test_a_stop_that_meets_a_resume_stops_the_new_run`, and `test_a_stop_reaches_a_resume_whose_agent_has_yet_to_call`.
 
