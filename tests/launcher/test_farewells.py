@@ -371,3 +371,35 @@ def test_exit_handlers_get_their_own_time_after_a_long_finally(shell):
     )
     shell.run(*RUN, "--until", 5, "--deadline", 5, "train.py", code=75)
     assert (shell.folder / "handled").exists()
+
+
+UNSEEN = """
+from samestep.cli.main import main
+from samestep.launcher import supervisor
+
+note = supervisor.Supervisor._note
+
+def note_no_agent(self, status):
+    status.agents = []  # As if the job had begun and halted between two answers.
+    note(self, status)
+
+supervisor.Supervisor._note = note_no_agent
+supervisor.Supervisor._hear_notice = lambda self, pid: None  # As if the halt had come first.
+supervisor._EXIT_S = 600
+main()
+"""
+
+
+def test_a_launcher_waits_for_an_agent_that_no_status_had_shown(shell):
+    write_program(
+        shell,
+        """
+        try:
+            list(job.map_reduce(body))
+        finally:
+            time.sleep(3)
+            Path("exported").touch()
+        """,
+    )
+    shell.run(*RUN, "--until", 5, "train.py", program=(shell.program[0], "-c", UNSEEN), code=75)
+    assert (shell.folder / "exported").exists()

@@ -104,6 +104,7 @@ def serve(
         home = take_home(address.rpartition(":")[0], folder)
         cores = max(len(CORES) // threads, 1) if len(CORES) < workers * threads else 0
         me = Machine(secrets.randbits(63), address, workers, home, zone, host_number, cores)
+        notice.give(me.id)
         return await agent.serve(me, policy, began_at, origin, quiet_end=quiet_end)
 
     try:

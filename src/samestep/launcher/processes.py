@@ -29,6 +29,7 @@ class Processes:
         # restarted agent runs the same program, even if the files have since been edited.
         self._source_log = sources.new_log()
         self.on_notice: Callable[[int], None] = lambda pid: None
+        self.agent_ids: dict[int, int] = {}  # By pid, as each agent has told its own.
         self._notices = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         asyncio.get_running_loop().add_reader(self._notices[0], self._hear)
         adopt_orphans()
@@ -65,8 +66,11 @@ class Processes:
                 os.waitpid(pid, 0)
 
     def _hear(self) -> None:
-        for pid in notice.read_notices(self._notices[0]):
-            self.on_notice(pid)
+        for pid, own_id in notice.read_notices(self._notices[0]):
+            if own_id:
+                self.agent_ids[pid] = own_id
+            else:
+                self.on_notice(pid)
 
     def _reap(self) -> None:
         with suppress(ChildProcessError):

@@ -180,9 +180,10 @@ class Supervisor(ABC):
 
         def time_for(agent: Service) -> float:
             """An agent that the halt does not name has no work to finish."""
-            if halt is None or agent.agent_id is None:
-                return 0.0
-            return _EXIT_S if agent.agent_id in halt.agents else _NOTICE_S
+            own_id = self._processes.agent_ids.get(agent.pid or 0, 0)  # A status may come too late.
+            if halt and not {agent.agent_id, f"{own_id:016x}"}.isdisjoint(halt.agents):
+                return _EXIT_S
+            return _NOTICE_S if halt and agent.agent_id else 0.0
 
         await asyncio.gather(*(self._see_off(x, time_for(x)) for x in self.agents.values()))
         for service in self._coordinators:

@@ -1,4 +1,4 @@
-"""The pipe by which an agent tells its launcher that it is still ending, and must not be killed."""
+"""The pipe by which an agent tells its launcher its id, and later that it is still ending."""
 
 import os
 import struct
@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 VARIABLE = "SAMESTEP_NOTICE_FD"
-_PID = struct.Struct("i")
+_NOTICE = struct.Struct("qq")  # A pid, and an id or 0.
 
 
 class Notice:
@@ -15,12 +15,13 @@ class Notice:
     def __init__(self) -> None:
         self._pipe = os.environ.pop(VARIABLE, None)
 
-    def give(self) -> None:
+    def give(self, own_id: int = 0) -> None:
+        """With no id, it says that the agent is ending, and must not be killed."""
         if self._pipe is not None:
             with suppress(OSError):
-                os.write(int(self._pipe), _PID.pack(os.getpid()))
+                os.write(int(self._pipe), _NOTICE.pack(os.getpid(), own_id))
 
 
-def read_notices(pipe: int) -> Iterator[int]:
-    """The pids of the agents that have given notice. Call it when the pipe is readable."""
-    return (pid for (pid,) in _PID.iter_unpack(os.read(pipe, 1024 * _PID.size)))
+def read_notices(pipe: int) -> Iterator[tuple[int, ...]]:
+    """The pid and the id of each notice. Call it when the pipe is readable."""
+    return _NOTICE.iter_unpack(os.read(pipe, 1024 * _NOTICE.size))
