@@ -266,3 +266,16 @@ def test_steps_that_outlast_the_deadline_do_not_restart_the_replay(workers, chan
         assert "before step 21: the state's key 'weights' differs" in ending_of(job).reason
     else:
         assert job.world.run(600, lambda: history.cursor == 22) and survivor.alive
+
+
+def test_a_kill_in_the_first_step_after_a_shrink_to_two_workers_copies_no_change():
+    job = drifting((1, 1, 1), slots=6)
+    history, survivor, other = job.referee.history, *(agent_at(job, place) for place in (0, 1))
+    assert job.world.run(10, lambda: survivor.local_workers[0].step == 21)
+    survivor.local_workers[0].state = survivor.local_workers[0].state + 1
+    job.referee.excused.add(Exit.NOT_REPRODUCIBLE)
+    leader_of(job).leader.request_resize(2)
+    assert job.world.run(60, lambda: history.view.world_size == 2)
+    assert history.view.machines == (survivor.machine, other.machine)
+    other.local_workers[0].crash()
+    assert "step 21: the replay gave other bits" in ending_of(job).reason

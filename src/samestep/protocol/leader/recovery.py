@@ -249,16 +249,19 @@ def _has_replayed(
 def _is_uncompared(
     history: History, live: int, heartbeats: Mapping[int, Heartbeat], *, carries: bool
 ) -> bool:
-    """Whether several faults have left one worker, whose state nobody has compared.
+    """Whether faults have left one worker, whose state nobody has compared.
 
-    If one fault can do that, the survivor has a recording. With `balance`, one worker may go on
-    alone in any case. The job goes back for the last pass alone only once, since that pass may kill
-    the others every time, and not if the survivor `carries` data without which it would halt.
+    If one fault could do that when the last step ran, the survivor has a recording. With `balance`,
+    one worker may go on alone in any case. The job goes back for the last pass alone only once,
+    since that pass may kill the others every time, and not if the survivor `carries` data without
+    which it would halt.
     """
     view, start = history.view, history.start
-    if view is None or start is None or start.balance or may_leave_one(view):
+    if view is None or start is None or start.balance:
         return False
     last_ran = next((x for x in reversed(history.recent_views) if x.start < live), view)
+    if may_leave_one(view) and (may_leave_one(last_ran) or carries):
+        return False
     if 1 in (view.world_size, last_ran.world_size):
         return False  # No other rank has had a state of its own.
     members = (heartbeats[each.id] for each in view.machines if each.id in heartbeats)
