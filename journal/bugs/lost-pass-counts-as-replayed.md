@@ -7,18 +7,15 @@ with `step.replayed` true, so a write that it guarded was skipped there too.
 
 **Cause.** The leader called a pass done if the state had been compared since. It did not consult `View.cut_short`.
 
-**Fix.** The history keeps the passes and ranks that the log has named, until a replay has run them and gone on to a commit. In a replay
-the flag is false on those ranks alone. Such a rank may then be the only one to call a guarded `job.checkpoint`, which stopped the job in
-`37-follower-in-replay-not-replayed`. So its names do not count, like those of a worker that ran no pass. A pass that evaluated or left the loop
-has the flag false on every rank already.
+**Open.** Two fixes were built, and both did more harm than the bug. Here a write is missing and the log says that it may be.
+With either fix, an older write could replace a newer one in silence (`made-up-pass-overwrites-newer-export.md`).
 
-A flag that is false on all ranks was weighed and not built. The loss of any machine would repeat rank 0's writes.
+1. The history kept the passes and ranks that the log had named, and a replay had the flag false in those passes, on those ranks alone.
+   Such a rank's `job.checkpoint` names did not count. The missing write was made up, but out of order. The outside check had to excuse those passes.
+   It did not cover the passes that a new worker misses while it starts under `balance`, which the ledger does not have.
+2. The flag stayed false on that rank from its first lost pass to the end of the replay. That gave the newest export in one of four trials.
 
-**Test.** `tests/interface/test_lost_passes.py`. The outside check asked for the flag to be true in every old pass. It now excuses a pass at
-which the life of that rank's worker ended (any worker's, if the world size changed there), or that the rank had never come to, and under `balance` those that a follower may have owed then.
+A flag that is false on all ranks from the lost pass on was only reasoned about. The loss of any machine would repeat rank 0's writes,
+and a replay that ends early would still leave an old export.
 
-**Cost.** A rank that is named may well have ended its pass, and then writes twice. Under `balance` that holds for each pass since the
-last comparison.
-
-**What is left (open).** The ledger does not say which passes a new worker missed while it started under `balance`, so those are not made up.
-No fix was built. The expected failure is in `tests/open/test_repeats.py`.
+**Test.** Two expected failures in `tests/open/test_repeats.py`, one of them with `balance`.

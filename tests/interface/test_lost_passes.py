@@ -1,8 +1,6 @@
-"""A replay makes up for a pass that a rank lost, on that rank alone."""
+"""A replay across a pass that a rank lost leaves what later passes wrote."""
 
 import pytest
-
-from samestep import load_state
 
 from .small_jobs import result, run, write
 
@@ -10,28 +8,14 @@ pytestmark = pytest.mark.slow
 
 LOOP = """
     if (n, job.rank) == (3, 0): die_once()
-    if not step.replayed:
-        with open("log", "a") as log: log.write(f"{n} {job.rank}\\n")
-        if n == 3: job.checkpoint("best")
+    if n in (3, 7) and job.rank == {} and not step.replayed:
+        with open("best", "w") as best: best.write(str(n))
 """
 
 
-def take_log(shell):
-    """The steps and ranks that have been logged since the last call."""
-    lines = (shell.folder / "log").read_text().splitlines()
-    (shell.folder / "log").unlink()
-    return sorted(tuple(map(int, line.split())) for line in lines)
-
-
-@pytest.mark.parametrize("machines", [1, 3])
-def test_a_replay_makes_up_once_for_a_guarded_write_that_was_lost(shell, machines):
-    write(shell, loop=LOOP, steps=20)
-    options, workers = ("--machines", machines, "--no-self-test"), 3 // machines
-    run(shell, *options, "--until", 10, workers=workers, code=75)
-    assert [rank for step, rank in take_log(shell) if step == 3] == [1, 2]
-    options += "--recover", "origin"
-    run(shell, *options, "--until", 15, workers=workers, code=75)
-    assert [each for each in take_log(shell) if each[0] < 9] == [(3, 0)]
-    assert result(run(shell, *options, workers=workers)) == 20
-    assert take_log(shell)[0][0] >= 14
-    assert load_state(shell.folder / "run", "best")["w"][0] == 4
+@pytest.mark.parametrize("writer", ["0", "n % 3"], ids=["one rank", "by turns"])
+def test_a_replay_writes_no_old_export_over_a_newer_one(shell, writer):
+    write(shell, loop=LOOP.format(writer), steps=20)
+    run(shell, "--no-self-test", "--until", 12, workers=3, code=75)
+    assert result(run(shell, "--no-self-test", "--recover", "origin", workers=3)) == 20
+    assert (shell.folder / "best").read_text() == "7"

@@ -57,6 +57,18 @@ def test_a_pass_that_sleeps_for_over_30_deadlines_runs_once(shell):
 
 
 @pytest.mark.xfail(reason="lost-pass-counts-as-replayed", strict=False)
+def test_a_replay_makes_up_for_a_guarded_write_that_was_lost(shell):
+    loop = """
+        if (n, job.rank) == (3, 0): die_once()
+        if job.rank == 0 and not step.replayed: once(f"logged-{n}")
+    """
+    write(shell, loop=loop)
+    run(shell, "--until", 10, workers=3, code=75)
+    run(shell, "--recover", "origin", workers=3)
+    assert (shell.folder / "logged-3").exists()
+
+
+@pytest.mark.xfail(reason="lost-pass-counts-as-replayed", strict=False)
 def test_a_replay_makes_up_for_the_passes_that_went_by_while_a_new_worker_started(shell):
     before = 'while os.path.exists("died") and not os.path.exists("12-1"): time.sleep(0.02)'
     loop = """

@@ -199,40 +199,6 @@ def without_followers(history, known_at):
     return sorted(step for step in full if step + 1 in full)
 
 
-def may_have_lost(history, whole, reach):
-    """A function that says whether a `Yielded` may be for a pass that its rank did not end before.
-
-    The life of that rank's worker ended there, or the rank had never come to it. Where ranks may
-    have been dealt anew, any worker's counts. With `balance`, passes may also be lost for `reach`
-    steps before one that did not have every rank.
-    """
-    begun = {who: event.step for who, event in history.of(Began)}
-    breaks = {step - back for step in begun.values() for back in (0, 1)}
-    lost = {
-        (begun[who] - back, event.rank)
-        for who, event in history.of(Began, Yielded)
-        for back in (0, 1)
-        if who in begun and event.step >= begun[who] - 1
-    }
-    if reach:
-        breaks |= set(range(history.length)) - set(whole)
-    else:
-        sizes = collections.defaultdict(set)
-        for _, event in history.of(Began):
-            sizes[event.step].add(event.world_size)
-        breaks = {step for step in breaks if len(sizes[step] | sizes[step + 1]) > 1}
-    first = collections.defaultdict(lambda: math.inf)
-    for _, event in history.of(Yielded):
-        first[event.step, event.rank] = min(event.time, first[event.step, event.rank])
-
-    def is_excused(event):
-        if first[event.step, event.rank] == event.time or (event.step, event.rank) in lost:
-            return True
-        return not breaks.isdisjoint(range(event.step, event.step + reach + 1))
-
-    return is_excused
-
-
 def check_not_lost(history, skew_s):
     """Once anyone has seen a step committed, whoever asks or joins later sees that too."""
     times, counts, _ = zip(*sorted(claims(history)), strict=True)
@@ -244,7 +210,6 @@ def check_not_lost(history, skew_s):
     (spec,) = {event.spec for _, event in history.of(Joining)}
     doubt = DRIFT_STEPS if spec.ballast else 1
     whole = [0, *without_followers(history, known_at)]
-    makes_up = may_have_lost(history, whole, doubt + 3 if spec.balance else 0)
     for who, events in history.files.items():
         floor, replaying = 0, None
         for event in events:
@@ -266,7 +231,7 @@ def check_not_lost(history, skew_s):
                     if event.step < floor and replaying != event.step:
                         yield "not lost", f"{who} committed step {event.step} anew after {floor}"
                     ended = event.step < owed_from - doubt and not spec.evaluates_after(event.step)
-                    if ended and not event.replayed and not makes_up(event):
+                    if ended and not event.replayed:
                         yield "replayed", f"{who} took pass {event.step} for new after {floor}"
                     floor = max(floor, event.step + 1)
 

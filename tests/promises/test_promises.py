@@ -114,16 +114,6 @@ def test_balance_excuses_no_pass_that_every_rank_has_ended(honest):
     assert "replayed" in broken_rules(falsified(files, Yielded, lambda e: replace(e, step=1)))
 
 
-def test_a_lost_worker_excuses_only_its_own_ranks_pass(honest):
-    files = falsified(honest, Yielded, lambda e: replace(e, step=1))
-    began = next(e for events in honest.values() for e in events if type(e) is Began)
-    excused = [
-        "replayed" not in broken_rules(files | {"lost": [replace(began, step=2, rank=rank)]})
-        for rank in range(began.world_size)
-    ]
-    assert sorted(excused) == [False, False, False, True]
-
-
 def test_another_world_size_is_noticed(honest):
     def grown(event):
         return replace(event, slots=8) if type(event) is Yielded and event.step > 30 else event

@@ -37,7 +37,6 @@ from samestep.core.order.order import ORDER_VERSION
 from samestep.core.os_text import as_given
 from samestep.protocol.commit_index import CommitIndex
 from samestep.protocol.data_plan import PLAN_SETTINGS, moves_the_past, plan_of, refusal
-from samestep.protocol.lost_passes import LostPasses
 from samestep.protocol.retention import Retention
 from samestep.protocol.state_checks import StateChecks
 
@@ -99,7 +98,6 @@ class History:
         self.evaluations: dict[int, dict[int, int]] = {}
         self.last_run = 0  # The last step that was committed and not skipped.
         self.checks = StateChecks()
-        self.lost_passes = LostPasses()
         self.trial: Trial | None = None  # It is set until its step is committed, or the job halts.
         self.trial_begun = False  # Whether a view has restarted workers for it.
         self.refuted = False  # The job halted as not reproducible, and has committed nothing since.
@@ -219,7 +217,6 @@ class History:
                 self.step_in_view = self.cursor
                 self.slots, self.chain = entry.next_slots, entry.chain
                 self.recent_commits.append(entry)
-                self.lost_passes.note_commit()
                 self._note_metrics(entry)
                 self.pacing = entry.pacing or self.pacing
                 self.written += entry.written
@@ -248,8 +245,6 @@ class History:
                 self.recent_views.append(entry)
                 if entry.source is not StateSource.LIVE:
                     self.restored_at = self.cursor
-                balances = self.start is not None and self.start.balance
-                self.lost_passes.note_view(entry, self.checks.step, balances=balances)
                 if self.resize and entry.policy and entry.policy.machines != self.resize.base:
                     self.resize = None  # Another `--machines` has replaced it.
                 if shared := as_given(entry.shared):

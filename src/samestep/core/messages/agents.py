@@ -66,7 +66,6 @@ class Directive(Record, frozen=True, tag=True):
     about: tuple[Name, ...] = ()  # The keys whose contributions a `Stall` is to tell of.
     check: bool = False  # Digest the whole state, even if it is not due.
     pass_done: bool = False  # The loop's pass after this step is known to have run to its end.
-    lost_by: tuple[int, ...] = ()  # But not on these ranks.
     last: bool = False  # The loop ends here.
     # An untested worker may run this step only before a witness. See `protocol.leader.proofs`.
     needs_witness: bool = False

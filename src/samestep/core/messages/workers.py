@@ -28,7 +28,6 @@ class Assignment(Record, frozen=True):
     shared: Spans | None = None  # With `balance`, the machine's slots, which its workers claim.
     all_work: bool = False  # With `balance`, whether every rank of the job gets a slot.
     hashes: bool = False  # Hash what slot 0 contributes, if it comes to this worker.
-    makes_up: bool = False  # `pass_done` is false only because this rank lost that pass.
 
 
 class Slots(Record, frozen=True, tag=True):

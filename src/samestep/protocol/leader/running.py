@@ -320,7 +320,6 @@ class Running:
             or term.recorded_state(step) is not None
             or (term.balances and cover.must_check(step)),
             pass_done=rerun or (step < ended and not decisive),
-            lost_by=() if rerun else history.lost_passes.ranks(step),
             last=step == history.limit,
             needs_witness=witnessed,
             witness=self._witness if witnessed else None,

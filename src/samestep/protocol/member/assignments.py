@@ -92,7 +92,6 @@ class Assignments:
         for worker in workers:
             if worker.step != step or worker.absent or worker.exited or worker.finished:
                 continue
-            makes_up = directive.pass_done and worker.rank in directive.lost_by
             assignment = Assignment(
                 step,
                 directive.action,
@@ -100,13 +99,12 @@ class Assignments:
                 worker.rank,
                 world_size,
                 directive.replayed,
-                directive.pass_done and not makes_up,
+                directive.pass_done,
                 directive.last,
                 proof if worker.untested or (worker is chosen and not own_slots) else None,
                 layout.own_slots if claims else None,
                 claims and layout.all_work,
                 hashes=hashes or (claims and worker is chosen and proof is not None),
-                makes_up=makes_up,
             )
             unchecked = must_check and worker.run and not worker.run.checks
             if worker.run is None or unchecked or not _serves(worker.run.assignment, assignment):
@@ -178,8 +176,6 @@ class Assignments:
         """A replay passes no step without this machine's vote, so it has had that step's order."""
         assert worker.step is not None
         replayed = self._latest.replayed and self._latest.step == worker.step
-        pass_done = replayed and self._latest.pass_done
-        makes_up = pass_done and worker.rank in self._latest.lost_by
         return Assignment(
             worker.step,
             Action.RUN,
@@ -187,10 +183,9 @@ class Assignments:
             worker.rank,
             world_size,
             replayed,
-            pass_done=pass_done and not makes_up,
+            pass_done=replayed and self._latest.pass_done,
             proof=0 if proves and worker.owes_proof else None,
             shared=(),
-            makes_up=makes_up,
         )
 
     def _deal(self, layout: MachineLayout) -> bool:

@@ -99,7 +99,6 @@ class Worker:
         self.backlog: deque[Owed] = deque()  # The steps by which it is behind its own machine,
         self.late_run: WorkerRun | None = None  # and its run of the first of them.
         self.alone = False  # Whether its last pass was for such a step.
-        self.made_up = False  # Whether its last pass was new to it, and a replay to other ranks.
         self.meeting: Meet | None = None  # Set while it waits for the machine's other workers.
         self.writing = False  # Whether it is writing to the memory that those workers share.
         self.ask: Ask | None = None  # Set while it takes part in an evaluation.
@@ -130,7 +129,6 @@ class Worker:
         self._move(Event.STEP_COMMITTED if ran else Event.STEP_SKIPPED)
         if ran and voted:
             self.weigh(Evidence.MATCHED if self.run.computes else Evidence.IDLED)
-        self.made_up = self.run.assignment.makes_up
         self.step, self.run, self.alone = step + 1, None, False
 
     def record_run(self) -> WorkerRun:

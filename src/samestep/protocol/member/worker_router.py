@@ -1,7 +1,5 @@
 """Hands each message from a worker to the part of the member that it is for, and handles exits."""
 
-from msgspec.structs import replace
-
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 from samestep.core.messages.evaluation import Evaluated, Wanted
@@ -124,9 +122,6 @@ class WorkerRouter:
     def _from_body(
         self, worker: Worker, message: Contribution | Waiting | Compared | Done, data: Bytes
     ) -> None:
-        if isinstance(message, Done) and worker.made_up and not message.findings.broke:
-            # It alone may have run a guarded `job.checkpoint`, which the ledger has already.
-            message = replace(message, findings=replace(message.findings, names=None))
         run = worker.own_run or worker.late_run
         if run is None or not run.note(message, data) or isinstance(message, Compared):
             return
