@@ -281,6 +281,23 @@ def test_a_host_that_is_cut_off_reads_the_end_in_the_shared_folder(shell, networ
         samestep.load_state(shell.folder / "c")
 
 
+@pytest.mark.xfail(reason="cut-off-worker-host-stays", strict=False)
+def test_a_cut_off_host_with_no_coordinator_reads_the_end_in_the_shared_folder(shell, network):
+    options = "--min-machines", 1, "--machine-timeout", 3, "--deadline", 600
+    hosts = Cabled(
+        shell, network, "abcd", *options, "--checkpoint-dir", "shared", shell.script, *GATED
+    )
+    hosts.launch("abcd")
+    hosts.status_when(lambda now: now.committed_steps == 10 and len(now.agents) == 4)
+    network.cut("d", "abc")
+    (shell.folder / "open").touch()
+    hosts.launchers["a"].ends_with(0)
+    try:
+        assert hosts.launchers["d"].process.wait(45) == 0
+    finally:
+        kill_all(shell, *hosts.launchers.values())
+
+
 @pytest.mark.xfail(reason="one-cut-link-strands-launch", strict=False)
 def test_a_coordinators_host_that_was_cut_off_at_a_stop_exits_with_no_shared_folder(shell, network):
     options = "--min-machines", 2, "--machine-timeout", 2

@@ -125,13 +125,18 @@ def test_a_limit_on_open_files_is_met_or_named(shell, workers, layers, code):
     assert "memory" not in run.err.splitlines()[-1] if code else "restarting" not in run.err
 
 
-@pytest.mark.slow
-def test_a_log_that_nobody_reads_holds_up_no_coordinator(shell):
-    outlet, inlet = os.pipe2(os.O_NONBLOCK)
+def full_pipe():
+    outlet, inlet = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
     with suppress(BlockingIOError):
         while True:
             os.write(inlet, b"\n" * 4096)
     os.set_blocking(inlet, True)
+    return outlet, inlet
+
+
+@slow
+def test_a_log_that_nobody_reads_holds_up_no_coordinator(shell):
+    outlet, inlet = full_pipe()
     job = shell.start(
         "run", "--dir", "run", "--verbose", shell.script, "--gate", "open", stderr=inlet
     )
@@ -142,3 +147,14 @@ def test_a_log_that_nobody_reads_holds_up_no_coordinator(shell):
     with open(outlet, "rb") as reader:
         reader.read()
     job.ends_with(0)
+
+
+@slow
+def test_a_report_that_nobody_reads_does_not_hide_the_jobs_end(shell):
+    outlet, inlet = full_pipe()
+    job = shell.start(*RUN, *shell.endless, stdout=inlet, stderr=inlet)
+    os.close(inlet)
+    shell.status_when(lambda now: now.committed_steps > 0)
+    shell.run("stop", "--dir", "run")
+    os.close(outlet)
+    job.ends_with(75)
