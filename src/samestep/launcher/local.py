@@ -52,6 +52,7 @@ def run_job(
     heritages = heritages_for_run(home, shared)
     fresh = not home.ledgers() and options.checkpoint_dir is None
     with ExitStack() as stack:
+        stack.callback(os.close, lock)  # The last line of output may wait long for its reader.
         usual = 3 if options.caller is None else 1
         addresses = [reserve_port(stack) for _ in range(coordinators or before or usual)]
         for address in addresses:
