@@ -257,3 +257,14 @@ def stop_as_a_machine_dies(workers, step, spares=1):
     next(each for each in job.agents() if each.machine in history.view.machines).die()
     leader_of(job).request_stop()
     return job
+
+
+def test_a_guarded_name_in_a_lone_survivors_recording_stops_no_replay():
+    """Rank 0 takes its copy of the state with it, so the older recording goes on past the name."""
+    job = drifting((2,))
+    job.habits.names_at, history, (agent,) = 22, job.referee.history, job.agents()
+    assert job.world.run(60, lambda: history.cursor == 23)
+    agent.exited(agent.local_workers[0], "was killed")
+    assert job.world.run(10, lambda: history.view.ahead)
+    assert history.view.start < 22 < history.view.ahead
+    assert job.world.run(200, job.ended) and history.finished and history.named == {"best": 22}

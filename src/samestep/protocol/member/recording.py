@@ -6,6 +6,8 @@ workers replay the steps, and the survivor waits *ahead*, while its recorded run
 vote for it. So it runs nothing twice and keeps its variables, and the states meet where it stands.
 """
 
+from msgspec.structs import replace
+
 from samestep.core.entries import Policy, Recover, Start, View
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.layout import may_leave_one
@@ -39,7 +41,10 @@ class Recording:
         """Call when the step of their runs is committed."""
         self._steps += 1
         for worker in workers:
-            self._bytes += sum(len(data) for _, data in worker.record_run().contributions)
+            run = worker.record_run()
+            self._bytes += sum(len(data) for _, data in run.contributions)
+            if run.done:  # The ledger has its names, and a replay may skip `job.checkpoint`.
+                run.done = replace(run.done, findings=replace(run.done.findings, names=None))
 
     def covers(self, worker: Worker) -> bool:
         """Whether the worker has gone on from this state, and all its runs since are recorded."""
