@@ -130,6 +130,21 @@ def test_a_stop_saves_the_state_though_each_machine_has_a_worker_that_cannot_sta
     assert history.halt.code is Exit.STOPPED and history.cursor in history.checkpoints
 
 
+def test_a_stop_waits_thirty_deadlines_if_all_of_a_runs_first_workers_hang(monkeypatch):
+    job = job_at(6, deadline_s=1)
+    world, history = job.world, job.referee.history
+    view = history.view.number
+    for agent in job.agents():
+        agent.die()
+    start_slowly(monkeypatch, 10_000)
+    job.start_agents()
+    assert world.run(30, lambda: history.view.number > view)
+    assert not world.run(100, lambda: history.view.number > view + 1)
+    job.referee.excused |= {Exit.STOPPED}
+    leader_of(job).leader.request_stop()
+    assert world.run(50, lambda: history.halt) and "`join`" in history.halt.reason
+
+
 def test_a_stop_waits_only_once_for_a_runs_first_workers(monkeypatch):
     job = job_at(6, deadline_s=1)
     world, history = job.world, job.referee.history
@@ -142,6 +157,31 @@ def test_a_stop_waits_only_once_for_a_runs_first_workers(monkeypatch):
     job.referee.excused |= {Exit.STOPPED}
     leader_of(job).leader.request_stop()
     assert world.run(50, lambda: history.halt) and "`join`" in history.halt.reason
+
+
+@pytest.mark.parametrize("balance", [False, True])
+@pytest.mark.parametrize("hung", [{0}, {0, 1, 2}], ids=str)
+@pytest.mark.parametrize("workers", [(3,), (1, 1, 1)], ids=str)
+def test_a_stop_ends_though_all_have_died_and_successors_cannot_start(
+    monkeypatch, workers, hung, balance
+):
+    job = job_at(6, workers=workers, balance=balance, deadline_s=0.4)
+    world, history, receive = job.world, job.referee.history, Agent.from_worker
+    view, ranks = history.view.number, {}
+
+    def hear(agent, worker, message, *data):
+        if not isinstance(message, Joined) or ranks[agent, worker.local_rank] not in hung:
+            receive(agent, worker, message, *data)
+
+    monkeypatch.setattr(Agent, "from_worker", hear)
+    for agent in job.agents():
+        for local_rank, worker in [*agent.local_workers.items()]:
+            ranks[agent, local_rank] = len(ranks)
+            worker.crash()
+    assert world.run(10, lambda: history.view.number > view)
+    job.referee.excused |= {Exit.STOPPED}
+    leader_of(job).leader.request_stop()
+    assert world.run(200, lambda: history.halt) and history.halt.code is Exit.STOPPED
 
 
 def test_a_recall_does_not_wait_for_a_worker_that_has_yet_to_join(monkeypatch):

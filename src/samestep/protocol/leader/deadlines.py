@@ -19,6 +19,7 @@ from samestep.core.reduce.spec import spell
 
 LATE_DEADLINES = 3  # A late rank gets one deadline, and then the doubled one.
 SILENT_DEADLINES = 30  # For ranks that lag no other.
+SILENT_MISSES = 5  # So many doubling deadlines are about as long.
 _AT_WORK = 10  # A silent worker gets this many times as long if it keeps at work.
 _STARTING_GRACE_S = 10.0  # Extra time for a new worker to import its modules.
 # Before a run's first step, a rank may be downloading or converting data.
@@ -68,16 +69,18 @@ class Deadlines:
         everyone: bool,
         cold: bool,
         saving: bool = False,
+        stopping: bool = False,
     ) -> MissedDeadline | None:
         """Returns why the attempt should be given up, or None while it may go on.
 
         `heartbeats` are those that were sent during this attempt, and `everyone` says that each
         member has sent one. `cold` says that no live worker had the state that this view began
         with. With `saving`, the step waits only for its checkpoint, so all ranks may well be idle.
+        With `stopping`, ranks that all prepare get no longer than other silent ones.
         """
         miss = self._lag(heartbeats, policy, everyone=everyone and not saving, cold=cold)
         if everyone and not miss:
-            miss = self._silence(heartbeats, policy, cold=cold)
+            miss = self._silence(heartbeats, policy, cold=cold and not stopping)
         for each in heartbeats:
             if not each.activity.starting:
                 del self.missed_starts[each.machine.id]
@@ -157,6 +160,10 @@ class Deadlines:
             return None
         patience_s *= 1 if -wait.worked_at > patience_s else _AT_WORK
         self._misses, self._silence_s = self._misses + 1, 0.0
+        if not any(any(each.trust) for each in heartbeats):  # None has a state that a stop saves.
+            self.missed_starts.update(
+                {each.machine.id: SILENT_MISSES for each in heartbeats if each.activity.starting}
+            )
         reason = f"ranks {spell(ranks)} were silent for {patience_s:.0f} s"
         return MissedDeadline(reason, tuple(ranks), repeat=True)
 

@@ -162,7 +162,12 @@ class Monitor:
         if term.directive.step < self._view.ahead:  # New workers run steps that have ended before.
             heartbeats = _without_waits(heartbeats)
         if miss := term.deadlines.review(
-            heartbeats, term.roster.policy, everyone=everyone, cold=cold, saving=saving
+            heartbeats,
+            term.roster.policy,
+            everyone=everyone,
+            cold=cold,
+            saving=saving,
+            stopping=term.stop_requested,
         ):
             self.fault = miss.reason
             order = Evict(self._view.number, miss.evict, miss.repeat)

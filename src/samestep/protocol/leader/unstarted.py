@@ -6,26 +6,33 @@
     the first of a run  is to stop, and has run no step     it stops, with nothing to save
     five                is to stop, and needs that machine  its other workers save, if several
 
-Each deadline is twice the one before, so five are about as long as a hang of all ranks gets.
+Each deadline is twice the one before, so five are about as long as a hang of all ranks gets. Such
+a hang counts as five, if no worker has a state.
 """
 
 from collections.abc import Sequence
 
 from samestep.core.entries import Recover, StateSource
 from samestep.core.messages.agents import Heartbeat
+from samestep.protocol.leader.deadlines import SILENT_MISSES
 from samestep.protocol.leader.term import Term
 
-TO_STOP, TO_LEAVE, TO_GIVE_UP = 1, 2, 5
+TO_STOP, TO_LEAVE, TO_GIVE_UP = 1, 2, SILENT_MISSES
 
 
 def stuck(term: Term, answers: Sequence[Heartbeat], misses: int) -> list[Heartbeat]:
-    """Those that have missed that many, and whose other workers have no pass left to run."""
+    """Those that have missed that many, and whose other workers have no pass left to run.
+
+    If no worker has the latest state, a stop does not wait for the replay that would rebuild it.
+    """
+    cursor = term.history.cursor
+    saves_nothing = term.stop_requested and all(each.holds != cursor for each in answers)
     return [
         each
         for each in answers
         if each.activity.starting and term.deadlines.missed_starts[each.machine.id] >= misses
         if not (each.loop.passing or each.loop.owing or each.loop.rewind)
-        if each.holds is None or each.holds == term.history.cursor
+        if each.holds in (None, cursor) or saves_nothing
     ]
 
 
