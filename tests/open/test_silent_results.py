@@ -8,7 +8,7 @@ import pytest
 from samestep.state.state import State, decode
 from tests.interface.small_jobs import result, run, status, write
 from tests.launcher.hosts import Hosts
-from tests.state.test_carried import names
+from tests.state.test_carried import BOX, names
 from tests.state.test_identities import Holder
 from tests.state.test_older_snapshots import snapshot
 
@@ -40,6 +40,21 @@ def test_a_first_array_that_only_an_added_rank_keeps_outlives_its_restore():
     donor.values["w"] = donor.values["w"] + 1
     State(values).restore(snapshot(donor))
     assert first.item() == 1
+
+
+@pytest.mark.xfail(reason="first-object-overwritten", strict=True)
+def test_a_first_object_that_the_program_keeps_outlives_a_restore():
+    donor, first = State({"box": Holder(np.ones(1))}), Holder(np.ones(1))
+    donor.values["box"] = Holder(np.zeros(1))
+    State({"box": first}).restore(snapshot(donor))
+    assert first.held.item() == 1
+
+
+@pytest.mark.xfail(reason="first-best-called-carried", strict=True)
+def test_a_first_list_of_objects_that_is_never_read_again_is_not_named(tmp_path):
+    before = f"{BOX}a = state['a'] = [Box(np.ones(2))]"
+    inside = "state['a'] = [Box(np.zeros(2))]"
+    assert not names(tmp_path, before, inside, in_function=False)
 
 
 @pytest.mark.xfail(reason="state-dict-metadata-lost", strict=True)

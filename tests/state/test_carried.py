@@ -283,6 +283,34 @@ def test_what_is_read_under_a_flag_that_a_function_sets_is_named(tmp_path):
     assert names(tmp_path, before, inside, in_function=False) == ["x"]
 
 
+BOX = """
+class Box:
+    def __init__(self, held): self.held = held
+    def state_dict(self): return {"held": self.held}
+    def load_state_dict(self, saved): self.held[:] = saved["held"]
+"""
+
+
+@pytest.mark.parametrize(
+    ("first", "placed", "expected"),
+    [
+        ("[Box(np.ones(2))]", "a", ["a"]),
+        ("{'deep': [Box(np.ones(2))]}", "a", ["a"]),
+        ("[*range(99), Box(np.ones(2)), *range(99)]", "a", ["a"]),
+        ("collections.deque([Box(np.ones(2))])", "a", ["a"]),
+        ("[np.ones(2)]", "Box(a)", ["a"]),
+        ("list(range(99))", "Box(a)", ["a"]),
+        ("(0.9, 0.99)", "Box([a])", []),
+        ("collections.deque([np.ones(2), None, np.float32(2)])", "a", []),
+        ("{'deep': [(np.ones(2), 'a'), {1}, np.random.default_rng(0)]}", "a", []),
+    ],
+)
+def test_a_first_value_that_a_restore_may_write_into_is_named(tmp_path, first, placed, expected):
+    before = f"{BOX}a = {first}; state['a'] = {placed}"
+    inside = "if n == 2: state['a'] = copy.deepcopy(state['a'])"
+    assert names(tmp_path, before, inside, "a", in_function=True) == expected
+
+
 def test_a_held_wrapper_of_the_loop_carries_nothing(tmp_path):
     before = "rest = map(tuple, steps(state)); held = itertools.chain([next(rest)], rest)"
     assert names(tmp_path, before, "", loop="n, total in held", in_function=True) == []

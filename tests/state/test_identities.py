@@ -359,6 +359,14 @@ def rank(*, keeps_first):
     return values, update
 
 
+def test_the_arrays_of_a_first_deque_that_the_state_has_left_outlive_a_restore():
+    kept, first = deque([np.ones(2)]), deque([np.ones(2)])
+    donor, values = State({"recent": kept}), {"recent": first}
+    donor.values["recent"] = deque([np.zeros(2)])
+    State(values).restore(snapshot(donor))
+    assert (first[0].tolist(), values["recent"][0].tolist()) == ([1, 1], [0, 0])
+
+
 def test_what_one_rank_keeps_of_the_first_state_outlives_a_restore_from_another():
     keeps, other = partial(rank, keeps_first=True), partial(rank, keeps_first=False)
     values, _update = keeps()

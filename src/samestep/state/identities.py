@@ -20,7 +20,7 @@ from typing import Any
 from samestep.core.errors import UsageError
 from samestep.state import generators
 from samestep.state.contents import holders_of
-from samestep.state.tree import Flattener, is_array, items_of
+from samestep.state.tree import CONTAINERS, Flattener, is_array, items_of
 
 Record = dict[str, Any]
 
@@ -72,7 +72,7 @@ class Identities:
         """The ids of the arrays in the containers that a restore must leave alone."""
         moved = record.get("moved", {})
         left = [each for label, each in self._first.items() if moved.get(label, label) is None]
-        holders = (each for each in left if isinstance(each, dict | list | tuple))
+        holders = (each for each in left if type(each) in CONTAINERS)
         return {id(item) for each in holders for _, item in items_of(each) if is_array(item)}
 
     def followed(self) -> set[int]:

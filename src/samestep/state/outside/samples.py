@@ -173,6 +173,8 @@ class Sampler:
 
     def _in_the_state(self, value: Any, name: str) -> None:
         """The state may take up a constant, such as a group's `betas`, or let go of it."""
+        if not self._saved.would_be_left_alone(value):
+            return
         as_if = Sampler(_NOTHING_SAVED, deque())
         as_if._sample, as_if._limit, as_if._root = Sample(set(), set()), _MOST_VALUES, self._root
         as_if._visit(value, name)

@@ -3,13 +3,20 @@
 from bisect import bisect_right
 from collections.abc import Iterable
 from contextlib import ExitStack
+from functools import cached_property
 from typing import Any
 
+import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
+from samestep.state import generators
 from samestep.state.contents import parts
-from samestep.state.tensors import is_optimizer
-from samestep.state.tree import Flattener, Node
+from samestep.state.tensors import is_optimizer, is_size
+from samestep.state.tree import CONTAINERS, Flattener, Node, is_array
+
+_IMMUTABLE = type(None), bool, int, float, complex, str, bytes
+_CONTAINERS = CONTAINERS | {set, frozenset, bytearray}
+_MOST_SETTINGS = 32  # A short container in an object is taken for a setting, such as `betas`.
 
 
 class Saved(Flattener):
@@ -40,6 +47,25 @@ class Saved(Flattener):
 
     def has_address(self, address: int) -> bool:
         return bisect_right(self._ends, address) % 2 == 1
+
+    def would_be_left_alone(self, value: Any) -> bool:
+        """Whether a restore is known to write nothing into it, once the state has let it go."""
+        kind, is_bare = type(value), id(value) in self._outside_objects
+        if kind in _IMMUTABLE or issubclass(kind, np.generic) or is_size(value):
+            return True
+        if kind not in _CONTAINERS:
+            return is_bare and generators.kind_of(value) is not None
+        if not is_bare and kind is not tuple and len(value) > _MOST_SETTINGS:
+            return False
+        spares_arrays = is_bare and kind in CONTAINERS
+        items = value.values() if issubclass(kind, dict) else value
+        return all(spares_arrays if is_array(x) else self.would_be_left_alone(x) for x in items)
+
+    @cached_property
+    def _outside_objects(self) -> set[int]:
+        """The ids of the containers and generators that no `load_state_dict` can reach."""
+        inside = {id(self.mutable[place]) for place in self.mutable_owners}
+        return set(map(id, self.mutable.values())) - inside
 
     def _note_next_call(self, watched: Any, undo: ExitStack) -> None:
         own = getattr(watched, "__dict__", {})
