@@ -27,3 +27,6 @@ A late spare and an agent that is merely up first send the same heartbeat, and o
 The seed is kept too, though any change to the messages makes it another run.
 
 **Cost.** A coordinator remembers the id of each agent that it has heard, and writes one small file at each halt.
+
+**A lead.** A review noted that an agent gives its age as it sends a heartbeat, and the leader counts from its arrival. So a heartbeat that is delayed for longer than the
+agent had lived before the stop could pass for a resume's. That was not reproduced.

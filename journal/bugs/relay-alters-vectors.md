@@ -38,3 +38,6 @@ an idle host, as the median of three runs' median. Each row with steps was built
 **Cost.** A new dependency, which only agents load, and 16 bytes for each payload. The table has the time: about 0.2 s of a core for each GB sent or received, and
 a machine now moves at most about 750 MB/s each way. The 64 machines of the manual received 325 MB/s, and were not measured again. Sums of 4 KiB on eight machines
 took 4.3 ms, against 4.4. One machine sends nothing, so it pays nothing. A damaged small vector or piece of a state now closes its connection, as a damaged message does.
+
+An independent test ran 16 jobs through a proxy that swapped, repeated, reflected and forged chunks, and found no wrong bit. It found two more costs. Such damage is logged as a
+closed connection. And a last state that is damaged on its way to a spare is sent again only after two machine time-outs.

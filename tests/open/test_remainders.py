@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from samestep.core.errors import Exit
+from samestep.worker.leaving.cycles import loop_lines
 from tests.interface.small_jobs import result, write
 from tests.simulation.test_request_stories import job_at_step_three, leader_of
 
@@ -63,3 +64,9 @@ def test_the_shared_folder_of_a_job_that_is_resuming_does_not_read_as_stopped(sh
     (shell.folder / "go").touch()
     job.process.wait(120)
     assert state != "stopped"
+
+
+@pytest.mark.xfail(reason="05-break-behind-wrappers", strict=True, raises=AssertionError)
+def test_a_while_with_no_source_ends_at_its_last_line():
+    text = "while True:\n    x = a()\n    if x:\n        break\nif not x:\n    change()"
+    assert max(lines.stop for lines, _ in loop_lines(compile(text, "", "exec"))) == 5
