@@ -40,5 +40,5 @@ the state is digested there, and a later change with no further step exits 2.
 
 **Tests.** `test_a_held_loop_with_no_source_ends_where_it_is_left` and the test after it, and `tests/worker/test_cycles.py`.
 
-**What is left (open).** The `while` loops that reach too far, such as a `while True` that is followed by `if not x:`. The expected failure in
+**What is left (open).** The `while` loops that reach too far, such as a `while True` that is followed by `if not (x == 1 and y):`. The expected failure in
 `tests/open/test_remainders.py` shows the lines that are found. No job was run with such a loop.

@@ -68,5 +68,5 @@ def test_the_shared_folder_of_a_job_that_is_resuming_does_not_read_as_stopped(sh
 
 @pytest.mark.xfail(reason="05-break-behind-wrappers", strict=True, raises=AssertionError)
 def test_a_while_with_no_source_ends_at_its_last_line():
-    text = "while True:\n    x = a()\n    if x:\n        break\nif not x:\n    change()"
+    text = "while True:\n    if a():\n        break\n    b()\nif not (x == 1 and y):\n    change()"
     assert max(lines.stop for lines, _ in loop_lines(compile(text, "", "exec"))) == 5
