@@ -7,7 +7,9 @@ import pytest
 from samestep.core.errors import Exit
 from samestep.worker.leaving.cycles import loop_lines
 from tests.interface.small_jobs import result, write
+from tests.simulation.runner import run_seed
 from tests.simulation.test_request_stories import job_at_step_three, leader_of
+from tests.simulation.world import Violation
 
 pytestmark = pytest.mark.slow
 RUN = "run", "--coordinators", 1, "--dir"
@@ -70,3 +72,8 @@ def test_the_shared_folder_of_a_job_that_is_resuming_does_not_read_as_stopped(sh
 def test_a_while_with_no_source_ends_at_its_last_line():
     text = "while True:\n    if a():\n        break\n    b()\nif not (x == 1 and y):\n    change()"
     assert max(lines.stop for lines, _ in loop_lines(compile(text, "", "exec"))) == 5
+
+
+@pytest.mark.xfail(reason="resume-after-shrink-grows-late", strict=False, raises=Violation)
+def test_a_resume_after_a_shrink_takes_its_new_size_at_once():
+    run_seed("job", 42065225)  # Any change to the messages makes it another run.
