@@ -626,3 +626,17 @@ A review found that the mend of `job` 17599912 leaves one way open. `--until` wi
 saves the replayed state, which only the results may have checked. With a program that had been changed to drift, that
 checkpoint was wrong and counted. Refusing would take a documented use from correct programs, and checking it means replaying on
 to the next recorded state before the checkpoint counts, which is not built.
+
+## The release of 0.4.0
+
+No source file has changed since 90b2914. No run was repeated for a better verdict, but for those that the table names.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| 90b2914 | 11 runs of `tests.promises` and its parts, without `epoch` | All held |
+| 90b2914 | `tests.soak --faults 1000 --seed 42000001` | 490 views, and the digest and the state of a run without faults |
+| 90b2914 | The simulator from 42000000: 100,000 of `job`, in 1,232 s on 16 busy cores | **Two failed**, and both are open: `bugs/resume-after-shrink-grows-late.md` and `bugs/failed-replay-pass-skipped.md`. An earlier start from that seed was lost to a full disk |
+| 0e057a3 | From 41100000: 4,000 of `job`, 2,000 of `followers`, and 1,000 of each other scenario | **One of `alone` failed**, and is fixed: `bugs/finished-job-called-mismatch.md` |
+| 9f3c691 | `upgrade.py` from d97963f, 1f57569 and 6cfad21, without `finetune` | 9, 10 and 8 programs kept their digests. The last release has no `balance`, so that program could not start there |
+| 9f3c691 | A wheel and a git URL, each in a new environment, and a real Slurm | The README's digest in all three. The tutorial ran from the wheel |
+| 9f3c691 | The tests of `make test-old-torch` | 1,300 passed. Nine failed with C modules that had not been rebuilt, and passed once they were |
