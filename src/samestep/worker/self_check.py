@@ -1,6 +1,6 @@
 """What a worker checks of its own state, and reports for the ranks to compare."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -35,8 +35,13 @@ class SelfCheck:
         self._step: Step | None = None  # The one whose pass is running.
         self._metrics: dict[str, float] = {}  # What the last pass left in `step.metrics`.
 
-    def begin_loop(self) -> None:
+    def begin_loop(self, saved: Sequence[bytes | None] = (), rank: int = 0) -> None:
+        """`saved` has what each rank's `carried_bytes` gave for the restored checkpoint."""
         self._carried = Carried(self._values)
+
+    def carried_bytes(self) -> bytes:
+        """This rank's carried data. Call it between two steps. None is saved yet."""
+        return b""
 
     def look_outside(self, *, surely: bool) -> None:
         """Looks for data that the program carries outside the state."""
