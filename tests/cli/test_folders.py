@@ -13,6 +13,7 @@ from samestep import load_state
 from samestep.agent.disk import BackgroundDisk
 from samestep.agent.shelf import Shelf
 from samestep.core.errors import UsageError
+from samestep.protocol.ports import Gathered
 from samestep.state.state import State
 from samestep.storage import claims
 from samestep.storage.checkpoints import Checkpoints
@@ -42,7 +43,7 @@ def save(folder, shared, job, step, discard=()):
         try:
             disk.claim(job, spare=False)
             disk.discard(discard)
-            disk.save(step, STATE, lambda *outcome: saved.set_result(outcome))
+            disk.save(step, STATE, Gathered(), lambda *outcome: saved.set_result(outcome))
             assert not (await saved)[1]
             return [at for at, _ in disk.files()]
         finally:

@@ -14,10 +14,11 @@ from samestep.core.reduce import schedule, teams
 from samestep.protocol import layout
 from samestep.protocol.leader import cover, pace
 from samestep.protocol.leader.routing import candidates, search, slice_shares
-from samestep.protocol.member import exchange, plans, recording, state_transfer
+from samestep.protocol.member import exchange, gathering, plans, recording, state_transfer
 from samestep.protocol.member.following import parcels
 
 from . import program
+from .carried import Carried
 from .consensus import small_blocks
 from .faults import Faults
 from .keeper import Keeper
@@ -72,7 +73,7 @@ class Job:
         self.splits_grad = False  # If so, `grad` travels as two keys, which may be packed.
         self.by_hand = False  # If so, agents say only how old they are.
         self.halts = []  # When each came. It also ends an older agent that it does not name.
-        self.habits = program.Habits()
+        self.habits, self.carried = program.Habits(), Carried(self)
         self.referee, self.keeper = Referee(self), Keeper(self)
         self.ledger = Ledger(world, coordinators, partial(self.COORDINATOR, self))
         prepare(self)
@@ -142,6 +143,7 @@ class JobFaults(Faults):
         *("Joined", "Admit", "Go", "Result", "Done", "Committed", "Donate", "Donation"),
         *("Began", "Left", "Meet", "Met"),
         *("Fetch", "Piece"),
+        *("GiveCarried", "BlobOffer", "BlobPiece"),
     )
 
     def __init__(self, job, budget):
@@ -294,6 +296,7 @@ def shrunk(random):
         (cover, "MOST_KEPT_STEPS", [2, 5, 10_000]),
     ]:
         stack.enter_context(patch.object(module, name, random.choice(choices)))
+    stack.enter_context(patch.object(gathering, "PIECE_BYTES", parcels.PIECE_BYTES))
     return stack
 
 

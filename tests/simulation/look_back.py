@@ -37,5 +37,6 @@ def look_back(job, kind):
     saved = history.checkpoints.get(step)
     require(saved or job.ended(), "--until stopped without its checkpoint")
     require(
-        not saved or saved.digest == true_digest, "--until saved a state that the job never had"
+        not saved or job.carried.digest_of_state(saved) == true_digest,
+        "--until saved a state that the job never had",
     )

@@ -117,7 +117,8 @@ class Referee:
                 self._require_no_pass_owed(entry.step)
                 if self._sound and self._states:
                     expected = checksum(self._states[entry.step])
-                    require(entry.digest == expected, f"checkpoint {entry.step} is wrong")
+                    found = self._job.carried.digest_of_state(entry)
+                    require(found == expected, f"checkpoint {entry.step} is wrong")
             case Finish():
                 require(entry.step == history.cursor == self._job.end, "finished too soon")
                 self._require_checkpoints(entry.step)

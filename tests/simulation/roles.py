@@ -242,6 +242,7 @@ class Disk:
     def __init__(self, agent):
         self.home, self.world, self.after = agent.home, agent.world, agent.after
         self._referee, self._keeper = agent.job.referee, agent.job.keeper
+        self._agent = agent
 
     @property
     def job(self):
@@ -271,7 +272,10 @@ class Disk:
         if not self.home.reads_hang:
             self.after(self.world.duration(0.3), finish)
 
-    def save(self, step, state, then):
+    def save(self, step, state, gathered, then):
+        self.write(step, self._agent.job.carried.file(self._agent, step, state, gathered), then)
+
+    def write(self, step, state, then):
         def finish():
             if self.world.now < self.home.full_until:
                 then(0, "no space left")

@@ -72,7 +72,7 @@ def writing_slowly():
     world, history = job.world, job.referee.history
     assert world.run(60, lambda: history.cursor >= 20 and not leader_of(job).term.directive.save)
     for agent in job.agents():
-        agent.disk.save = partial(agent.after, 20, agent.disk.save)
+        agent.disk.write = partial(agent.after, 20, agent.disk.write)
     term = leader_of(job).term
     assert world.run(5, lambda: term.directive.save)
     step = term.directive.step

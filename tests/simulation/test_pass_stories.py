@@ -128,6 +128,8 @@ def test_no_checkpoint_passes_a_newcomer_whose_heartbeats_are_lost():
     new.to_leader = lambda message: isinstance(message, Heartbeat) or send(message)
     assert world.run(5, lambda: known(new).phase is Phase.JOINING)
     assert not world.run(0.5, lambda: known(new).step)  # The leader takes it to have no state.
+    # A step that saves would end the view, of which only a heartbeat's reply could tell it.
+    assert world.run(5, lambda: not leader_of(job).leader.term.directive.save)
     send(new.member.heartbeats.build())
     assert world.run(5, lambda: known(new).phase is Phase.IN_PASS)
     owed = known(new).step - 1

@@ -37,7 +37,7 @@ MUST_HAPPEN = {
         *("uneven shares", "Break", "named checkpoint", "failure in a pass", "failed proof"),
         *("trial of LAST_RANK", "replay from the origin", "proof before a witness"),
         *("packed keys of a group", "keys taken out of a group's packs", "a pack for an idle rank"),
-        *("probe of a schedule", "trial of a schedule", "inferred border"),
+        *("probe of a schedule", "trial of a schedule", "inferred border", "carried bytes saved"),
         *("claim", "uneven counts", "slow machine swapped", "start on invitation", "shared update"),
     },
     "followers": {

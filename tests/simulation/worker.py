@@ -5,16 +5,19 @@ from collections import deque
 import numpy as np
 
 from samestep.core.messages.agents import Action, Findings, LayerSettings
+from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet, Met
 from samestep.core.messages.workers import (
     Admit,
     Began,
+    CarriedBytes,
     Committed,
     Compared,
     Contribution,
     Donate,
     Donation,
     Done,
+    GiveCarried,
     Go,
     Joined,
     Left,
@@ -88,10 +91,14 @@ class Worker(Process):
                     if self._forgot and self.job.habits.forgets == "compute":
                         self.noise = 1
                     if data is not None:
-                        self.state = data.view(np.float32).copy()
+                        self.state = self.job.carried.state_in(data).view(np.float32).copy()
                 case Donate():
                     require(message.step == self.step, f"{self.address} lacks the state asked for")
                     self._say(Donation(self.step), self.state)
+                case GiveCarried():
+                    require(message.step == self.step, f"{self.address} is not at the step to save")
+                    self.job.carried.gave(self, blob := self.job.carried.of(self))
+                    self._say(CarriedBytes(self.step, BlobId(len(blob), checksum(blob))), blob)
                 case Go():
                     self._begin(message)
                 case Slots() if self.go and message.run == self.go.run:

@@ -16,6 +16,8 @@ from typing import TypeVar
 from samestep.agent.shelf import Shelf
 from samestep.core.entries import Policy
 from samestep.core.errors import DataError, UsageError
+from samestep.protocol.ports import Gathered
+from samestep.state.checkpoint_file import parts_of
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.claims import FolderClaim, claim_shared
 from samestep.system.atomic import write_durably
@@ -54,7 +56,7 @@ class BackgroundDisk:
         self._thread = SerialThread("checkpoints")
         self._old_drafts: dict[Location, int] = {}  # Nobody is still writing these.
         self._leaving: set[tuple[int, int]] = set()
-        self._queued: list[Bytes] = []
+        self._queued: list[tuple[Bytes, Gathered]] = []
         self.copying = 0  # The size of the earlier checkpoint that is on its way to be shared.
         self._shares = self._has_shared = self._is_closed = False
         self._timer = loop.call_later(_LOOK_EVERY_S, self._look)
@@ -101,10 +103,12 @@ class BackgroundDisk:
     def load(self, step: int, digest: int, then: Callable[[Bytes | None], None]) -> None:
         self._shelf.load((step, digest), then)
 
-    def save(self, step: int, state: Bytes, then: Callable[[int, str], None]) -> None:
+    def save(
+        self, step: int, state: Bytes, gathered: Gathered, then: Callable[[int, str], None]
+    ) -> None:
         """Drops any earlier save that has yet to begin, so states cannot pile up on a slow disk."""
         self._queued.clear()
-        self._queued = queued = [state]
+        self._queued = queued = [(state, gathered)]
 
         def work() -> tuple[int, str]:
             try:
@@ -116,7 +120,7 @@ class BackgroundDisk:
                 self._share_own()
                 with suppress(DataError):
                     self._remove_abandoned_drafts(step)
-                digest = self._shelf.checkpoints.save(step, taken, job=self.job)
+                digest = self._shelf.checkpoints.save(step, *parts_of(*taken), job=self.job)
             except DataError as error:
                 log.warning("the checkpoint of step %d was not saved here: %s", step, error)
                 return 0, str(error)

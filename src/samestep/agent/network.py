@@ -22,6 +22,7 @@ from samestep.core.messages.agents import (
     ToLeader,
 )
 from samestep.core.messages.following import Piece
+from samestep.core.messages.gathering import BlobPiece
 from samestep.core.messages.peers import BetweenAgents, FromPeer, Greeting, StatePiece
 from samestep.protocol.member.member import NOTHING, Member
 from samestep.transport.link import Link
@@ -104,7 +105,7 @@ class TcpNetwork:
     def to_peer(
         self, machine: Machine, message: FromPeer | Directive, payload: Bytes | None = None
     ) -> None:
-        key = machine.id, isinstance(message, StatePiece | Piece)
+        key = machine.id, isinstance(message, StatePiece | Piece | BlobPiece)
         link = self._links.get(key)
         if link is None:
             link = self._links[key] = self._endpoint.dial(machine.address)

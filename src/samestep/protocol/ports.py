@@ -6,7 +6,7 @@ returned.
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import Protocol, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 from samestep.core.entries import Entry, Machine, View
 from samestep.core.messages.agents import Directive, ExitOrder, FromLeader, ToLeader
@@ -118,6 +118,13 @@ class Workers(Protocol):
     def send(self, local_rank: int, message: ToWorker, data: Bytes | None = None) -> None: ...
 
 
+class Gathered(NamedTuple):
+    """What the ranks carry outside the state, for a checkpoint."""
+
+    by_rank: Sequence[int | None] = ()  # An index into `blobs`, or None if the rank gave none.
+    blobs: Sequence[Sequence[Bytes]] = ()  # Each is in pieces.
+
+
 class Disk(Protocol):
     @property
     def job(self) -> int:
@@ -139,7 +146,9 @@ class Disk(Protocol):
     def load(self, step: int, digest: int, then: Callable[[Bytes | None], None]) -> None:
         """Calls `then` with the state, or None for a damaged file, which `files` then omits."""
 
-    def save(self, step: int, state: Bytes, then: Callable[[int, str], None]) -> None:
+    def save(
+        self, step: int, state: Bytes, gathered: Gathered, then: Callable[[int, str], None]
+    ) -> None:
         """Calls `then` with the digest and error of `Saved`, once the file is synced."""
 
     def discard(self, files: Sequence[tuple[int, int]]) -> None:

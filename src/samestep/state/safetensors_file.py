@@ -30,6 +30,7 @@ DTYPE_NAMES: dict[np.dtype[Any], str] = {
 }
 _DTYPES = {name: dtype for dtype, name in DTYPE_NAMES.items()}
 METADATA = "__metadata__"
+CARRIED = "samestep.carried"  # See `checkpoint_file`.
 _LENGTH_BYTES = 8
 _MAX_HEADER_BYTES = 100_000_000  # The safetensors library opens nothing larger.
 
@@ -55,14 +56,7 @@ def write(
             "shape": array.shape,
             "data_offsets": (start, end),
         }
-    header = json.dumps(entries, separators=(",", ":")).encode()
-    header += b" " * (-(_LENGTH_BYTES + len(header)) % 64)
-    if len(header) > _MAX_HEADER_BYTES:
-        raise UsageError(
-            f"the state's plain values and names take {len(header):,} bytes, and the limit is "
-            f"{_MAX_HEADER_BYTES:,}; keep long lists of numbers in arrays"
-        )
-    prefix = len(header).to_bytes(_LENGTH_BYTES, "little") + header
+    prefix = head_of(entries)
     buffer = allocate(len(prefix) + end)
     buffer[: len(prefix)] = np.frombuffer(prefix, np.uint8)
     data = buffer[len(prefix) :]
@@ -70,16 +64,41 @@ def write(
     return buffer
 
 
+def head_of(entries: Mapping[str, Any]) -> bytes:
+    """All of a file that comes before its arrays."""
+    header = json.dumps(entries, separators=(",", ":")).encode()
+    header += b" " * (-(_LENGTH_BYTES + len(header)) % 64)
+    if len(header) > _MAX_HEADER_BYTES:
+        raise UsageError(
+            f"the state's plain values and names take {len(header):,} bytes, and the limit is "
+            f"{_MAX_HEADER_BYTES:,}; keep long lists of numbers in arrays"
+        )
+    return len(header).to_bytes(_LENGTH_BYTES, "little") + header
+
+
 def read(buffer: Any) -> tuple[dict[str, NDArray[Any]], dict[str, str]]:
-    """Return the arrays, as views of `buffer`, and the metadata."""
-    raw = np.frombuffer(buffer, np.uint8)
+    """Return the arrays, as views of `buffer`, and the metadata. Carried bytes are left out."""
     try:
-        start = _LENGTH_BYTES + int.from_bytes(raw[:_LENGTH_BYTES].tobytes(), "little")
-        entries = json.loads(raw[_LENGTH_BYTES:start].tobytes())
+        entries, data = split(buffer)
+        take_carried(entries)
         metadata = entries.pop(METADATA, {})
-        return {name: _view(raw[start:], entry) for name, entry in entries.items()}, metadata
+        return {name: _view(data, entry) for name, entry in entries.items()}, metadata
     except (ValueError, KeyError, TypeError, AttributeError) as error:
         raise DataError(f"the snapshot is not a whole safetensors file: {error}") from error
+
+
+def split(buffer: Any) -> tuple[dict[str, Any], NDArray[np.uint8]]:
+    """The header's entries, and the bytes to which their offsets refer."""
+    raw = np.frombuffer(buffer, np.uint8)
+    start = _LENGTH_BYTES + int.from_bytes(raw[:_LENGTH_BYTES].tobytes(), "little")
+    return json.loads(raw[_LENGTH_BYTES:start].tobytes()), raw[start:]
+
+
+def take_carried(entries: dict[str, Any]) -> list[Any]:
+    """Removes the carried bytes from a header. Returns each rank's entry, or None."""
+    names = json.loads(entries.get(METADATA, {}).pop(CARRIED, "[]"))
+    taken = {name: entries.pop(name) for name in set(names) - {None}}
+    return [taken.get(name) for name in names]
 
 
 def _view(data: NDArray[np.uint8], entry: Mapping[str, Any]) -> NDArray[Any]:

@@ -60,11 +60,11 @@ class Checkpoints:
                     return path
         return None
 
-    def save(self, step: int, state: NDArray[np.uint8], *, job: int) -> int:
-        digest = checksum(state)
+    def save(self, step: int, *parts: NDArray[np.uint8], job: int) -> int:
+        digest = _digest(parts)
         path = self._folders[0] / f"step-{step:09d}-{digest:016x}.{job:016x}.safetensors"
         with trying_to(f"write {path}"):
-            write_durably(path, state.data)
+            write_durably(path, *(part.data for part in parts))
         return digest
 
     def load(
@@ -133,6 +133,20 @@ class Checkpoints:
             except OSError as error:
                 raise Unreadable(f"cannot list {folder}: {error.strerror}") from error
         return paths
+
+
+def _digest(parts: Sequence[NDArray[np.uint8]]) -> int:
+    """The `checksum` of the parts end to end. A word of 8 bytes may lie in several of them."""
+    digest = offset = 0
+    word = b""
+    for part in parts:
+        head = min(-len(word) % 8, len(part))
+        tail = len(part) - (len(part) - head) % 8
+        word += part[:head].tobytes()
+        if len(word) % 8 == 0:
+            digest += checksum(word, offset) + checksum(part[head:tail], offset + len(word))
+            offset, word = offset + len(word) + tail - head, part[tail:].tobytes()
+    return (digest + checksum(word, offset)) % 2**64
 
 
 def _is_of(name: re.Match[str], job: int) -> bool:

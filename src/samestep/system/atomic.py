@@ -30,20 +30,23 @@ def replacing(path: Path, *, hidden: bool = False) -> Iterator[Path]:
         draft.unlink(missing_ok=True)
 
 
-def write_durably(path: Path | Url, content: bytes | memoryview) -> None:
+def write_durably(path: Path | Url, *parts: bytes | memoryview) -> None:
     """Makes the folder if need be. When this returns, the file survives a power loss.
 
     It syncs a piece at a time, since a commit on the same disk waits for a sync that is under way.
     """
     if isinstance(path, Url):
-        path.write(content)
+        path.write(b"".join(parts))
         return
     path.parent.mkdir(parents=True, exist_ok=True)
     with replacing(path) as draft, draft.open("wb") as file:
-        for start in range(0, len(content), _SYNCED_BYTES):
-            if start:
-                os.fdatasync(file.fileno())
-            file.write(content[start : start + _SYNCED_BYTES])
+        synced = 0
+        for part in parts:
+            for start in range(0, len(part), _SYNCED_BYTES):
+                if file.tell() - synced >= _SYNCED_BYTES:
+                    os.fdatasync(file.fileno())
+                    synced = file.tell()
+                file.write(part[start : start + _SYNCED_BYTES])
     sync_name(path)
 
 

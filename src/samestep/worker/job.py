@@ -16,6 +16,7 @@ from samestep.data.feed import Feed
 from samestep.data.manifest import Manifest
 from samestep.data.phases import PhaseList, Phases, as_manifest, as_phases
 from samestep.device import cuda
+from samestep.state.checkpoint_file import carried_in
 from samestep.state.digest import plain_values
 from samestep.state.outside.carried import harmless_variables
 from samestep.state.state import State
@@ -134,7 +135,8 @@ class Job:
             link.give_initial_state()
         program = digest_of((start.command, sorted(own_files().reached.items())))
         self._evaluator = Evaluator(link, state, order.seed, program=program)
-        self._loop = Loop(link, admit, order, feed, state, self._evaluator, start.limit)
+        saved = () if snapshot is None else carried_in(snapshot)
+        self._loop = Loop(link, admit, order, feed, state, self._evaluator, start.limit, saved)
         self._end = LoopEnd(link, self._loop)
 
     @property

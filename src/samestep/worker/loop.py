@@ -7,7 +7,7 @@ that the program runs for a step that it was given is the loop's *pass* for that
 
 import os
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from typing import Any, TypeVar
 
@@ -54,7 +54,9 @@ class Loop:
         state: State,
         evaluator: Evaluator,
         limit: int,
+        saved: Sequence[bytes | None],
     ) -> None:
+        """`saved` has each rank's carried bytes, if the state came from a file that has any."""
         self.rank, self.world_size = admit.rank, admit.world_size
         self.self_check = SelfCheck(state)
         self.in_pass = False
@@ -62,7 +64,7 @@ class Loop:
         self.failure: BaseException | None = None  # Why this worker can never end the job.
         self._session, self._order, self._feed, self._state = session, order, feed, state
         self._evaluator, self._step, self._limit = evaluator, admit.step, limit
-        self._begun = False
+        self._begun, self._saved = False, saved
         self._preparers: Preparers | None = None
         self._resumed_at, session.waited_s = time.perf_counter(), 0.0
         evaluator.reached(admit.step, in_pass=False)
@@ -79,7 +81,8 @@ class Loop:
             why = "Every restart runs it again"
             self.self_check.require_unchanged("the code between `join` and the loop", why)
             self._state.begin_loop()
-            self.self_check.begin_loop()
+            self.self_check.begin_loop(self._saved, self.rank)
+            self._saved, self._session.carried_bytes = (), self.self_check.carried_bytes
             while not self.over:
                 # Nothing here refers to the last step's results, so their memory can be reused.
                 committed = self._next(body, collect)
@@ -183,6 +186,8 @@ class Loop:
         session, self_check, value, work = self._session, self.self_check, None, None
         gives_soon = go.saves_soon or (go.records and go.check)
         session.snapshots.expect(self_check.snapshot_size if gives_soon else 0)
+        if step.number and (go.save or self_check.has_names):  # The body may change them.
+            session.give_carried(step.number)
         # For a checkpoint, only the worker that gave its state checks that the body left it
         # unchanged. A change on any other rank shows later, when the ranks compare digests.
         thorough = go.thorough or (go.save and session.donated_step == step.number)

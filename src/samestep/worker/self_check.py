@@ -75,6 +75,11 @@ class SelfCheck:
             )
         return self._latest
 
+    @property
+    def has_names(self) -> bool:
+        """Whether the last pass has asked for a checkpoint."""
+        return bool(self._names)
+
     def due(self, step: int) -> bool:
         return bool(self._names) or step % self._latest.period == 0
 

@@ -13,21 +13,27 @@ from contextlib import suppress
 from functools import cache
 from typing import Any, NoReturn, cast
 
+import numpy as np
+
 from samestep.core.errors import Exit, JobFailed
 from samestep.core.messages.agents import ExitOrder
 from samestep.core.messages.evaluation import Answer, Grant
+from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet, Met
 from samestep.core.messages.workers import (
     Began,
+    CarriedBytes,
     Donate,
     Donation,
     Ending,
     FromWorker,
+    Give,
     Go,
     Result,
     ToWorker,
     Unhurried,
 )
+from samestep.core.reduce.arithmetic import checksum
 from samestep.state.state import State
 from samestep.system.polling import SHORT_STEP_S
 from samestep.transport import memory
@@ -52,6 +58,8 @@ class Session:
         self.snapshots = SnapshotMemory()
         self.donated_step: int | None = None
         self.state: State | None = None
+        self.carried_bytes: Callable[[], bytes] = bytes
+        self._carried_step: int | None = None  # The last for which it has sent them.
         self.waited_s = 0.0
         self.in_body = False  # It stays true if the body raises.
         # Call it when the program is done with the job, with the exception that it ends by.
@@ -106,8 +114,8 @@ class Session:
         began = time.perf_counter()
         while True:
             message, data = self._deferred.popleft() if self._deferred else self._read()
-            if isinstance(message, Donate):
-                self._donate(message.step)
+            if isinstance(message, Give):
+                self._give(message)
             else:
                 self.waited_s += time.perf_counter() - began
                 return message, data
@@ -115,6 +123,16 @@ class Session:
     def give_initial_state(self) -> None:
         """The other ranks wait in `join` for it, so it cannot be left until the loop begins."""
         self._donate(self._read_only(Donate)[0].step)
+
+    def give_carried(self, step: int) -> None:
+        """Sends what the program carries outside its state, at most once for a step."""
+        if step == self._carried_step:
+            return
+        self._carried_step, carried = step, np.frombuffer(self.carried_bytes(), np.uint8)
+        data = memory.allocate(len(carried))
+        data[:] = carried
+        self.queue(CarriedBytes(step, BlobId(len(data), checksum(data))), data)
+        self.flush()
 
     def receive_in_run(self) -> tuple[ToWorker, Bytes | None]:
         """Like `receive`, but raises `Abandoned` if the agent starts a new run of the body."""
@@ -135,10 +153,10 @@ class Session:
         """Whether `receive` would return at once. Serves requests for the state."""
         while self._deferred or self._exit_order or self._channel.has_message:
             message, data = self._deferred.popleft() if self._deferred else self._read()
-            if not isinstance(message, Donate):
+            if not isinstance(message, Give):
                 self._deferred.appendleft((message, data))
                 return True
-            self._donate(message.step)
+            self._give(message)
         return False
 
     def await_message(self, timeout_s: float) -> None:
@@ -164,6 +182,9 @@ class Session:
         while not isinstance((received := self._read())[0], kind):
             self._deferred.append(received)
         return received
+
+    def _give(self, request: Give) -> None:
+        (self._donate if isinstance(request, Donate) else self.give_carried)(request.step)
 
     def _donate(self, step: int) -> None:
         assert self.state is not None

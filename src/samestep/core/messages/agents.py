@@ -86,6 +86,7 @@ class Directive(Record, frozen=True, tag=True):
     held_back: tuple[
         int, ...
     ] = ()  # Machines of the view's `behind` that may not take a state yet.
+    may_save: bool = False  # A replay may have to write this step's checkpoint again.
 
 
 class HeartbeatReply(Record, frozen=True, tag=True):

@@ -8,6 +8,7 @@ from samestep.core.entries import Record, Start
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action, ExitOrder, Findings, Reading
 from samestep.core.messages.evaluation import Answer, Evaluated, Grant, Wanted
+from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet, Met
 from samestep.core.reduce.spec import Name, Spec
 from samestep.core.reduce.tree import Span, Spans
@@ -69,6 +70,12 @@ class Committed(Record, frozen=True, tag=True):
 
 class Donate(Record, frozen=True, tag=True):
     """Asks a worker for a copy of its state, which must be that of `step`."""
+
+    step: int
+
+
+class GiveCarried(Record, frozen=True, tag=True):
+    """Asks for `CarriedBytes`, unless the worker has sent those of this step already."""
 
     step: int
 
@@ -141,6 +148,13 @@ class Donation(Record, frozen=True, tag=True):
     step: int
 
 
+class CarriedBytes(Record, frozen=True, tag=True):
+    """Comes with what the program carries outside its state, as of entering `step`."""
+
+    step: int
+    blob: BlobId
+
+
 class Unhurried(Record, frozen=True, tag=True):
     on: bool
 
@@ -163,7 +177,9 @@ class Crashing(Record, frozen=True, tag=True):
     traceback: str = ""
 
 
-ToWorker = Go | Slots | Result | Committed | Donate | Admit | ExitOrder | Grant | Answer | Met
+Give = Donate | GiveCarried
+Given = Donation | CarriedBytes
+ToWorker = Go | Slots | Result | Committed | Give | Admit | ExitOrder | Grant | Answer | Met
 OfRun = Contribution | SlotClaim | Waiting | Compared | Done
 OfLoop = Began | Meet | Left | PassFailed
-FromWorker = Joined | OfRun | OfLoop | Donation | Unhurried | Ending | Crashing | Wanted | Evaluated
+FromWorker = Joined | OfRun | OfLoop | Given | Unhurried | Ending | Crashing | Wanted | Evaluated

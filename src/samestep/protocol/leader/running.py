@@ -335,6 +335,9 @@ class Running:
             held=history.held,
             reading=history.reading,
             held_back=cover.held_back,
+            may_save=policy.keeps(step)
+            or step in history.retention.kept
+            or step == history.old_end,
         )
 
     def _learn_from_step(self) -> None:

@@ -128,7 +128,9 @@ class Assignments:
             worker.set_run(WorkerRun(self._runs, assignment, slots, checks=check))
             is_new = thorough or not worker.trusted
             # At a new step, the leader asks for a check if it may ask for a checkpoint next.
-            may_save = directive.save or (directive.check and not directive.replayed)
+            may_save = directive.save or (
+                directive.check and (directive.may_save or not directive.replayed)
+            )
             go = Go(self._runs, assignment, check, is_new, save=may_save)
             if records and worker is workers[0]:
                 go = replace(go, records=True)

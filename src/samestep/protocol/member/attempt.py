@@ -55,6 +55,7 @@ class Attempt:
         earlier: dict[Name, Outcome],
         fail: Callable[[MustHalt], None],
         backlog: Backlog,
+        is_gathering: Callable[[], bool],
     ) -> None:
         self.layout = layout = plans.layout
         self.step = step
@@ -64,6 +65,7 @@ class Attempt:
         self.packs = Packs(port.network, layout, step, self.exchange, self._pack_reduced, backlog)
         self._port, self._local_workers = port, local_workers
         self._earlier, self._fail, self._backlog = earlier, fail, backlog
+        self._is_gathering = is_gathering
         self._complete: set[Name] = set()
         self._held = HeldResults(layout.own_slots)
         self._list: ResultList | None = None  # If it is too long for the vote.
@@ -141,7 +143,7 @@ class Attempt:
             self._port.workers.send(worker.local_rank, message, result.data)
 
     def try_vote(self) -> None:
-        if self.vote is not None or self._pending:
+        if self.vote is not None or self._pending or self._is_gathering():
             return
         workers = self._local_workers.present
         dones = [worker.run.done for worker in workers if worker.run and worker.run.done]
@@ -227,6 +229,7 @@ class Attempt:
             returned=tuple(worker.rank for worker in workers if worker.run and worker.run.done),
             exited=tuple(worker.rank for worker in workers if worker.exited or worker.left_here),
             awaiting_state=self._is_short
+            or self._is_gathering()
             or any(x.run.lingering if x.run else not x.exited for x in workers),
             held=held,
             threads_at_work=any(

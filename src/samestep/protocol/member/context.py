@@ -7,6 +7,7 @@ from samestep.core.messages.agents import Action, Directive
 from samestep.protocol.member.assignments import Assignments
 from samestep.protocol.member.attempt import Attempt
 from samestep.protocol.member.evaluations import EvaluationRelay
+from samestep.protocol.member.gathering import Gathering
 from samestep.protocol.member.local_workers import LocalWorkers
 from samestep.protocol.member.meeting import Meetings
 from samestep.protocol.member.state_transfer import StateTransfer
@@ -27,10 +28,11 @@ class Context:
         self.directive = Directive(0, 0, 0, 0, Action.WAIT)
         self.policy = policy  # The agent's own options apply until a view brings the job's.
 
-        # Only `steps.py` changes these. The attempt and the transfer belong to this view and step.
+        # Only `steps.py` changes these. The last three belong to this view and step.
         self.step = 0
         self.attempt: Attempt | None = None
         self.transfer: StateTransfer | None = None
+        self.gathering: Gathering | None = None
 
         self.progress_at = port.now()  # Waiting is measured from this time.
         self.following_at = -inf  # When it last applied a step as a follower, or got part of one.

@@ -12,6 +12,7 @@ import numpy as np
 
 from samestep.core.messages.agents import Packed, StateRequest, Vote
 from samestep.core.messages.following import Fetch, FetchSoon, Gone, Piece
+from samestep.core.messages.gathering import BlobOffer, BlobPiece, BlobRequest
 from samestep.core.messages.peers import Chunk, FromPeer, OfAttempt, Started, StatePiece
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.halt import MustHalt
@@ -80,6 +81,10 @@ class PeerRouter:
                 case StateRequest() if current and transfer:
                     transfer.serve(message)
                     self._advance()
+                case BlobOffer() | BlobRequest() | BlobPiece() if current and context.gathering:
+                    context.gathering.receive(message, payload)
+                    if attempt:
+                        attempt.try_vote()
                 case _Damage() if current:
                     self._heartbeats.damaged(message.sender)
                 case _:

@@ -182,7 +182,8 @@ class StateTransfer:
                 return False
             self._admit(workers[0], None)
         holders = [worker for worker in workers if worker.can_donate and worker.step == self._step]
-        if holders:
+        # A worker's snapshot would lack the carried bytes of the file that it was restored from.
+        if holders and not (at_start and view.source is StateSource.CHECKPOINT):
             holders = [worker for worker in holders if worker.trusted] or holders
             donor = next((worker for worker in holders[::-1] if worker.blocked), holders[-1])
             donor.begin_donation(self._step)

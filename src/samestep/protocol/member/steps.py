@@ -12,7 +12,7 @@ from samestep.core.messages.agents import Action, Findings
 from samestep.core.messages.workers import Committed
 from samestep.core.reduce.spec import Name
 from samestep.protocol.halt import MustHalt
-from samestep.protocol.layout import MachineLayout, among_contributors
+from samestep.protocol.layout import MachineLayout
 from samestep.protocol.member import recording
 from samestep.protocol.member.assignments import WouldRepeat
 from samestep.protocol.member.attempt import Attempt
@@ -94,10 +94,11 @@ class Steps:
                 self._follow(view)
                 return
             transfer = self._transfer(view)
-            if directive.save:
-                writers = among_contributors(view, directive.following)
-                self._checkpoints.save(writers, context.step, transfer)
+            if directive.save and context.gathering is None and context.place is not None:
+                context.gathering = self._checkpoints.save(view, context.step, transfer)
             transfer.advance(admit=directive.admit)
+            if context.gathering is not None:
+                context.gathering.advance(context.local_workers)
         except MustHalt as halt:
             heartbeats.fail(halt)
         if heartbeats.trouble or heartbeats.failure:
@@ -108,6 +109,8 @@ class Steps:
         if context.place is not None and directive.slots and is_settled:
             self._run(view, context.place)
         self.peers.retry_early()
+        if context.gathering is not None and context.attempt is not None:
+            context.attempt.try_vote()
 
     @property
     def _records(self) -> bool:
@@ -167,6 +170,7 @@ class Steps:
             if step == self._earlier_ahead[0]:
                 self._earlier, self._earlier_ahead = self._earlier_ahead[1], (0, {})
         context.step, context.attempt, context.transfer = step, None, None
+        context.gathering = None
         self._port.data.move_to(context.view.number if context.view else 0, step)
         self._port.step_began()
         self.follower.fetcher.move_to(step)
@@ -228,6 +232,7 @@ class Steps:
                 self._earlier,
                 self._heartbeats.fail,
                 Backlog(self._port, context.note_progress),
+                lambda: context.gathering is not None and context.gathering.is_awaited,
             )
         saves_soon = self._checkpoints.saves_soon(plans.layout.view) or self.supplier.gives_soon
         try:

@@ -16,8 +16,10 @@ from typing import NamedTuple
 from samestep.core.entries import Start
 from samestep.core.messages.agents import Action, Findings, Trust
 from samestep.core.messages.evaluation import Ask
+from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet
-from samestep.core.messages.workers import Crashing
+from samestep.core.messages.workers import CarriedBytes, Crashing
+from samestep.core.reduce.combine import Bytes
 from samestep.protocol.leader.proofs import TRUST, Evidence, evidence_of
 from samestep.protocol.member.following.parcels import Item
 from samestep.protocol.member.worker_run import WorkerRun
@@ -107,6 +109,8 @@ class Worker:
         self.last_words: Crashing | None = None
         self.failed = False  # Whether an exception has ended its pass.
         self.trust = Trust.NO_STATE
+        self.carried: tuple[BlobId, Bytes] | None = None  # What it has given for `step`.
+        self._owes_carried = False
         self._needs_witness = False  # It cannot finish a proof while it follows.
         self._owed_state: int | None = None  # The latest step whose state it has yet to send.
         self._unhurried = 0  # How many blocks of `job.unhurried()` it is in, on all its threads.
@@ -130,6 +134,7 @@ class Worker:
         if ran and voted:
             self.weigh(Evidence.MATCHED if self.run.computes else Evidence.IDLED)
         self.step, self.run, self.alone = step + 1, None, False
+        self.carried, self._owes_carried = None, False
 
     def record_run(self) -> WorkerRun:
         assert self.run is not None
@@ -221,6 +226,15 @@ class Worker:
         """A slow worker may answer an older request after it has been asked for a later state."""
         if step == self._owed_state:
             self._owed_state = None
+
+    def ask_for_carried(self) -> bool:
+        """Returns False if it has been asked at this step already."""
+        was_asked, self._owes_carried = self._owes_carried, True
+        return not was_asked
+
+    def take_carried(self, message: CarriedBytes, data: Bytes) -> None:
+        if message.step == self.step:  # The step may have passed in a view that did not save it.
+            self.carried, self._owes_carried = (message.blob, data), False
 
     def set_unhurried(self, unhurried: bool) -> None:
         self._unhurried += 1 if unhurried else -1
@@ -332,7 +346,7 @@ class Worker:
         """Whether it is waiting inside the library for other processes."""
         if self.meeting is not None:
             return True
-        if self.phase is Phase.STARTING or self.donating or self.exited:
+        if self.phase is Phase.STARTING or self.donating or self._owes_carried or self.exited:
             return False
         if self.left and not self.finished and not (self.run and self.run.assignment.last):
             return True

@@ -6,6 +6,7 @@ from samestep.core.messages.evaluation import Evaluated, Wanted
 from samestep.core.messages.meeting import Meet
 from samestep.core.messages.workers import (
     Began,
+    CarriedBytes,
     Compared,
     Contribution,
     Crashing,
@@ -108,6 +109,9 @@ class WorkerRouter:
                 self._steps.supplier.donated(message.step, data)
                 if context.transfer is not None and message.step == context.step:
                     context.transfer.obtained(data)
+            case CarriedBytes():
+                worker.take_carried(message, data)
+                self._steps.advance()
             case Unhurried():
                 worker.set_unhurried(message.on)
             case PassFailed():

@@ -1,0 +1,39 @@
+"""How the ranks' carried bytes reach a checkpoint's writers. See `protocol.member.gathering`."""
+
+from samestep.core.entries import Machine, Record
+
+
+class BlobId(Record, frozen=True):
+    """Names one rank's carried bytes. Ranks whose bytes are equal have the same."""
+
+    size: int
+    digest: int
+
+
+class BlobOffer(Record, frozen=True, tag=True):
+    """From each machine to each writer: what its ranks have given, by rank."""
+
+    view: int
+    step: int
+    sender: Machine
+    given: dict[int, BlobId]
+
+
+class BlobRequest(Record, frozen=True, tag=True):
+    view: int
+    step: int
+    sender: Machine
+    blob: BlobId
+
+
+class BlobPiece(Record, frozen=True, tag=True):
+    """Comes with some bytes of a blob that was requested."""
+
+    view: int
+    step: int
+    sender: int
+    blob: BlobId
+    offset: int
+
+
+OfGathering = BlobOffer | BlobRequest | BlobPiece
