@@ -77,8 +77,3 @@ def test_a_while_with_no_source_ends_at_its_last_line():
 @pytest.mark.xfail(reason="resume-after-shrink-grows-late", strict=False, raises=Violation)
 def test_a_resume_after_a_shrink_takes_its_new_size_at_once():
     run_seed("job", 42065225)  # Any change to the messages makes it another run.
-
-
-@pytest.mark.xfail(reason="failed-replay-pass-skipped", strict=False, raises=Violation)
-def test_a_replayed_pass_that_fails_on_a_new_rank_is_not_skipped_in_silence():
-    run_seed("job", 42095266)  # Likewise.

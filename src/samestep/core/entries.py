@@ -153,6 +153,7 @@ class View(Record, frozen=True, tag=2):
     # If the view only saves the survivors' state for a stop, the machines of the job as a whole.
     stands_for: tuple[Machine, ...] = ()
     ahead: int = 0  # The step at which a lone survivor waits for the replay of new workers.
+    failed_pass: int | None = None  # The step of a pass that failed, and that must run again.
 
     @property
     def job_machines(self) -> tuple[Machine, ...]:

@@ -87,6 +87,7 @@ class History:
         self.view: View | None = None
         self.step_in_view = 0  # How far the ledger shows the current view to have come.
         self.restored_at = 0  # The cursor when a view last began from no live state.
+        self.failed_pass: int | None = None  # As in `View`, until the job is known to be past it.
         self.slots = 0  # How many slots the next step to be committed has.
         self.chain = 0
         self.commits = CommitIndex()
@@ -243,6 +244,8 @@ class History:
                 self.view, self.step_in_view, self.halt = entry, entry.start, None
                 self.job = self.job or first_job_id(entry.machines, entry.time)
                 self.recent_views.append(entry)
+                if entry.failed_pass is not None:
+                    self.failed_pass = entry.failed_pass
                 if entry.source is not StateSource.LIVE:
                     self.restored_at = self.cursor
                 if self.resize and entry.policy and entry.policy.machines != self.resize.base:
@@ -275,6 +278,8 @@ class History:
             case Checkpoint():
                 self.checkpoints[entry.step] = entry
                 self.retention.add(index, entry)
+                if self.failed_pass is not None and self.failed_pass < entry.step:
+                    self.failed_pass = None
                 # Earlier releases repeated a step's old names when they saved it again.
                 self.named |= {x: max(self.named.get(x, 0), entry.step) for x in entry.names}
                 if entry.step == self.cursor:
@@ -320,7 +325,7 @@ class History:
             case Fork():
                 self.forks.append(entry)
                 self.shared_folders, self.proven_folder = [], ""
-                self._clean_halt = self.finished_at = None
+                self._clean_halt = self.finished_at = self.failed_pass = None
                 self.job = forked_job_id(self.job, entry)
                 self.finished, self.broke_at, self.trial = False, None, None
                 self.left_at, self._break_compared, self._break_final = None, False, False
@@ -357,7 +362,7 @@ class History:
             self.checks.note_edit()
         self.start = self._proven = self.last_recorded
         self.edited = self.refuted = self._change_refuted = self.may_lack_commits = False
-        self._clean_halt = None
+        self._clean_halt = self.failed_pass = None
 
     def _note_failure(self, code: Exit) -> None:
         """A run that failed before it took the job any further leaves the job as it found it."""

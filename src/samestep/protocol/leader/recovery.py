@@ -1,6 +1,6 @@
 """Where a new view gets its state: the latest that a live worker or a sound checkpoint has."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -31,6 +31,7 @@ class Recovery(NamedTuple):
     restores: bool
     unproven: bool = False
     ahead: int = 0
+    failed_pass: int | None = None
 
     @property
     def is_initial(self) -> bool:
@@ -67,7 +68,15 @@ def latest_restore(history: History, policy: Policy, heartbeats: Sequence[Heartb
         provable = min(history.last_run, history.checks.step)  # Later passes may still be owed.
     else:
         provable = history.checks.provable
+    if (failed := _failed_pass(history, heartbeats)) is not None:
+        provable = min(provable, failed)
     return min(latest_start(history, policy), max(provable, history.origin))
+
+
+def _failed_pass(history: History, heartbeats: Iterable[Heartbeat]) -> int | None:
+    """The first step whose pass has failed on some rank, and has yet to run again."""
+    steps = [max(each.step - 1, 0) for each in heartbeats if each.loop.rewind]
+    return min(steps, default=history.failed_pass)
 
 
 def reason_to_go_back(
@@ -164,11 +173,14 @@ def plan_recovery(
         ids = {machine.id for machine in have}
         needy = tuple(machine.id for machine in machines if machine.id not in ids)
         restores = bool(needy) or least_trust(answers) is Trust.NO_STATE
-        return Recovery(start, source, digest, tuple(have[:_MAX_DONORS]), needy, restores)
+        donors, failed = tuple(have[:_MAX_DONORS]), _failed_pass(history, failing)
+        return Recovery(start, source, digest, donors, needy, restores, failed_pass=failed)
 
     answers = [heartbeats[each.id] for each in machines]
-    last = latest_restore(history, policy, answers)
-    live, holders = _live_state(history, machines, heartbeats, policy)
+    old = (heartbeats.get(each.id) for each in (history.view.machines if history.view else ()))
+    failing = [each for each in old if each and each.loop.rewind]  # These may be left out.
+    last = latest_restore(history, policy, answers + failing)
+    live, holders = (-1, []) if failing else _live_state(history, machines, heartbeats, policy)
     carries = carried.is_lost(history, policy, last, ())
     if _is_uncompared(history, live, heartbeats, carries=carries):  # Unless there is no other.
         live = -1 if newest_checkpoint(history, heartbeats, 0, last) else live
@@ -284,8 +296,7 @@ def _live_state(
     old = {each.id for each in view.machines}
     answers = [heartbeats[each.id] for each in machines if each.id in old]
     intact = tuple(machines) == view.machines and least_trust(answers) is Trust.TRUSTED
-    failed = any(heartbeats[each].loop.rewind for each in old & heartbeats.keys())
-    if failed or (policy.recover is Recover.ORIGIN and not intact):
+    if policy.recover is Recover.ORIGIN and not intact:
         return -1, []
     last = latest_start(history, policy)
     if _must_break_again(history, [heartbeats[each.id] for each in machines]):
