@@ -248,3 +248,18 @@ def test_a_rank_with_no_slot_of_its_own_keeps_the_blocks_of_one(tmp_path, feed_o
     for step in range(order.steps_in(1)):
         feed.records(step, 1, 8, among=0)
     assert feed.reader.decoded_bytes / (8 * 500) < 2
+
+
+def test_python_need_not_wait_at_exit_for_the_thread_that_reads_ahead(monkeypatch):
+    data = Manifest.from_counts([100])
+    feed = Feed(data, Order(data, seed=1, global_batch=10))
+    fetch, readers = feed.reader.fetch_once, []
+    monkeypatch.setattr(
+        feed.reader,
+        "fetch_once",
+        lambda *x: readers.append(threading.current_thread()) or fetch(*x),
+    )
+    feed.expect(0, range(1), 1)
+    feed.records(0, 0, 1)
+    feed.close()
+    assert readers[0].daemon

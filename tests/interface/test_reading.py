@@ -67,3 +67,45 @@ def test_an_evaluation_waits_for_its_folder(shell, missing):
     job = shell.run("run", "--dir", "run", "--workers", 1, "job.py", missing)
     assert job.out.count("lines 2") == 3
     assert "retrying" in job.err and "Traceback" not in job.err
+
+
+HUNG_DISK = """
+import threading
+from samestep.data.reader import Reader
+
+fetch, hangs = Reader._fetch, threading.Event()
+reads = []
+
+def hang_after_the_first(*arguments):
+    if reads:
+        hangs.set()
+        threading.Event().wait()
+    reads.append(1)
+    return fetch(*arguments)
+
+Reader._fetch = hang_after_the_first
+"""
+LEAVING_EARLY = """
+import sys
+import samestep
+from disk import hangs
+
+log = open("log.txt", "w")
+job = samestep.join("a.json", seed=0, global_batch=2, slots=1, state={}, balance=eval(sys.argv[1]))
+with job:
+    for step, _ in job.map_reduce(lambda part: {"n": len(part.records)}):
+        hangs.wait()
+        break
+log.write("never closed")
+"""
+
+
+@pytest.mark.parametrize("balance", [False, True])
+def test_a_job_ends_though_a_read_that_it_does_not_need_hangs(shell, balance):
+    (shell.folder / "disk.py").write_text(HUNG_DISK)
+    (shell.folder / "job.py").write_text(LEAVING_EARLY)
+    (shell.folder / "a.txt").write_text("line\n" * 100)
+    shell.run("index", "a.txt", "-o", "a.json")
+    job = shell.run("run", "--dir", "run", "--coordinators", 1, "--workers", 1, "job.py", balance)
+    assert "finished after 1 step" in job.out
+    assert (shell.folder / "log.txt").read_text() == "never closed"

@@ -1,13 +1,8 @@
 """A wait ends badly. Each reason names the bug's file in journal/bugs."""
 
-import threading
-
 import pytest
 
 from samestep.core.errors import Exit
-from samestep.core.order.order import Order
-from samestep.data.feed import Feed
-from samestep.data.manifest import Manifest
 from tests.simulation.test_pass_stories import job_at, leader_of
 from tests.simulation.test_wait_stories import wedge
 
@@ -50,19 +45,3 @@ def test_prepare_that_polls_is_served_by_the_programs_thread_or_refused_by_name(
     (shell.folder / "job.py").write_text(OWN_THREAD)
     job = shell.start("run", "--coordinators", 1, "--dir", "run", "job.py")
     assert job.process.wait(120) in (0, 2)
-
-
-@pytest.mark.xfail(reason="hung-read-ahead-holds-exit", strict=True)
-def test_python_need_not_wait_at_exit_for_the_thread_that_reads_ahead(monkeypatch):
-    data = Manifest.from_counts([100])
-    feed = Feed(data, Order(data, seed=1, global_batch=10))
-    fetch, readers = feed.reader.fetch_once, []
-    monkeypatch.setattr(
-        feed.reader,
-        "fetch_once",
-        lambda *x: readers.append(threading.current_thread()) or fetch(*x),
-    )
-    feed.expect(0, range(1), 1)
-    feed.records(0, 0, 1)
-    feed.close()
-    assert readers[0].daemon

@@ -11,9 +11,9 @@ is touched until the program first asks for records, and no record of a skipped 
 import sys
 import threading
 from collections.abc import Sequence
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from concurrent.futures import Future
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any
 
 import numpy as np
@@ -24,6 +24,7 @@ from samestep.core.order.order import Order
 from samestep.core.order.shuffle import Ids
 from samestep.core.order.steps import cut_starts
 from samestep.data.manifest import Manifest, Source
+from samestep.data.read_thread import ReadThread
 from samestep.data.reader import Reader
 
 STRETCH_IDS = 16384
@@ -57,7 +58,7 @@ class Feed:
     ) -> None:
         """`skips` has the start and stop of each run of steps that the job leaves out.
 
-        No step from `limit` on is read ahead, since the process cannot exit during a read.
+        No step from `limit` on is read ahead.
         """
         self._limit = limit
         self._manifest, self._order, self._skips = manifest, order, sorted(skips)
@@ -65,8 +66,7 @@ class Feed:
         self._held, self._slots = range(0), 0
         self._now = _Stretch(range(0), [0], np.empty(0, np.int64))
         self._next: _Stretch | None = None
-        self._thread: ThreadPoolExecutor | None = None
-        self._reads: list[Future[Sequence[Any]]] = []  # All that may not be done.
+        self._thread: ReadThread | None = None
 
     def expect(self, step: int, held: range, slots: int) -> None:
         """Say which slots this rank holds at `step`. A hint: it never changes an answer."""
@@ -133,11 +133,9 @@ class Feed:
         """Leaves the files open if a read hangs. Nobody needs it, and the program must go on."""
         self._forget()
         self._slots = 0
-        hung = wait([each for each in self._reads if not each.cancel()], _CLOSE_S).not_done
-        if self._thread:
-            self._thread.shutdown(wait=not hung)
-            self._thread = None
-        if "reader" in vars(self) and not hung:
+        thread, self._thread = self._thread, None
+        is_idle = thread is None or thread.close()
+        if "reader" in vars(self) and is_idle:
             self.reader.close()
 
     def _span(self, step: int, slot: int, slots: int) -> slice | None:
@@ -166,10 +164,9 @@ class Feed:
 
     def _read_ahead(self, stretch: _Stretch) -> Future[Sequence[Any]]:
         if stretch.stored is None:
-            self._thread = self._thread or ThreadPoolExecutor(1, "samestep-prefetch")
-            lanes = self._lanes(stretch)
-            stretch.stored = self._thread.submit(self.reader.fetch_once, stretch.ids, lanes)
-            self._reads = [*(each for each in self._reads if not each.done()), stretch.stored]
+            self._thread = self._thread or ReadThread(_CLOSE_S)
+            read = partial(self.reader.fetch_once, stretch.ids, self._lanes(stretch))
+            stretch.stored = self._thread.submit(read)
         return stretch.stored
 
     def _lanes(self, stretch: _Stretch) -> int:
