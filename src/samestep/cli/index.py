@@ -73,7 +73,7 @@ def index(
         options = (format, include, exclude, dtype, window, stride, header_bytes, columns, lanes)
         if paths or any(options) or in_blocks:
             raise UsageError("--mix joins manifests and takes only -o. Index each source first")
-        manifest, left_out = _mix(mix, output), []
+        manifest, remarks = _mix(mix, output), []
     else:
         with _Display() as display:
             manifest = build(
@@ -92,8 +92,8 @@ def index(
                 jobs=jobs,
                 watcher=display,
             )
-        left_out = display.left_out
-    print(*index_summary.describe(manifest, output), *left_out, sep="\n")
+        remarks = display.remarks
+    print(*index_summary.describe(manifest, output), *remarks, sep="\n")
 
 
 def _mix(pairs: list[str], output: Path) -> Manifest:
@@ -131,7 +131,7 @@ class _Display(Watcher):
             disable=not self._console.is_terminal,
         )
         self._task = self._bar.add_task("")
-        self.left_out: list[str] = []
+        self.remarks: list[str] = []
 
     def __enter__(self) -> "_Display":
         return self
@@ -142,7 +142,7 @@ class _Display(Watcher):
 
     def found(self, found: Found) -> None:
         self._say(f"Indexing {count(len(found.paths), f'{found.format} file')} in {found.root}")
-        self.left_out = list(index_summary.left_out(found))
+        self.remarks = [*index_summary.left_out(found), *index_summary.missing(found)]
 
     def will_copy(self, files: int, size: int, folder: Path) -> None:
         self._say(

@@ -1,4 +1,4 @@
-"""What `samestep index` says at its end: what a manifest holds, and what was left out of it."""
+"""What `samestep index` says at its end: what a manifest holds, and what is not in it."""
 
 import os
 import re
@@ -10,6 +10,7 @@ import numpy as np
 from rich.filesize import decimal
 
 from samestep.data.discovery import Found
+from samestep.data.discovery.series import gaps
 from samestep.data.manifest import Files, Manifest, Source
 
 SHOWN = 5
@@ -40,6 +41,24 @@ def left_out(found: Found) -> Iterator[str]:
         names = ", ".join(_printable(os.path.relpath(path, found.root)) for path in largest)
         more = f" and {len(paths) - SHOWN:,} more" if len(paths) > SHOWN else ""
         yield f"  left out {reason}: {names}{more} ({decimal(sum(sizes.values()))})"
+
+
+def missing(found: Found) -> Iterator[str]:
+    paths, others = (
+        [path.removeprefix(found.root).lstrip(os.sep) for path in each]
+        for each in (found.paths, found.left_out)
+    )
+    incomplete = gaps(paths, others)
+    for series, present, runs in incomplete[:SHOWN]:
+        whole = present + sum(run.stop - run.start for run in runs)
+        listed = [f"{run[0]} to {run[-1]}" if run[1:] else str(run[0]) for run in runs[:SHOWN]]
+        more = ", ..." if runs[SHOWN:] else ""
+        yield (
+            f"  {_printable(series)} has {present:,} of its {whole:,} files. "
+            f"Absent numbers: {', '.join(listed)}{more}"
+        )
+    if incomplete[SHOWN:]:
+        yield f"  {len(incomplete) - SHOWN:,} more series lack files"
 
 
 def count(number: int, noun: str) -> str:

@@ -52,6 +52,8 @@ def discover(
     repeats.check(selection)
     if format == "jsonl":
         json_shapes.check(selection, jobs)
+    if format in ("tokens", "megatron"):
+        splits.check_columns(selection)
     logged = {path: values for each, _ in described for path, values in each.partitions.items()}
     partitions = partitions_of(selection.root, files, logged)
     return Found(selection.root, format, files, left_out, partitions)

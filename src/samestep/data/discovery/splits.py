@@ -15,6 +15,8 @@ WORDS = {
     **dict.fromkeys(("validation", "valid", "val", "dev"), "validation"),
     **dict.fromkeys(("test", "testing", "eval", "evaluation", "heldout", "holdout"), "test"),
 }
+# What a tokenizer gives beside the tokens, in arrays of the same type and shape.
+COLUMNS = {"label", "target", "position", "segment", "type", "offset", "length"}
 ANY_WORD = re.compile("|".join(WORDS), re.IGNORECASE)
 WORD_BREAK = re.compile(r"[\W_]+|(?<=[a-z])(?=[A-Z])")
 SHARD = re.compile(r"(.*?)[-_.]?\d+[-_]of[-_](\d+)")
@@ -30,6 +32,17 @@ def check(selection: Selection) -> None:
         _check_series(selection, data)
         if not selection.has_patterns:
             _check_set_aside_folders(selection, data)
+
+
+def check_columns(selection: Selection) -> None:
+    """Refuses `labels.npy` beside `input_ids.npy`. A mask is known by its values instead."""
+    for choice in selection.choices:
+        parts = defaultdict(set)
+        for path in choice:
+            words = {word.removesuffix("s") for word in _parse(selection.relative(path))[1]}
+            parts[" ".join(f"{word}s" for word in sorted(words & COLUMNS)) or "ids"].add(path)
+        if len(parts) > 1:
+            selection.ask_to_choose("arrays of several kinds, by their names", parts)
 
 
 def _has_held_out(selection: Selection, files: set[str]) -> bool:

@@ -10,13 +10,14 @@ import re
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+
+from samestep.data.formats.token_types import FEWEST_TOKENS, doubt_about_type
 
 SAMPLE_BYTES = 1 << 20
 FIELD_BYTES = 64
 """A header's name and numbers are looked for in this many bytes."""
 PADDED_SIZES = (64, 128, 256, 512, 1024, 2048, 4096)
-LARGEST_TOKEN, FEWEST_TOKENS = 2**24, 16
+LARGEST_TOKEN = 2**24
 NAME = re.compile(rb"[A-Z]{3}[A-Z0-9]|[A-Za-z]{6}|[ -~]{12}|[!-~]{4}[\x01-\x0f]\0{3}")
 
 
@@ -28,21 +29,7 @@ def doubt_about(path: str, dtype: np.dtype[Any]) -> str | None:
         return None
     if sign := _sign_of_a_header(sample, size, dtype):
         return f"it seems to have a header, since {sign}. Give its size with --header-bytes"
-    tokens = np.frombuffer(sample, dtype)
-    if dtype.itemsize in (2, 4) and _are_upper_halves(tokens[1::2], tokens[::2]):
-        return (
-            f"every second {dtype} in it is 0 or nearly so, as if its tokens were twice as wide. "
-            f"Try --dtype {np.dtype(f'{dtype.kind}{2 * dtype.itemsize}')}"
-        )
-    return None
-
-
-def _are_upper_halves(upper: NDArray[Any], lower: NDArray[Any]) -> bool:
-    """Whether pairs of tokens look like the two halves of tokens that are twice as wide.
-
-    Vocabularies end below 5 * 2**16, so the upper half of a wide token is at most 4.
-    """
-    return bool(0 <= upper.min() <= upper.max() <= 4 and len(np.unique(lower)) > FEWEST_TOKENS)
+    return doubt_about_type(sample, dtype)
 
 
 def _sign_of_a_header(sample: bytes, size: int, dtype: np.dtype[Any]) -> str | None:

@@ -46,6 +46,8 @@ class Survey(msgspec.Struct, kw_only=True):
     """The size of the file's header. It is set only if records run on from file to file."""
     companion: str = ""
     """A digest of any other file that says where this one's records are."""
+    is_mask: bool = False
+    """Whether a file of numbers holds only zeros and ones."""
 
 
 class Surveyed(Protocol):

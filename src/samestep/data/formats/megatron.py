@@ -20,6 +20,7 @@ from samestep.core.reduce.tree import cut
 from samestep.data.formats import base
 from samestep.data.formats.base import Scan, Survey, Surveyed, Unsound
 from samestep.data.formats.token_headers import Header
+from samestep.data.formats.token_types import is_mask
 from samestep.data.formats.tokens import Tokens
 
 HEADER = struct.Struct("<9sQBQ")
@@ -56,7 +57,8 @@ class Megatron(Tokens):
         self.check_dtype(dtype)
         layout = replace(self.layout, dtype=str(dtype))
         companion = xxhash.xxh3_128_hexdigest(tokens.tobytes())
-        return Survey(layout=layout, pieces=size // base.PIECE_BYTES + 1, companion=companion)
+        pieces = size // base.PIECE_BYTES + 1
+        return Survey(layout=layout, pieces=pieces, companion=companion, is_mask=is_mask(path, 0))
 
     def check_corpus(self, files: Sequence[Surveyed]) -> None:
         paths = {file.path for file in files}

@@ -16,12 +16,16 @@ from samestep.data.formats import base
 from samestep.data.formats.bare_tokens import doubt_about
 from samestep.data.formats.base import Format, Scan, Survey, Surveyed, Unsound
 from samestep.data.formats.token_headers import Header, known_header, refuse_other_files
+from samestep.data.formats.token_types import doubt_about_type, is_mask
 from samestep.data.manifest import Layout
 from samestep.data.table import ENTRY
 from samestep.data.windows import JoinedFiles
 
 BARE_FILES_SAMPLED = 100
 READ_BYTES = 1 << 18
+TYPE_SAMPLE_BYTES, SURE_TOKENS = 1 << 15, 1024
+"""One file of so many tokens is enough to show that the type is wrong."""
+AS_THEY_ARE = "To take the files as they are, pass --header-bytes 0"
 
 
 class Tokens(Format):
@@ -52,16 +56,25 @@ class Tokens(Format):
             format=self.layout.format, dtype=str(header.dtype), window=window, stride=stride
         )
         pieces = size * -(-window // stride) // base.PIECE_BYTES + 1
-        return Survey(layout=layout, pieces=pieces, header_bytes=header.start)
+        mask = is_mask(path, header.start)
+        if self._may_be_bare and not header.start and not mask:
+            _check_type(path, header.dtype)
+        return Survey(layout=layout, pieces=pieces, header_bytes=header.start, is_mask=mask)
+
+    @property
+    def _may_be_bare(self) -> bool:
+        """Whether nothing but --dtype vouches for a file that has no known header."""
+        return "header_bytes" in self.options and self.layout.header_bytes is None
 
     def for_corpus(self, files: Sequence[Surveyed]) -> Format:
+        _refuse_masks_among_tokens(files)
         self.check_corpus(files)
         scanner = type(self)(files[0].survey.layout)
         scanner._join(files)
         return scanner
 
     def check_corpus(self, files: Sequence[Surveyed]) -> None:
-        if self.layout.header_bytes is None:
+        if self._may_be_bare:
             _check_bare([file for file in files if not file.survey.header_bytes])
 
     def _join(self, files: Sequence[Surveyed]) -> None:
@@ -133,6 +146,23 @@ class Tokens(Format):
         return Header(given or 0, self.dtype)
 
 
+def _refuse_masks_among_tokens(files: Sequence[Surveyed]) -> None:
+    masks = [file.path for file in files if file.survey.is_mask]
+    if 0 < len(masks) < len(files):
+        more = f" So do {len(masks) - 1:,} more." if masks[1:] else ""
+        raise DataError(
+            f"{masks[0]} holds only zeros and ones, as a mask does, and would be read as tokens."
+            f"{more} Leave such files out of the command, or out of its folders with --exclude"
+        )
+
+
+def _check_type(path: str, dtype: np.dtype[Any]) -> None:
+    with open(path, "rb") as stream:
+        sample = stream.read(TYPE_SAMPLE_BYTES)
+    if len(sample) >= SURE_TOKENS * dtype.itemsize and (doubt := doubt_about_type(sample, dtype)):
+        raise Unsound(f"{doubt}. {AS_THEY_ARE}")
+
+
 def _check_bare(bare: Sequence[Surveyed]) -> None:
     """Refuses files without a known header if a tenth of a sample of them seem to have one.
 
@@ -148,6 +178,4 @@ def _check_bare(bare: Sequence[Surveyed]) -> None:
         except OSError as error:
             raise DataError(f"cannot index {file.path}: {error.strerror}") from None
     if doubts and 10 * len(doubts) >= len(sampled):
-        raise DataError(
-            f"cannot index {doubts[0]}. To take the files as they are, pass --header-bytes 0"
-        )
+        raise DataError(f"cannot index {doubts[0]}. {AS_THEY_ARE}")

@@ -1,0 +1,88 @@
+"""Tells from their values that numbers are not tokens of the type that they are read as.
+
+A token's upper half is far smaller than its lower half, and two neighbouring tokens are alike.
+Read at another width, one of the two stops being true. journal/token-types.md has the error rates.
+"""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+FEWEST_TOKENS, _FEWEST_BYTES = 16, 128
+_BLOCK_BYTES, _MOST_BLOCKS = 1 << 14, 1024
+_MASK_BYTES = b"\0\1", b"\0\x80\x3f", b"\0\xf0\x3f"  # Those of 0 and 1, as integers and as floats.
+
+
+def is_mask(path: str, start: int) -> bool:
+    """Whether the file holds only zeros and ones, of any width, from byte `start` on."""
+    seen, size = set[int](), 0
+    with open(path, "rb") as stream:
+        stream.seek(start)
+        for _ in range(_MOST_BLOCKS):
+            if not (block := stream.read(_BLOCK_BYTES)):
+                break
+            seen.update(np.flatnonzero(np.bincount(np.frombuffer(block, np.uint8))).tolist())
+            size += len(block)
+            if not any(map(seen.issubset, _MASK_BYTES)):
+                return False
+    return size >= _FEWEST_BYTES
+
+
+def doubt_about_type(sample: bytes, dtype: np.dtype[Any]) -> str | None:
+    """Why these bytes seem to be tokens of another type, and which type to try."""
+    if dtype.kind == "f" or len(sample) < FEWEST_TOKENS * dtype.itemsize:
+        return None
+    tokens, kind, width = np.frombuffer(sample, dtype), dtype.kind, dtype.itemsize
+    if width < 8 and _are_upper_halves(tokens[1::2], tokens[::2]):
+        sign = f"every second {dtype} in it is unlike the others, as if its tokens were wider"
+        width *= 2
+    elif width > 1 and _are_pairs(tokens):
+        sign = f"the halves of each {dtype} in it are alike, as if its tokens were narrower"
+        width //= 2
+    elif kind == "i" and width == 2 and _have_wrapped(tokens):
+        sign, kind = "it has many different negative numbers", "u"
+    else:
+        return None
+    return f"{sign}. Try --dtype {np.dtype(f'{kind}{width}')}"
+
+
+def _are_upper_halves(upper: NDArray[Any], lower: NDArray[Any]) -> bool:
+    """Whether pairs of tokens look like the two halves of tokens that are twice as wide.
+
+    Vocabularies end below 5 * 2**16, so the upper half of 32 bits or more is at most 4. That of 16
+    bits may be any byte, but is not spread as the lower half is.
+    """
+    if len(np.unique(lower)) <= FEWEST_TOKENS:
+        return bool(not upper.any() and np.count_nonzero(lower) > 4 * FEWEST_TOKENS)
+    if upper.itemsize > 1:
+        return bool(0 <= upper.min() <= upper.max() <= 4)
+    if upper[1::2].view(np.uint8).max() == 0 < np.median(lower[::4].view(np.uint8)):
+        return True  # These are the top bytes of tokens of 32 bits or more.
+    ours, theirs = (np.bincount(x.view(np.uint8), minlength=256) / len(x) for x in (upper, lower))
+    # Two samples of n uniform bytes are about 9 / sqrt(n) apart.
+    return bool(np.abs(ours - theirs).sum() / 2 > 0.1 + 12 / len(upper) ** 0.5)
+
+
+def _are_pairs(tokens: NDArray[Any]) -> bool:
+    """Whether each token looks like two of half the width."""
+    if tokens.itemsize == 2 and not _is_text(tokens.tobytes()):
+        return False  # Nearly any two bytes are one token of a large vocabulary.
+    halves = tokens.view(f"<u{tokens.itemsize // 2}").reshape(-1, 2)
+    # Padding is 0 or a small negative number.
+    halves = halves[(tokens != 0) & (halves[:, 1] != np.iinfo(halves.dtype).max)]
+    if len(halves) < FEWEST_TOKENS:
+        return False
+    lower, upper = np.log2(halves + 1.0).mean(axis=0)
+    return bool(abs(lower - upper) < 0.2 * lower)
+
+
+def _is_text(sample: bytes) -> bool:
+    """Whether it is UTF-8, but for a character that is cut at either end."""
+    return len(sample.decode(errors="ignore").encode()) >= max(len(sample) - 6, _FEWEST_BYTES)
+
+
+def _have_wrapped(tokens: NDArray[Any]) -> bool:
+    """Whether they look like ids of 32,768 and more, which 16 bits with a sign cannot hold."""
+    negative = np.unique(tokens[tokens < 0])
+    return len(negative) > FEWEST_TOKENS and bool(np.median(negative) < -(2**13))

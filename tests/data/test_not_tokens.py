@@ -1,0 +1,95 @@
+"""What is saved beside tokens never becomes tokens, and nor do tokens of another width."""
+
+import numpy as np
+import pytest
+
+from samestep.core.errors import DataError, UsageError
+
+TOKENS = np.random.default_rng(0).zipf(1.2, (40, 256)) % 50_000
+MASK = np.tile(np.arange(256) > 90, (40, 1))
+TEXT = np.frombuffer("To be, or not to be: voilà the question.\n".encode() * 256, np.uint8)
+
+
+@pytest.mark.parametrize("dtype", ["uint16", "uint32", "int64"])
+@pytest.mark.parametrize("mask_dtype", ["bool", "int64", "float32"])
+def test_a_bare_mask_is_refused_whatever_its_name(corpus, indexed, dtype, mask_dtype):
+    TOKENS.astype(dtype).tofile(corpus / "a.npy")
+    MASK.astype(mask_dtype).tofile(corpus / "b.npy")
+    with pytest.raises(DataError, match=r"b\.npy holds only zeros and ones.*--exclude"):
+        indexed(dtype=dtype, window=256)
+    assert indexed(dtype=dtype, window=256, exclude=["b.npy"]).records == 40
+
+
+def test_a_mask_that_the_shell_has_named_is_refused_too(corpus, indexed):
+    np.save(corpus / "input_ids.npy", TOKENS)
+    np.save(corpus / "attention_mask.npy", MASK.astype(TOKENS.dtype))
+    with pytest.raises(DataError, match=r"attention_mask\.npy holds only zeros and ones"):
+        indexed(*corpus.glob("*.npy"))
+    assert indexed(corpus / "attention_mask.npy").records == 40
+
+
+def test_tokens_after_long_padding_are_no_mask(corpus, indexed):
+    np.save(corpus / "a.npy", TOKENS)
+    np.save(corpus / "b.npy", np.concatenate([np.ones((400, 256), TOKENS.dtype), TOKENS]))
+    assert indexed().records == 480
+
+
+@pytest.mark.parametrize("name", ["labels.npy", "position_ids.npy", "targets/0.npy"])
+def test_another_column_beside_the_tokens_needs_a_choice(corpus, indexed, name):
+    (corpus / name).parent.mkdir(exist_ok=True)
+    np.save(corpus / "input_ids.npy", TOKENS)
+    np.save(corpus / name, np.where(MASK, TOKENS, -100))
+    with pytest.raises(UsageError, match=rf"(?s)several kinds.*{name}.*--include .?input_ids"):
+        indexed()
+    assert indexed(include=["input_ids.npy", name]).records == 80
+
+
+@pytest.mark.parametrize(
+    ("tokens", "real", "given"),
+    [
+        (TOKENS, "uint16", "uint32"),
+        (TOKENS, "uint16", "uint8"),
+        (TOKENS, "uint16", "int16"),
+        (TOKENS, "uint32", "uint16"),
+        (TOKENS, "int32", "int64"),
+        (TOKENS % 65, "uint16", "uint32"),
+        (TOKENS % 65, "uint16", "uint8"),
+        (TOKENS % 4, "uint16", "uint32"),
+        (TOKENS * MASK, "uint16", "uint32"),
+        (TEXT, "uint8", "uint16"),
+    ],
+    ids=range(10),
+)
+def test_tokens_of_another_type(corpus, indexed, everything, tokens, real, given):
+    tokens.astype(real).tofile(corpus / "a.bin")
+    with pytest.raises(DataError, match=rf"a\.bin: .*Try --dtype {real}\b"):
+        indexed(dtype=given, window=8)
+    assert indexed(dtype=given, window=8, header_bytes=0).records
+    assert everything(indexed(dtype=real, window=8)).ravel().tolist() == tokens.ravel().tolist()
+
+
+@pytest.mark.parametrize(("most", "odd"), [("uint16", "uint32"), ("uint32", "uint16")])
+def test_one_file_of_another_width_among_many(corpus, indexed, most, odd):
+    for number in range(30):
+        (TOKENS + number).astype(odd if number == 17 else most).tofile(corpus / f"{number}.bin")
+    with pytest.raises(DataError, match=rf"17\.bin: .*Try --dtype {odd}"):
+        indexed(dtype=most, window=8)
+
+
+@pytest.mark.parametrize(
+    ("tokens", "dtype"),
+    [
+        (np.where(MASK, TOKENS, -100), "int32"),
+        (np.where(np.arange(256) > 250, TOKENS, -100), "int64"),
+        (np.where(MASK, TOKENS % 32_000, -1), "int16"),
+        (np.where(MASK, TOKENS, 2**32 - 1), "uint32"),
+        (np.random.default_rng(0).integers(0, 262_144, 8000), "uint32"),
+        (np.random.default_rng(0).integers(0, 100_000_000, 8000), "uint32"),
+        (np.random.default_rng(0).integers(0, 256, 2000), "uint8"),
+    ],
+    ids=range(7),
+)
+def test_unusual_tokens_of_the_right_type(corpus, indexed, tokens, dtype):
+    tokens.ravel()[:16] = TOKENS[0, :16] % 256  # A start that is like no header.
+    tokens.astype(dtype).tofile(corpus / "a.bin")
+    assert indexed(dtype=dtype, window=8).records == tokens.size // 8
