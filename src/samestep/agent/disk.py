@@ -17,6 +17,7 @@ from samestep.agent.shelf import Shelf
 from samestep.core.entries import Policy
 from samestep.core.errors import DataError, UsageError
 from samestep.protocol.ports import Gathered
+from samestep.protocol.unsaved import write_limit_s
 from samestep.state.checkpoint_file import parts_of
 from samestep.storage.checkpoints import FOLDER, Checkpoints
 from samestep.storage.claims import FolderClaim, claim_shared
@@ -127,7 +128,14 @@ class BackgroundDisk:
             self._shelf.saved((step, digest))
             return digest, ""
 
-        self._do(work, lambda outcome: then(*outcome))
+        def ended(outcome: tuple[int, str]) -> None:
+            hung.cancel()
+            then(*outcome)
+
+        limit_s = write_limit_s(len(state) + sum(len(x) for blob in gathered.blobs for x in blob))
+        silence = f"{self._shared or self._own} has not answered for {limit_s:,.0f} s"
+        hung = self._loop.call_later(limit_s, then, 0, silence)
+        self._do(work, ended)
 
     def discard(self, files: Sequence[tuple[int, int]]) -> None:
         def work() -> None:

@@ -18,6 +18,7 @@ from samestep.core import entries
 from samestep.core.entries import Break, Checkpoint, Commit, Entry, Finish, Halt, TakeUp, View
 from samestep.core.errors import DataError, Exit, UsageError, trying_to
 from samestep.core.messages.agents import ExitOrder
+from samestep.protocol import unsaved
 from samestep.protocol.history import History
 from samestep.storage.checkpoints import Checkpoints, Unreadable
 from samestep.storage.claims import FolderClaim, claim_shared
@@ -277,20 +278,27 @@ class SharedHistory:
                     await on_a_thread(self._shared.tenancy(self._archivist.checkpoint_dir).hold)
 
     async def follow(self, halt: Callable[[ExitOrder], None]) -> None:
-        """Keeps the folder up to date for ever, and calls `halt` if no wait can bring that."""
+        """Keeps the folder up to date for ever, and calls `halt` if it cannot."""
         while True:
             self._due.clear()
             if self._shared.wanted > self.saved:
                 try:
-                    saved = await self._save(self._shared.wanted, audited=False)
-                    if not saved and self._is_refused and not self._history.halt:
-                        halt(ExitOrder(Exit.FAILED, f"{self.trouble}. Every commit is safe"))
+                    wanted = self._shared.wanted
+                    saved = await self._insist(wanted, unsaved.UNSAVED_S, audited=False)
+                    if not saved and not self._history.halt:
+                        halt(self._failure())
                 except UsageError as error:
                     if not self._history.halt:
                         halt(ExitOrder(Exit.USAGE, str(error)))
             with suppress(TimeoutError):
                 async with asyncio.timeout(_SAVE_EVERY_S):
                     await self._due.wait()
+
+    def _failure(self) -> ExitOrder:
+        if self._is_refused:
+            return ExitOrder(Exit.FAILED, f"{self.trouble}. Every commit is safe")
+        what = f"its history to {self.name or 'the shared folder'}"
+        return unsaved.cannot_save(what, self.trouble).exit_order
 
     async def objection(self, halt: Halt) -> ExitOrder | None:
         """Saves every entry before a good halt. If that fails, returns the halt that is true."""
@@ -372,8 +380,8 @@ class SharedHistory:
                         return False
             finally:
                 saving.cancel()
-            if saving.result():
-                return True
+            if saving.result() or self._is_refused:  # No wait mends a refused credential.
+                return saving.result()
             await asyncio.sleep(_SAVE_EVERY_S / 4)
         return False
 
@@ -389,7 +397,7 @@ class SharedHistory:
                 log.error("the shared copy of the ledger falls behind: %s", error)
             self.trouble = str(error)
             return False
-        self.trouble = ""
+        self.trouble, self._is_refused = "", False
         return True
 
 

@@ -9,6 +9,7 @@ import io
 import os
 import posixpath
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
 from typing import Any, NamedTuple
@@ -74,10 +75,10 @@ class Url:
 
     @own_draws()
     def _call(self, method: str, *arguments: object, **options: object) -> Any:
-        call = getattr(file_system(self.text.partition("://")[0]), method)
+        store = file_system(self.text.partition("://")[0])
         for _ in tries():
             try:
-                return call(put_back(self.text), *arguments, **options)
+                return _request(store, method, put_back(self.text), *arguments, **options)
             except Exception as error:  # Each store's library has errors of its own.
                 code = next((c for kind, c in _LASTING.items() if isinstance(error, kind)), None)
                 reason = scrubbed(f"{type(error).__name__}: {error}")
@@ -85,6 +86,17 @@ class Url:
                 if code:
                     break
         raise failure
+
+
+def _request(store: Any, method: str, url: str, *arguments: object, **options: object) -> Any:
+    """S3 refuses an expired token with 400. To a HEAD it cannot say why, so a GET then asks."""
+    try:
+        return getattr(store, method)(url, *arguments, **options)
+    except OSError as error:
+        if error.errno == errno.EINVAL:
+            with suppress(FileNotFoundError):
+                store.cat_file(url, start=0, end=1)
+        raise
 
 
 class RangeFile(io.RawIOBase):

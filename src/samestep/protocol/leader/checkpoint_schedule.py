@@ -12,18 +12,21 @@ listed. Otherwise the file may be that of another run, which has taken the share
 
 from collections import Counter
 from collections.abc import Container, Mapping
+from math import inf
 
 from msgspec.structs import replace
 
-from samestep.core.entries import Checkpoint, Entry, Policy, View
+from samestep.core.entries import Checkpoint, Entry, Halt, Policy, View
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import Heartbeat
+from samestep.protocol import unsaved
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.layout import checkpoint_writers
 from samestep.protocol.retention import File
 
 _LAST_HOPE_DEADLINES = 10  # For a silent writer, once the others have failed.
+_RETRY_S = 60.0  # From one try to the next, while they fail.
 
 
 class CheckpointSchedule:
@@ -38,6 +41,7 @@ class CheckpointSchedule:
         self._carried = False  # Whether that view has ended, so that its writers may be gone.
         self._recorded: set[int] = set()  # The steps that were saved under this leader.
         self._tried_at = 0.0
+        self._failing_since = 0.0  # When the first of the tries began, if the latest have failed.
         # By agent and file, the length of the ledger when the agent began to list it.
         self._listed_at: dict[int, dict[File, int]] = {}
         self._answered_at: dict[bool, float] = {}  # When the first copy was synced, or failed.
@@ -47,7 +51,8 @@ class CheckpointSchedule:
         newest = self._history.checkpoints.get(max(self._history.checkpoints, default=0))
         last = self._tried_at or (newest.time if newest else 0.0)
         is_free = self.step is None and self._written is None
-        return is_free and abs(date - last) >= policy.checkpoint_every_s
+        every_s = min(policy.checkpoint_every_s, _RETRY_S if self._failing_since else inf)
+        return is_free and abs(date - last) >= every_s
 
     def begin(self, step: int, date: float, *, essential: bool) -> None:
         self.step, self.essential, self._tried_at = step, essential, date
@@ -103,6 +108,8 @@ class CheckpointSchedule:
         return self._written
 
     def learned(self, entry: Entry) -> None:
+        if isinstance(entry, Checkpoint | Halt):
+            self._failing_since = 0.0
         if isinstance(entry, Checkpoint):
             self._written = None
             self._recorded.add(entry.step)
@@ -150,6 +157,10 @@ class CheckpointSchedule:
                 f"no machine could save the checkpoint of step {step}: {answers[0].error}. "
                 "Every commit is safe. Make room, and run the same command again.",
             )
+        if answers and not digests:
+            self._failing_since = self._failing_since or self._tried_at
+            if abs(date - self._failing_since) >= unsaved.UNSAVED_S:
+                raise unsaved.cannot_save("a checkpoint", answers[0].error)
         if not digests:
             self._tried_at = self._tried_at if writers else 0.0
             return None
