@@ -20,6 +20,7 @@ from samestep.system.paths import locate, refuse_url
 # imported, because hundreds of agents may start on one machine.
 COMMANDS = {
     "index": "index",
+    "check": "check",
     "run": "run",
     "launch": "launch",
     "coordinator": "roles",
@@ -37,7 +38,7 @@ COMMANDS = {
     "timeline": "timeline",
 }
 # For these commands, everything after the script's name is the script's own argument.
-_TAKE_A_SCRIPT = {"run", "launch", "agent", "replay"}
+_TAKE_A_SCRIPT = {"check", "run", "launch", "agent", "replay"}
 # A job's shared folder and its manifests may lie in an object store. Other paths may not.
 _TAKE_A_URL = {"checkpoint_dir", "parent"}
 _ONLY_READ = {"status", "steps", "verify", "show", "replay", "diff", "timeline"}

@@ -93,16 +93,23 @@ class Rerun(NamedTuple):
 
 @contextmanager
 def rerun_to(
-    stop: int, files: RunFiles, ledger: LedgerReader, script: list[str] | None, workers: int | None
+    stop: int,
+    files: RunFiles,
+    ledger: LedgerReader,
+    script: list[str] | None,
+    workers: int | None,
+    *,
+    first: int | None = None,
 ) -> Iterator[Rerun]:
     """Reruns step `stop - 1`, and all that leads to it. Yields a job with a checkpoint of `stop`.
 
     If that fails, it says why and exits as `samestep run` would. But the steps from `stop` on only
     serve as a check. If the job's own program cannot repeat one of those, it does without them.
+    It starts from the newest checkpoint that allows this, or the newest up to step `first`.
     """
     for end in _checked_at(ledger, stop), stop:
         with TemporaryDirectory(prefix="samestep-") as name:
-            result = _run(Path(name), files, ledger, script, workers, stop=stop, end=end)
+            result = _run(Path(name), files, ledger, script, workers, first, stop=stop, end=end)
             done = RunFiles(Path(name))
             was, now = ledger.in_force(Start, max(stop - 1, 0)), done.history().last_recorded
             same = now is not None and _is_same_program(was, now, ledger.history.written)
@@ -137,6 +144,7 @@ def _run(
     ledger: LedgerReader,
     script: list[str] | None,
     workers: int | None,
+    first: int | None,
     *,
     stop: int,
     end: int,
@@ -172,7 +180,7 @@ def _run(
             recover=view.policy.recover if view.policy else AgentOptions.recover,
             no_self_test=True,
             until=stop,
-            replay_from=step,
+            replay_from=step if first is None else first,
         )
         latest = latest_restore(RunFiles(scratch).history(), options.policy(1), ())
         first = _link_checkpoints(store, scratch, below=stop, latest=latest)

@@ -1,0 +1,35 @@
+"""`samestep check` passes a correct program, and names what a resume of another would change."""
+
+import pytest
+
+from tests.interface.small_jobs import write
+
+pytestmark = pytest.mark.slow
+
+
+def check(shell, *options, code):
+    (scratch := shell.folder / "scratch").mkdir()
+    done = shell.run("check", *options, "train.py", code=code, env={"TMPDIR": str(scratch)})
+    assert not list(scratch.glob("samestep-*/agent-*"))
+    return done
+
+
+def test_a_correct_program_passes_on_two_numbers_of_workers(shell):
+    write(shell, loop="print('pass', n, job.world_size)")
+    out = check(shell, "--steps", 9, code=0).out
+    assert "every restore gave the bits" in out
+    passes = ["pass 0 2", "pass 3 2", "pass 6 2", "pass 2 1", "pass 3 1"]
+    assert [out.count(f"{each}\n") for each in passes] == [4, 6, 8, 0, 1]
+
+
+def test_data_that_no_search_sees_is_exposed_though_the_job_is_shorter_than_the_check(shell):
+    before = "file = os.open(__file__, os.O_RDONLY)"
+    write(shell, before=before, loop="state['w'] += os.lseek(file, 1, os.SEEK_CUR)", steps=5)
+    error = check(shell, "--workers", 1, code=4).err
+    assert "step 2: the state's key 'w' is not what it was" in error
+
+
+def test_what_a_long_job_would_refuse_is_named(shell):
+    write(shell, before="counts = (x for x in range(99))", loop="state['w'] += next(counts)")
+    last = check(shell, "--workers", 1, "--steps", 4, code=2).messages[-1]
+    assert "a long job would be refused" in last and "counts" in last
