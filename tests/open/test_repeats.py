@@ -24,7 +24,7 @@ with samestep.join(data, seed=1, global_batch=4, slots=4, state=state) as job:
 """
 
 
-@pytest.mark.xfail(reason="calls-repeated-without-fault", strict=False)
+@pytest.mark.xfail(reason="calls-repeated-without-fault", raises=AssertionError)
 def test_an_observer_gets_its_shape_with_one_call_for_each_slot(shell):
     pytest.importorskip("torch")
     (shell.folder / "train.py").write_text(OBSERVED)
@@ -49,9 +49,10 @@ def test_a_replay_computes_none_of_nine_ranks_different_sums(shell):
     assert not (shell.folder / "again").exists()
 
 
-@pytest.mark.xfail(reason="silent-work-taken-for-hang", strict=False)
+@pytest.mark.xfail(reason="silent-work-taken-for-hang", raises=AssertionError)
 def test_a_pass_that_sleeps_for_over_30_deadlines_runs_once(shell):
-    write(shell, before="if not once('started'): once('again')", loop="if n == 5: time.sleep(5)")
+    loop = "if n == 5 and once('slept'): time.sleep(20)"
+    write(shell, before="if not once('started'): once('again')", loop=loop)
     run(shell, "--deadline", 0.1, workers=1)
     assert not (shell.folder / "again").exists()
 
@@ -94,14 +95,14 @@ def test_a_stop_that_lacks_a_machine_saves_the_step_before_too():
 SLOW_TRANSFER = """
 import socket
 ours, theirs = socket.socketpair()
-for _ in range(50):
+for _ in range(200):
     ours.sendall(bytes(50_000)), theirs.recv(50_000, socket.MSG_WAITALL), time.sleep(0.1)
 """
 
 
-@pytest.mark.xfail(reason="socket-upload-not-at-work", strict=False)
+@pytest.mark.xfail(reason="socket-upload-not-at-work", raises=AssertionError)
 def test_a_pass_with_a_slow_transfer_on_a_unix_socket_runs_once(shell):
-    loop = f"if n == 5: exec({SLOW_TRANSFER!r})"
+    loop = f"if n == 5 and once('sent'): exec({SLOW_TRANSFER!r})"
     write(shell, before="if not once('started'): once('again')", loop=loop)
     run(shell, "--deadline", 0.1, workers=1)
     assert not (shell.folder / "again").exists()

@@ -7,7 +7,7 @@ from tests.simulation.test_pass_stories import job_at, leader_of
 from tests.simulation.test_wait_stories import wedge
 
 
-@pytest.mark.xfail(reason="stop-needs-the-only-machine", strict=False)
+@pytest.mark.xfail(reason="stop-needs-the-only-machine", raises=AssertionError)
 def test_a_stop_saves_the_state_of_a_machine_whose_other_worker_cannot_start(monkeypatch):
     job = job_at(6, workers=(2,), deadline_s=0.4)
     history = job.referee.history
@@ -40,7 +40,7 @@ with samestep.join(data, seed=7, global_batch=8, slots=2, state=None) as job:
 
 @pytest.mark.slow
 @pytest.mark.usefixtures("leave_nothing")
-@pytest.mark.xfail(reason="prepare-hangs-on-other-pools", strict=False)
+@pytest.mark.xfail(reason="prepare-hangs-on-other-pools", raises=AssertionError)
 def test_prepare_that_polls_is_served_by_the_programs_thread_or_refused_by_name(shell):
     (shell.folder / "job.py").write_text(OWN_THREAD)
     job = shell.start("run", "--coordinators", 1, "--dir", "run", "job.py")

@@ -10,7 +10,7 @@ from tests.interface.small_jobs import write
 pytestmark = pytest.mark.slow
 
 
-@pytest.mark.xfail(reason="calls-repeated-without-fault", strict=False)
+@pytest.mark.xfail(reason="calls-repeated-without-fault", raises=AssertionError)
 def test_plain_python_runs_the_first_lines_once(shell):
     write(shell, steps=2)
     script = shell.folder / "train.py"
