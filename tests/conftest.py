@@ -1,7 +1,11 @@
 """Real `samestep` processes. Every test ends with a check that it left none behind."""
 
+import fcntl
+import functools
+import hashlib
 import json
 import os
+import pickle
 import re
 import signal
 import socket
@@ -128,3 +132,24 @@ def shell(tmp_path):
     for command in shell.commands:
         command.process.wait()
     assert left == []
+
+
+@pytest.fixture(scope="session")
+def cached(tmp_path_factory, pytestconfig):
+    """Like `functools.cache`, for all workers of one pytest run. Runs without faults use it.
+
+    The key is the function's name and its arguments' `repr`, so nothing else may decide its result.
+    """
+    folder = tmp_path_factory.getbasetemp()
+    folder = folder.parent if hasattr(pytestconfig, "workerinput") else folder
+
+    def call(function, *arguments, **keywords):
+        key = function.__module__, function.__qualname__, arguments, sorted(keywords.items())
+        path = folder / f"cached-{hashlib.sha256(repr(key).encode()).hexdigest()}"
+        with path.with_suffix(".lock").open("w") as lock:
+            fcntl.lockf(lock, fcntl.LOCK_EX)
+            if not path.exists():
+                path.write_bytes(pickle.dumps(function(*arguments, **keywords)))
+            return pickle.loads(path.read_bytes())
+
+    return lambda function: functools.partial(call, function)

@@ -1,4 +1,3 @@
-import functools
 from itertools import count
 
 import pytest
@@ -25,10 +24,10 @@ def make(tmp_path):
 
 
 @pytest.fixture(scope="session")
-def fault_free(tmp_path_factory):
+def fault_free(tmp_path_factory, cached):
     """What a cluster's program gives with no fault, on one worker that holds every slot."""
 
-    @functools.cache
+    @cached
     def run(**program):
         folder = tmp_path_factory.mktemp("fault-free")
         cluster = Cluster(folder, machines=1, coordinators=1, program=program)

@@ -324,14 +324,18 @@ def test_a_time_out_gives_a_dead_followers_place_to_a_spare(make, fault_free):
     assert any("went silent" in view.reason and view.behind for view in job.ledger(View))
 
 
-@pytest.fixture(scope="module")
-def trained(tmp_path_factory):
-    job = Cluster(tmp_path_factory.mktemp("trained"), machines=1, coordinators=1, program=PROGRAM)
-    job.script = HERE / "training_program.py"
-    try:
-        return job.start().result()
-    finally:
-        job.close()
+@pytest.fixture
+def trained(tmp_path, cached):
+    @cached
+    def run():
+        job = Cluster(tmp_path / "trained", machines=1, coordinators=1, program=PROGRAM)
+        job.script = HERE / "training_program.py"
+        try:
+            return job.start().result()
+        finally:
+            job.close()
+
+    return run()
 
 
 @slow

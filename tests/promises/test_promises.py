@@ -21,8 +21,11 @@ KEEP_EVERY, NAME_EVERY = 20, 9
 
 
 @pytest.fixture(scope="module")
-def honest(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("honest")
+def honest(tmp_path_factory, cached):
+    return cached(lambda: record_a_run(tmp_path_factory.mktemp("honest")))()
+
+
+def record_a_run(folder):
     run = [
         "run",
         "--machines",

@@ -24,8 +24,13 @@ def ending(shell, folder, job):
     return re.search(r"12 steps, digest (\w+)", job.out + job.err)[1], last.read_bytes()
 
 
-def plain_ending(shell, name, *options):
-    return ending(shell, "plain", run(shell, "plain", "backward", name, *options))
+@pytest.fixture
+def plain_ending(shell, cached):
+    @cached
+    def plain_ending(name, *options):
+        return ending(shell, "plain", run(shell, "plain", "backward", name, *options))
+
+    return plain_ending
 
 
 def shared(job):
@@ -43,16 +48,16 @@ def in_one_copy(job):
     [("--workers", 1), ("--workers", 7), ("--machines", 2, "--workers", 2)],
     ids=["alone", "idle ranks", "two machines"],
 )
-def test_the_layout_changes_no_bit(shell, layout):
+def test_the_layout_changes_no_bit(shell, plain_ending, layout):
     job = run(shell, "train", "train", "Program", *layout)
-    assert ending(shell, "train", job) == plain_ending(shell, "Program")
+    assert ending(shell, "train", job) == plain_ending("Program")
     assert shared(job) == in_one_copy(job) == ALL
 
 
-def test_workers_with_threads(shell):
+def test_workers_with_threads(shell, plain_ending):
     layout = "--workers", 2, "--threads", 3
     job = run(shell, "train", "train", "Program", *layout)
-    assert ending(shell, "train", job) == plain_ending(shell, "Program", *layout)
+    assert ending(shell, "train", job) == plain_ending("Program", *layout)
     assert shared(job) == in_one_copy(job) == ALL
 
 
@@ -83,11 +88,11 @@ def test_workers_with_threads(shell):
         ("WithoutPageMap", 0, 0),
     ],
 )
-def test_a_program_gets_the_plain_loops_result(shell, name, least, most):
+def test_a_program_gets_the_plain_loops_result(shell, plain_ending, name, least, most):
     """And what it leaves alone is still shared. Its own variables would not survive a self-test."""
     options = "--workers", 3, "--no-self-test"
     job = run(shell, "train", "train", name, *options)
-    assert ending(shell, "train", job) == plain_ending(shell, name, *options)
+    assert ending(shell, "train", job) == plain_ending(name, *options)
     assert least <= in_one_copy(job) <= min(most, shared(job))
 
 
@@ -106,10 +111,10 @@ def test_a_program_gets_the_plain_loops_stop(shell, name, code, words):
 
 
 @pytest.mark.parametrize(("first", "second"), [("train", "backward"), ("backward", "train")])
-def test_a_job_resumes_in_the_other_loop(shell, first, second):
+def test_a_job_resumes_in_the_other_loop(shell, plain_ending, first, second):
     run(shell, "run", "-", "Program", "--workers", 2, "--until", 6, code=75, env={"LOOP": first})
     job = run(shell, "run", "-", "Program", env={"LOOP": second})
-    assert ending(shell, "run", job) == plain_ending(shell, "Program")
+    assert ending(shell, "run", job) == plain_ending("Program")
     assert shared(job) == in_one_copy(job) == (ALL if second == "train" else 0)
 
 
@@ -134,19 +139,19 @@ PHASES = [
         *("exit Update._apply 6", "raise Update._apply 6"),
     ],
 )
-def test_a_worker_is_lost_in_the_update(shell, trap):
+def test_a_worker_is_lost_in_the_update(shell, plain_ending, trap):
     options = "--workers", 3, "--deadline", 5
     job = run(shell, "train", "train", "Program", *options, env={"TRAP": trap})
     assert (shell.folder / "trap sprung").exists()
-    assert ending(shell, "train", job) == plain_ending(shell, "Program", "--workers", 1)
+    assert ending(shell, "train", job) == plain_ending("Program", "--workers", 1)
     assert shared(job) == in_one_copy(job) == ALL
 
 
-def test_another_machine_gives_the_state_after_a_torn_update(shell):
+def test_another_machine_gives_the_state_after_a_torn_update(shell, plain_ending):
     options = "--machines", 2, "--workers", 2
     job = run(shell, "train", "train", "Program", *options, env={"TRAP": "kill Update._apply 6"})
     assert (shell.folder / "trap sprung").exists()
-    assert ending(shell, "train", job) == plain_ending(shell, "Program", "--workers", 1)
+    assert ending(shell, "train", job) == plain_ending("Program", "--workers", 1)
 
 
 PROGRAM = """
