@@ -6,7 +6,19 @@ WITH_TORCH := .venv/with-torch
 OLD ?= .venv-old-torch
 NEW ?= .venv-new-python
 
-.PHONY: bytecode demo test test-slow test-old-torch test-new-python lint
+# The plugin starts the longest tests first, and holds workers back while the cores are busy.
+PARALLEL := -p tests.scheduling.plugin --dist load --maxschedchunk 1
+FEW := $(PARALLEL) -n $$(( $$(nproc) / 4 + 3 ))
+MANY := $(PARALLEL) -n $$(( $$(nproc) + 2 ))
+
+# $(call install,VENV,PACKAGES). pip would compile on one core. Some packages ship files that do
+# not compile, and pip ignores those too.
+define install
+$(1)/bin/pip install -qq --no-compile $(2)
+$(1)/bin/python -W ignore -m compileall -qq -j $$(nproc) $(1)/lib || true
+endef
+
+.PHONY: bytecode collected demo test test-slow test-all test-old-torch test-new-python lint
 
 demo: $(INSTALLED)
 	rm -rf runs/demo
@@ -17,18 +29,20 @@ demo: $(INSTALLED)
 
 # The tests that need PyTorch are skipped until `make lint` or `make test-slow` has installed it.
 test: bytecode
-	$(BIN)/pytest --dist worksteal -n $$(( $$(nproc) / 4 + 3 ))
+	$(BIN)/pytest $(FEW)
 
-# A test may run a whole cluster, so each gets a few cores.
-test-slow: $(WITH_TORCH) bytecode
-	$(BIN)/pytest -m slow --dist worksteal -n $$(( $$(nproc) / 3 + 1 ))
+test-slow: collected
+	$(BIN)/pytest -m slow $(MANY)
+
+test-all: collected
+	$(BIN)/pytest -m '' $(MANY)
 
 # Every test file that names torch, on the lowest version that the package allows. That takes 6 GB.
 # The released runs are left out, since only the torch that made them gives their bits.
 test-old-torch: bytecode
 	$(PYTHON) -m venv $(OLD)
 	$(OLD)/bin/pip install --quiet --editable '.[dev]' 'torch==2.4.0' 'transformers==4.45.0'
-	$(OLD)/bin/pytest -m '' --dist worksteal -n $$(( $$(nproc) / 3 + 1 )) \
+	$(OLD)/bin/pytest -m '' $(MANY) \
 		tests/pytorch $$(grep -rl torch tests --include 'test_*.py' --exclude-dir pytorch \
 			--exclude test_released_runs.py)
 
@@ -37,13 +51,17 @@ test-old-torch: bytecode
 test-new-python:
 	rm -f $(INSTALLED)
 	$(PYTHON) -m venv $(NEW)
-	$(NEW)/bin/pip install --quiet --editable '.[dev]'
+	$(call install,$(NEW),--editable '.[dev]')
 	$(NEW)/bin/python -m compileall -q src
-	$(NEW)/bin/pytest --dist worksteal -n $$(( $$(nproc) / 4 + 3 ))
+	$(NEW)/bin/pytest $(FEW)
 
 # Under PYTHONDONTWRITEBYTECODE, each process that a test starts would compile the source again.
 bytecode: $(INSTALLED)
 	$(BIN)/python -m compileall -q src
+
+# And each of many pytest workers would rewrite every test's assertions. The run reports any error.
+collected: $(WITH_TORCH) bytecode
+	PYTHONDONTWRITEBYTECODE= $(BIN)/pytest --collect-only >/dev/null || true
 
 lint: $(WITH_TORCH)
 	$(BIN)/ruff check .
@@ -54,9 +72,9 @@ $(BIN)/python:
 	$(PYTHON) -m venv .venv
 
 $(INSTALLED): pyproject.toml setup.py $(shell find src -name '*.[ch]') | $(BIN)/python
-	$(BIN)/pip install --quiet --editable '.[dev]'
+	$(call install,.venv,--editable '.[dev]')
 	touch $@
 
 $(WITH_TORCH): $(INSTALLED)
-	$(BIN)/pip install --quiet 'torch==2.13.0' 'transformers>=4.45'
+	$(call install,.venv,'torch==2.13.0' 'transformers>=4.45' jax numba)
 	touch $@

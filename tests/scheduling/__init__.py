@@ -1,0 +1,1 @@
+"""The order and the pace of a parallel run. The Makefile loads `plugin` into pytest."""

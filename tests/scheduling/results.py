@@ -1,0 +1,16 @@
+"""What a run leaves in `build/`, and the table of long tests that is made from it."""
+
+import json
+from pathlib import Path
+
+LATEST = Path("build/test-results.json")
+TIMES = Path(__file__).with_name("times.json")
+
+
+def read(path):
+    return json.loads(path.read_text())
+
+
+def write(path, table):
+    path.parent.mkdir(exist_ok=True)
+    path.write_text(json.dumps(table, indent=0, sort_keys=True) + "\n")
