@@ -123,6 +123,7 @@ class Gathered(NamedTuple):
 
     by_rank: Sequence[int | None] = ()  # An index into `blobs`, or None if the rank gave none.
     blobs: Sequence[Sequence[Bytes]] = ()  # Each is in pieces.
+    modes: str | None = None  # Those of the highest rank that gave its own. See `CarriedBytes`.
 
 
 class Disk(Protocol):

@@ -17,6 +17,7 @@ class BlobOffer(Record, frozen=True, tag=True):
     step: int
     sender: Machine
     given: dict[int, BlobId]
+    modes: str = ""  # Those of the highest of these ranks. See `CarriedBytes`.
 
 
 class BlobRequest(Record, frozen=True, tag=True):

@@ -153,6 +153,7 @@ class CarriedBytes(Record, frozen=True, tag=True):
 
     step: int
     blob: BlobId
+    modes: str = ""  # Its layers' modes and settings, as its snapshot would have them.
 
 
 class Unhurried(Record, frozen=True, tag=True):

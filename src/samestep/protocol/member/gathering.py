@@ -41,6 +41,7 @@ class Gathering:
         self._own: dict[BlobId, Bytes] | None = None  # Set when it is offered.
         self._unheard = set(self._machines)
         self._given: dict[int, BlobId] = {}
+        self._modes: str | None = None
         self._pieces: dict[BlobId, dict[int, Bytes]] = {}  # By offset.
         self._checksums: dict[BlobId, int] = {}  # Of the pieces so far, while some are missing.
 
@@ -58,7 +59,8 @@ class Gathering:
             return
         given = {each.rank: each.carried for each in givers if each.carried}
         self._own = dict(given.values())
-        offer = BlobOffer(*self._attempt, self._me, {rank: x[0] for rank, x in given.items()})
+        modes = max(((x.rank, x.modes) for x in givers if x.carried), default=(0, ""))[1]
+        offer = BlobOffer(*self._attempt, self._me, {k: x[0] for k, x in given.items()}, modes)
         for writer in self._writers:
             if writer == self._me:
                 self.receive(offer, None)
@@ -82,6 +84,8 @@ class Gathering:
     def _take_offer(self, offer: BlobOffer) -> None:
         self._unheard.discard(offer.sender)
         self._given |= offer.given
+        if max(self._given, default=None) in offer.given:
+            self._modes = offer.modes
         for blob in offer.given.values():
             if blob in self._pieces:
                 continue
@@ -117,4 +121,5 @@ class Gathering:
         return Gathered(
             [None if blob is None else numbers[blob] for blob in by_rank],
             [[data for _, data in sorted(self._pieces[blob].items())] for blob in numbers],
+            self._modes,
         )

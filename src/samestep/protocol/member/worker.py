@@ -110,6 +110,7 @@ class Worker:
         self.failed = False  # Whether an exception has ended its pass.
         self.trust = Trust.NO_STATE
         self.carried: tuple[BlobId, Bytes] | None = None  # What it has given for `step`.
+        self.modes = ""  # They came with `carried`.
         self._owes_carried = False
         self._needs_witness = False  # It cannot finish a proof while it follows.
         self._owed_state: int | None = None  # The latest step whose state it has yet to send.
@@ -235,6 +236,7 @@ class Worker:
     def take_carried(self, message: CarriedBytes, data: Bytes) -> None:
         if message.step == self.step:  # The step may have passed in a view that did not save it.
             self.carried, self._owes_carried = (message.blob, data), False
+            self.modes = message.modes
 
     def set_unhurried(self, unhurried: bool) -> None:
         self._unhurried += 1 if unhurried else -1
