@@ -1,27 +1,50 @@
-"""A job does not go on once every rank has lost data that it has named as carried."""
+"""A resume restores the data that a program carries, and no job goes on without it."""
 
 import shutil
 
 import pytest
-
-from samestep.storage.run_files import RunFiles
 
 from .small_jobs import result, run, status, write
 
 pytestmark = pytest.mark.slow
 
 COUNT = "count += 1\nif count == 10: state['w'] += 100\n"
+# No checkpoint can hold the sum that this iterator has come to.
+SUM = "import itertools; count = itertools.accumulate([1] * 99)\n"
+UNSAVED_COUNT = "if next(count) == 10: state['w'] += 100\n"
+PASSES = "print('pass', n)\n"
 
 
-def test_a_long_job_is_refused_until_the_user_chooses(shell):
+def passes(command):
+    return sorted({int(x.split()[-1]) for x in command.out.splitlines() if "pass" in x})
+
+
+def edit(shell, old, new):
+    script = shell.folder / "train.py"
+    assert old in script.read_text()
+    script.write_text(script.read_text().replace(old, new))
+
+
+def test_a_resume_restores_it_from_the_checkpoint_at_any_size(shell):
+    loop = PASSES + COUNT + "losses.append(n)"
+    write(shell, before="count, losses = 0, []", loop=loop, after="print(losses)")
+    assert "carries `count`, `losses` from" in run(shell, "--until", 4, code=75).err
+    assert passes(run(shell, "--until", 8, workers=3, code=75)) == [3, 4, 5, 6, 7]
+    for _ in range(2):  # The second time, the job has finished.
+        done = run(shell, workers=3)
+        assert (result(done), done.out.count(str([*range(12)]))) == (112, 3)
+        assert 0 not in passes(done)
+
+
+def test_a_long_job_with_unsaved_data_is_refused_until_the_user_chooses(shell):
     """Its one slow step takes a real minute, so all the cases share it."""
     before = """
         def gradient(part):
             if once("slept"): time.sleep(61)
             return {"g": np.ones(2) * len(part.ids)}
-        count = 0
+        import itertools; count = itertools.accumulate([1] * 99)
     """
-    write(shell, before=before, loop=COUNT)
+    write(shell, before=before, loop=UNSAVED_COUNT)
     options = "--keep-every", 2
     first = run(shell, *options, "--until", 6, workers=1, code=75)
     assert "it will not resume without `count`" in first.err
@@ -40,26 +63,53 @@ def test_a_long_job_is_refused_until_the_user_chooses(shell):
     assert "the results of this finished job" in run(shell, workers=1, code=2).err
     assert result(run(shell, "--recover", "lossy", workers=1, folder="lossy")) == 12
 
-    # Once it carries only what it prints, the job needs the option no more.
-    write(shell, before=before, loop="count += 1; print(count)")
+    # Once it carries only what can be saved, the job needs the option no more.
+    write(shell, before=before + "    count = 0", loop="count += 1; print('count', count)")
     run(shell, "--recover", "lossy", "--until", 9, workers=1, folder="edited", code=75)
     last = run(shell, workers=1, folder="edited")
-    assert (result(last), "without what `state` lacks: `count`" in last.err) == (12, True)
+    assert (result(last), "count 7" in last.out) == (12, True)
 
 
-def test_a_count_of_enumerate_around_the_real_loop_is_rebuilt(shell):
-    write(shell, loop="if i == 9: state['w'] += 100")
-    script = shell.folder / "train.py"
-    counted = "for i, (step, total) in enumerate(map(tuple, job.map_reduce(gradient))):"
-    script.write_text(
-        script.read_text().replace("for step, total in job.map_reduce(gradient):", counted)
-    )
-    assert "resume without the count in enumerate()" in run(shell, "--until", 6, code=75).err
-    assert result(run(shell)) == 112
+def test_a_count_of_enumerate_around_the_real_loop_is_restored(shell):
+    write(shell, loop=PASSES + "if i == 9: state['w'] += 100")
+    steps = "job.map_reduce(gradient)"
+    edit(shell, f"step, total in {steps}", f"i, (step, total) in enumerate(map(tuple, {steps}))")
+    assert "carries the count in enumerate()" in run(shell, "--until", 6, code=75).err
+    done = run(shell)
+    assert (result(done), passes(done)[0]) == (112, 5)
 
 
-def test_a_fork_begins_without_its_parents_data_only_if_allowed(shell):
+def test_a_range_around_next_is_restored_or_refused_by_name(shell):
+    write(shell, loop=PASSES, steps=20)
+    loop = "steps = job.map_reduce(gradient)\n    for _ in range(int(sys.argv[1])):"
+    edit(shell, "for step, total in job.map_reduce(gradient):", loop)
+    edit(shell, 'state["w"] +=', 'step, total = next(steps); state["w"] +=')
+    run(shell, "--until", 6, workers=1, arguments=[9], code=75)
+    assert "has the place in `for _`" in run(shell, workers=1, arguments=[10], code=2).err
+    done = run(shell, workers=1, arguments=[9])
+    assert (result(done), passes(done)) == (9, [5, 6, 7, 8])
+
+
+@pytest.mark.parametrize("fault", ["a stop", "a kill"])
+def test_a_value_that_is_read_from_the_state_after_join_is_the_first_one(shell, fault):
+    kill = "if (n, job.rank) == (5, 0): die_once()\n" * (fault == "a kill")
+    write(shell, loop=kill + "if n == 9: state['w'] += base")
+    edit(shell, "for step, total in", "base = state['w'][0] + 100\n    for step, total in")
+    if not kill:
+        run(shell, "--until", 6, workers=3, code=75)
+    assert result(run(shell, "--keep-every", 2, workers=3)) == 112
+
+
+def test_a_fork_gets_its_parents_data(shell):
     write(shell, before="count = 0", loop=COUNT)
+    run(shell, "--keep-every", 4)
+    for step in 4, 6:
+        shell.run("fork", "run", "--at", step, "--dir", f"at-{step}")
+        assert result(run(shell, folder=f"at-{step}")) == 112
+
+
+def test_a_fork_begins_without_its_parents_unsaved_data_only_if_allowed(shell):
+    write(shell, before=SUM, loop=UNSAVED_COUNT)
     run(shell)
     for step in 0, 6:
         shell.run("fork", "run", "--at", step, "--dir", f"at-{step}")
@@ -68,17 +118,18 @@ def test_a_fork_begins_without_its_parents_data_only_if_allowed(shell):
     assert result(run(shell, "--recover", "lossy", folder="at-6")) == 12
 
 
-LATE = "if n == 69: drops += 1\nstate['w'] += drops\n"  # Searches come at about steps 64 and 80.
+# Searches come at about steps 64 and 80.
+LATE = "if n == 69: drops = next(count)\nstate['w'] += drops\n"
 
 
 def is_refused(shell, parent, step, folder):
     shell.run("fork", parent, "--at", step, "--dir", folder)
     error = run(shell, workers=1, folder=folder, code=2).err
-    return "this fork begins without `drops`" in error
+    return "this fork begins without `count`" in error
 
 
 def test_a_fork_is_refused_from_the_first_change_on_and_so_is_its_own_fork(shell):
-    write(shell, before="drops = 0", loop=LATE, steps=100)
+    write(shell, before=SUM + "drops = 0", loop=LATE, steps=100)
     expected = result(run(shell, workers=1))
     assert is_refused(shell, "run", 70, "first")
     assert is_refused(shell, "first", 70, "second")
@@ -89,28 +140,36 @@ def test_a_fork_is_refused_from_the_first_change_on_and_so_is_its_own_fork(shell
 @pytest.mark.parametrize("kind", ["kept", "named"])
 def test_a_checkpoint_knows_of_data_that_the_pass_before_it_first_changed(shell, kind):
     loop = LATE + "if n == 69: job.checkpoint('best')\n" * (kind == "named")
-    write(shell, before="drops = 0", loop=loop + "if n == 71: die_once()", steps=100)
+    write(shell, before=SUM + "drops = 0", loop=loop + "if n == 71: die_once()", steps=100)
     options = ("--keep-every", 70) * (kind == "kept")
     assert result(run(shell, *options, workers=1)) == 131
     assert is_refused(shell, "run", 70, "copied")
     assert is_refused(shell, "run", 71, "rebuilt")
 
 
-def test_a_fork_of_a_job_without_state_is_held_to_the_same(shell):
-    write(shell)
-    script = shell.folder / "train.py"
-    script.write_text(script.read_text().replace("state=state", "state=None"))
-    assert result(run(shell, workers=1)) == 12
+def test_a_job_without_state_and_its_fork_get_their_data_too(shell):
+    write(shell, loop=PASSES)
+    edit(shell, "state=state", "state=None")
+    run(shell, "--until", 4, workers=1, code=75)
+    done = run(shell, workers=1)
+    assert (result(done), passes(done)[0]) == (12, 3)
     shell.run("fork", "run", "--at", 6, "--dir", "fork")
-    assert "this fork begins without `state" in run(shell, folder="fork", code=2).err
-    assert result(run(shell, "--recover", "lossy", folder="fork")) == 6
+    assert result(run(shell, folder="fork")) == 12
 
 
-def test_ranks_that_are_lost_one_after_the_other_lose_it_too(shell):
-    kills = "if (n, job.rank) in [(3, 0), (7, 1)]: die_once(f'died-{n}')"
-    write(shell, before="count = 0", loop=COUNT + kills)
-    done = run(shell)
+KILLS = "if (n, job.rank) in [(2, 0), (5, 1), (8, 2)]: die_once(f'died-{n}')"
+
+
+def test_ranks_that_are_lost_one_after_the_other_lose_unsaved_data_too(shell):
+    write(shell, before=SUM, loop=UNSAVED_COUNT + KILLS)
+    done = run(shell, workers=3)
     assert (result(done), done.err.count("replays from its first step")) == (112, 1)
+
+
+def test_ranks_that_are_lost_one_after_the_other_get_the_last_whole_ranks_data(shell):
+    write(shell, before="count = 0", loop=PASSES + COUNT + KILLS)
+    done = run(shell, "--keep-every", 1, workers=3)
+    assert (result(done), done.out.count("pass 0")) == (112, 3)
 
 
 @pytest.mark.parametrize("hook", ["lambda _, x: 2 * x[0]", "lambda *_: print('called')"])
@@ -131,18 +190,18 @@ def test_a_hook_that_a_pass_adds_is_there_after_the_only_worker_is_killed(shell,
 
 UNSEEN = {
     "a queue": ("import queue; box = queue.SimpleQueue()", "box.put(1); count = box.qsize()"),
-    "a file's offset": ("file = os.memfd_create('')", "count = os.lseek(file, 1, os.SEEK_CUR)"),
+    "a file": ("file = open('train.py', 'rb')", "file.read(1); count = file.tell()"),
+    "a descriptor": ("file = os.memfd_create('')", "count = os.lseek(file, 1, os.SEEK_CUR)"),
 }
 OPEN = pytest.mark.xfail(strict=True, reason="unseen-data-lost-at-resume")
 
 
-@pytest.mark.parametrize("place", ["a queue", pytest.param("a file's offset", marks=OPEN)])
-def test_data_that_no_search_sees_is_kept_or_refused_by_default(shell, place):
+@pytest.mark.parametrize("place", ["a queue", "a file", pytest.param("a descriptor", marks=OPEN)])
+def test_data_that_c_code_holds_is_kept(shell, place):
     before, counts = UNSEEN[place]
     write(shell, before=before, loop=f"{counts}\nif count == 10: state['w'] += 100")
     run(shell, "--until", 6, workers=1, code=75)
-    job = shell.start("run", "--dir", "run", "train.py")
-    assert job.process.wait() in (2, 4) or result(job) == 112
+    assert result(run(shell, workers=1)) == 112
 
 
 def test_a_timer_on_an_object_is_not_taken_for_carried_data(shell):
@@ -155,10 +214,3 @@ def test_a_timer_on_an_object_is_not_taken_for_carried_data(shell):
     run(shell, workers=1)
     shell.run("fork", "run", "--at", 6, "--dir", "fork")
     assert result(run(shell, workers=1, folder="fork")) == 12
-
-
-def test_join_records_which_of_the_loops_variables_are_harmless(shell):
-    loop = f"{COUNT}print(time.time() - began); began = time.time()"
-    write(shell, before="count, began = 0, time.time()", loop=loop)
-    run(shell, workers=1)
-    assert RunFiles(shell.folder / "run").history().start.harmless == ("began", "n")

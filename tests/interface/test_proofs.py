@@ -120,7 +120,7 @@ COPIES = {
 
 @slow
 @pytest.mark.parametrize("copy", COPIES)
-def test_a_copy_of_the_model_outside_the_state_is_named_and_rebuilt(shell, copy):
+def test_a_copy_of_the_model_outside_the_state_is_named_and_restored(shell, copy):
     before, loop, expected = COPIES[copy]
     write(shell, before=before, loop=loop, after="print('kept', getattr(kept, 'w', kept))")
     assert "the program carries `kept" in run(shell, "--until", 8, code=75).err
@@ -170,11 +170,11 @@ UNNAMED = {
 
 
 @slow
-def test_a_resume_rebuilds_an_iterators_place(shell):
+def test_a_resume_restores_an_iterators_place(shell):
     write(shell, before="calls = iter(range(99))", loop=UNNAMED["loop"])
     run(shell, "--until", 6, code=75)
     done = run(shell)
-    assert "to rebuild what `state` lacks: `calls`" in done.err and result(done) == 112
+    assert "from its first step" not in done.err and result(done) == 112
 
 
 @slow
@@ -253,14 +253,14 @@ LATE_VARIABLES = {
 
 @slow
 @pytest.mark.parametrize("variable", LATE_VARIABLES)
-def test_a_variable_that_acts_later_is_named_and_rebuilt(shell, variable):
+def test_a_variable_that_acts_later_is_named_and_restored(shell, variable):
     write(shell, **LATE_VARIABLES[variable])
     unbroken = run(shell, workers=1, folder="unbroken")
     assert "the program carries `" in unbroken.err
     run(shell, "--until", 7, workers=1, code=75)
     resumed = run(shell, workers=1)
     assert result(resumed) == result(unbroken)
-    assert "replays from its first step" in resumed.err
+    assert "from its first step" not in resumed.err
 
 
 @slow

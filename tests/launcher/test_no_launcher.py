@@ -140,7 +140,8 @@ def test_a_job_that_cannot_start_ends_the_program(shell):
 
 
 def test_advice_to_give_an_option_comes_with_a_command_that_takes_it(shell):
-    small_jobs.write(shell, before="count = 0", loop="count += 1; state['w'] += count > 9")
+    unsaved = "import itertools; count = itertools.accumulate([1] * 99)"
+    small_jobs.write(shell, before=unsaved, loop="state['w'] += next(count) > 9")
     small_jobs.run(shell, workers=1)
     shell.run("fork", "run", "--at", 6, "--dir", "fork")
     refused = shell.run("train.py", "a b", env={"SAMESTEP_DIR": "fork"}, code=1, **PYTHON)

@@ -49,11 +49,7 @@ def test_an_unchanged_fork_ends_like_its_parent(shell, train, digest, at, args):
     assert "agree" in shell.run("diff", "run", "made").out
     shutil.rmtree(shell.folder / "run")
     (shell.folder / "made").rename(shell.folder / "fork")
-    options = "--workers", 3
-    if at and args == ["--unsaved"]:
-        assert "this fork begins without `state`" in train("fork", args=args, code=2).err
-        options += "--recover", "lossy"
-    assert ran(train("fork", *options, args=args)) == list(range(at, 12))
+    assert ran(train("fork", "--workers", 3, args=args)) == list(range(at, 12))
     assert digest("fork") == expected
     shell.run("verify", "--dir", "fork")
 

@@ -6,8 +6,6 @@ import textwrap
 
 import pytest
 
-from samestep.core.carried import is_needed, unmarked
-from samestep.state.outside import timers
 from samestep.state.outside.carried import Carried
 
 HEAD = """
@@ -27,19 +25,19 @@ for {loop}:
 
 
 def names(*arguments, **keywords):
-    return sorted(map(unmarked, marked_names(*arguments, **keywords)))
+    saved, unsaved = both_names(*arguments, **keywords)
+    return sorted(saved + unsaved)
 
 
-def marked_names(
-    tmp_path, before, inside, after="", loop="n, total in steps(state)", *, in_function
-):
+def both_names(tmp_path, before, inside, after="", loop="n, total in steps(state)", *, in_function):
+    """Those that a checkpoint would hold, and those that it would lack."""
     found = []
 
     def steps(values):
         carried = Carried(values)
         for number in range(7):
             carried.look(surely=True)
-            found[:] = carried.names
+            found[:] = carried.names, carried.unsaved
             yield number, {"loss": 1 / (number + 1)}
 
     # The same code under a name that is not the program's own, as samestep's loop is not.
@@ -50,7 +48,7 @@ def marked_names(
         text = f"def main():{textwrap.indent(text, '    ')}\nmain()"
     (path := tmp_path / "program.py").write_text(HEAD + text)
     runpy.run_path(os.fspath(path), {"steps": steps}, "__main__")
-    return [name for name in found if name != "found"]
+    return [[name for name in each if name != "found"] for each in found]
 
 
 STOPPER = """
@@ -103,7 +101,7 @@ CARRIED = {
     "slots": ("class A: __slots__ = ('x',)\na = A()", "a.x = n", "", ["a.x"]),
     "a class": ("class A: x = 0", "A.x += 1", "", ["A.x"]),
     "options": ("args = argparse.Namespace(lr=1.0)", "args.lr /= 2", "", ["args.lr"]),
-    "a default": ("def f(seen=[]): seen.append(1)", "f()", "", ["f.(defaults)"]),
+    "a default": ("def f(seen=[]): seen.append(1)", "f()", "", ["f"]),
     "a closure": (
         "def make():\n  k = 0\n  def f(): nonlocal k; k += 1\n  return f\nf = make()",
         "f()",
@@ -143,7 +141,7 @@ CARRIED = {
         "t.counts['good'] += 1000; t.counts['bad'] += 1; t.inner.a += 1000; t.inner.b += 1\n"
         "t.only_read += 1000",
         "",
-        ["trainer.counts.bad", "trainer.inner.b", "trainer.only_read"],
+        ["trainer.counts", "trainer.inner.a", "trainer.inner.b", "trainer.only_read"],
     ),
     "used by a method with the name of a key": (
         """
@@ -179,7 +177,7 @@ CARRIED = {
         "",
         [],
     ),
-    "moves with the state": ("w = state['w']", "state['w'] = w = w + 1", "", []),
+    "moves with the state": ("w = state['w']", "state['w'] = w = w + 1", "", ["w"]),
     "a constant that the state takes up": (
         "defaults = {'lr': 1, 'betas': (0.9, 0.99)}",
         "if n == 2: state['betas'] = defaults['betas']",
@@ -245,7 +243,7 @@ CARRIED = {
     ),
     "a queue to a thread": (
         "import queue; box, go = queue.Queue(), threading.Event()\n"
-        "(writer := threading.Thread(target=go.wait)).start()",
+        "(writer := threading.Thread(target=lambda: go.wait() and box.get())).start()",
         "box.put(n)",
         "go.set(); writer.join()",
         [],
@@ -352,7 +350,7 @@ def test_a_torch_program_s_copies_and_caches_are_named(tmp_path):
     found = names(
         tmp_path, before, inside, "best, weights, groups, first, moments", in_function=True
     )
-    assert found == ["average", "best", "model.0.bias.last", "model.0.most", "optimizer.misses"]
+    assert found == ["average", "best", "model.0.most", "moments[1].last", "optimizer.misses"]
 
 
 def test_what_a_modules_own_state_dict_saves_is_not_named(tmp_path):
@@ -369,61 +367,6 @@ def test_what_a_modules_own_state_dict_saves_is_not_named(tmp_path):
     """
     inside = "m = state['metric']; m.total += 1; m._updates += 1; m._best += 1"
     assert names(tmp_path, before, inside, in_function=False) == ["metric._best"]
-
-
-LAYER = """
-import torch
-class Layer(torch.nn.Module):
-    def __init__(self):
-        super().__init__()
-        self.length, self.masks, self.kept = 0, {}, 0
-        self.register_buffer("table", torch.zeros(1), persistent=False)
-    def grow(self, n):
-        self.length = n
-        self.register_buffer("table", torch.arange(n), persistent=False)
-    def forward(self, n):
-        FORWARD
-    @property
-    def size(self): return self.kept
-    @size.setter
-    def size(self, n): self.kept = n
-    def reset(self):
-        OTHER
-layer = state["layer"] = Layer()
-"""
-GROWS = "if n > self.length: self.grow(n)"
-
-
-@pytest.mark.parametrize(
-    ("forward", "other", "loop", "needed"),
-    [
-        (GROWS, "pass", "", ""),
-        ("if n > len(self.masks): self.masks = torch.arange(n)", "pass", "", ""),
-        ("if n not in self.masks: self.masks[n] = torch.ones(n)", "pass", "", ""),
-        (GROWS, "pass", "if n == 99: layer.length = 0", "length"),
-        (GROWS, "pass", "if n == 99: layer.table.mul_(2)", "table"),
-        (GROWS, "self.length = 0", "", "length"),
-        (GROWS, "pass", "if n == 99: layer.grow(0)", "length table"),
-        (GROWS, "self.grow(0)", "", "length table"),
-        ("return self.size", "pass", "layer.size = n", "kept"),
-        ("self.kept = self.size + 1", "pass", "", "kept"),
-        ("self.masks = (getattr(self, 'masks') or 0) + 1", "pass", "", "masks"),
-        ("self.grow(self.length + 1)", "pass", "", "length"),
-        ("self.length = self.masks or 1; self.masks = self.length + 1", "pass", "", "length masks"),
-        ("n = torch.ones(n) + sum(self.masks); self.masks = torch.ones(len(n))", "pass", "", ""),
-        ("self.length += 1", "pass", "", "length"),
-        ("self.length = max(self.length, n)", "pass", "", "length"),
-        ("a = self.table + n; b, c = a * 2, 0; self.table = b", "pass", "", "table"),
-        ("self.table = torch.ones(1) if n < 2 else self.table.add_(1)", "pass", "", "table"),
-    ],
-)
-def test_a_layers_cache_is_not_needed(tmp_path, monkeypatch, forward, other, loop, needed):
-    pytest.importorskip("torch")
-    monkeypatch.setattr(timers, "is_own_file", lambda file: file.startswith(str(tmp_path)))
-    before = LAYER.replace("FORWARD", forward).replace("OTHER", other)
-    found = marked_names(tmp_path, before, f"layer(n)\n{loop}", in_function=False)
-    assert found
-    assert list(filter(is_needed, found)) == [f"layer.{name}" for name in needed.split()]
 
 
 BUILDS_A_TUPLE = """
@@ -491,116 +434,6 @@ def test_looking_disturbs_nothing(tmp_path, case, in_function):
     assert set(found) <= {"big", "config"}
 
 
-HARMLESS = {
-    "a timer": ("last = time.time()", "state.get(time.time() - last); last = time.time()"),
-    "a running loss": (
-        "running, seen = 0.0, 0",
-        """
-        running += total["loss"]; seen = seen + 1
-        if seen == 4:
-            mean = running / max(seen, 1)
-            print(f"{mean:.3f}", state["w"].tolist.__name__, "{}".format(seen))
-            running = 0.0
-        """,
-    ),
-    "a list": (
-        "losses, log = [], logging.getLogger()",
-        "losses.append(total.get('loss')); log.info('%s', np.mean(losses[-3:]))",
-    ),
-    "a branch that a setting rules out": (
-        "k, mode, decays = 0, 'plain', False",
-        "k += 1; state['w'] += k if mode == 'counted' else n\nif decays: state['w'] /= k",
-    ),
-    "a best value": ("best = float('inf')", "best = min(best, total['loss']); print(best)"),
-}
-NEEDED = {
-    "added": "state['w'] += k",
-    "stored": "state['k'] = k",
-    "a place": "state['w'][k % 3] = 0",
-    "a condition": "if k == 99: state['w'] *= 2",
-    "a condition's else": "if k < 99: print(k)\nelse: state.clear()",
-    "a break": "if k == 99: break",
-    "a continue": "if k == 99: continue",
-    "a call that is printed": "if k == 99: print(state['log'].pop())",
-    "an argument that is printed": "print(state['log'].append(k))",
-    "a short cut": "print(k == 99 and state['log'].pop())",
-    "through another": "j = 2 * k; print(j); state['w'] += j",
-    "through an alias": "w = state['w']; w += k",
-    "through a list's alias": "log = state['log']; log.append(k)",
-    "through a list": "box = []; box.append(k); state['log'] += box",
-    "a branch that a setting chooses": "state['w'] += 0 if mode != 'counted' else k",
-    "a branch of a flag that changes": "if late: state['w'] += k\nlate = n > 99",
-    "an output": "np.mean([[k] * 3], axis=0, out=state['w'])",
-    "a function": "def f(): return k\nstate['w'] += f()",
-    "a loop": "for _ in range(k): state['w'] += 1",
-    "an own print": "print = state['log'].append; print(k)",
-    "eval": "state['w'] += eval('k')",
-}
-
-
-@places
-@pytest.mark.parametrize("case", HARMLESS)
-def test_a_timer_and_what_is_only_printed_are_not_needed(tmp_path, case, in_function):
-    found = marked_names(tmp_path, *HARMLESS[case], in_function=in_function)
-    assert found and not any(map(is_needed, found))
-
-
-TIMER = """
-class Timer:
-    def __init__(self):
-        self.last, self.ticks = time.time(), 0
-        self.total = 0.0
-    def tick(self):
-        self.total += time.time() - self.last
-        self.last = time.time()
-        self.ticks += 1
-timer = Timer()
-"""
-
-
-@pytest.mark.parametrize(
-    ("also", "needed"),
-    [
-        ("pass", "ticks"),
-        ("timer.total += 1", "ticks total"),
-        ("if n == 99: timer.total = 0", "ticks total"),
-        ("if n == 99: timer.last, _ = n, 0", "last ticks total"),
-    ],
-)
-def test_an_attribute_is_needed_unless_it_only_holds_times(tmp_path, monkeypatch, also, needed):
-    # The tests' own modules would count as the program's.
-    monkeypatch.setattr(timers, "is_own_file", lambda file: file.startswith(str(tmp_path)))
-    found = marked_names(tmp_path, TIMER, f"timer.tick()\n{also}", in_function=False)
-    assert len(found) == 3
-    assert list(filter(is_needed, found)) == [f"timer.{name}" for name in needed.split()]
-
-
-def test_an_array_is_no_timer_though_it_has_a_timers_name(tmp_path, monkeypatch):
-    monkeypatch.setattr(timers, "is_own_file", lambda file: file.startswith(str(tmp_path)))
-    before = f"{TIMER}import numpy, types\nmean = types.SimpleNamespace(total=numpy.zeros(2))"
-    found = marked_names(tmp_path, before, "mean.total[0] += 1", in_function=False)
-    assert list(filter(is_needed, found)) == ["mean.total"]
-
-
-@places
-@pytest.mark.parametrize("case", NEEDED)
-def test_a_count_with_any_way_to_the_state_is_needed(tmp_path, case, in_function):
-    assert "k" in marked_names(
-        tmp_path,
-        "k, mode, late = 0, 'counted', False",
-        f"k += 1\n{NEEDED[case]}",
-        in_function=in_function,
-    )
-
-
-@places
-@pytest.mark.parametrize(("does", "needed"), [("print(i)", False), ("state['w'] /= 2", True)])
-def test_the_count_of_enumerate_is_needed_unless_only_printed(tmp_path, does, needed, in_function):
-    inside, loop = f"if i % 70 == 69: {does}", "i, _ in enumerate(steps(state))"
-    (name,) = marked_names(tmp_path, "", inside, loop=loop, in_function=in_function)
-    assert is_needed(name) == needed
-
-
 TORCH = """
     import torch
     class Own(torch.optim.SGD): pass
@@ -630,10 +463,11 @@ HOOKS = {
 
 @pytest.mark.filterwarnings("ignore:Full backward hook")
 @pytest.mark.parametrize("line", HOOKS)
-def test_a_hook_that_outlives_its_pass_is_needed(tmp_path, line):
+def test_a_hook_that_outlives_its_pass_cannot_be_saved(tmp_path, line):
     pytest.importorskip("torch")
     inside = f"{TRAINS}    if n == 3:\n        {line}"
-    found = marked_names(tmp_path, TORCH, inside, "old.remove()", in_function=True)
+    saved, found = both_names(tmp_path, TORCH, inside, "old.remove()", in_function=True)
+    assert not saved
     assert found == ([f"{HOOKS[line]}.(hooks)"] if HOOKS[line] else [])
 
 
@@ -646,4 +480,4 @@ def test_the_hooks_that_transformers_adds_on_demand_are_not_named(tmp_path):
         model = state["model"] = transformers.BertModel(transformers.BertConfig(**sizes))
     """
     inside = "model(torch.ones(1, 4).long(), output_hidden_states=True)"
-    assert marked_names(tmp_path, before, inside, in_function=True) == []
+    assert names(tmp_path, before, inside, in_function=True) == []

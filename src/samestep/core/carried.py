@@ -1,20 +1,11 @@
-"""The names of data that a program carries outside its state, as workers and the ledger give them.
+"""The names of the data that a program carries outside its state."""
 
-A mark says that the data cannot change the state. It sorts after the letters, so such names are
-the first to go when a list is cut. Releases up to 0.3 marked none.
-"""
+from collections.abc import Iterable
 
-_MARK = "~"
-
-
-def as_harmless(name: str) -> str:
-    return _MARK + name
+HARMLESS = "~"  # Version 0.4 put it before the names that a job could go on without.
+MOST_NAMED = 8
+ALL_STEPS = 2**63 - 1  # For data that lacks what every pass so far has done.
 
 
-def is_needed(name: str) -> bool:
-    """Whether training may depend on it."""
-    return not name.startswith(_MARK)
-
-
-def unmarked(name: str) -> str:
-    return name.removeprefix(_MARK)
+def listed(names: Iterable[str]) -> str:
+    return ", ".join(name if name.startswith(("the ", "what ")) else f"`{name}`" for name in names)

@@ -61,7 +61,7 @@ class Start(Record, frozen=True, tag=1):
     # Those of both that have changed since the worker's machine was launched, each with the digest
     # that it had when that machine first read it. It is not recorded.
     altered: dict[str, int] = {}
-    # Variables that cannot change the state. None up to 0.3, which named those as carried too.
+    # None up to 0.3. Version 0.4 listed the variables that it let a job go on without.
     harmless: tuple[str, ...] | None = None
 
     @property
@@ -181,11 +181,12 @@ class StateCheck(Record, frozen=True):
     digest: int
     part_digests: bytes  # Two bytes for each part of the state, laid out as `Commit.key_digests`.
     nans: tuple[str, ...]  # The state's keys that hold a NaN.
-    unsaved: tuple[str, ...] = ()  # What the program carries outside it. See `core.carried`.
+    unsaved: tuple[str, ...] = ()  # What the program carries outside it that cannot be saved.
     tidy: bool = False  # Whether look-ups in an optimizer's state are left out. 1f57569 kept them.
     mixed_modes: bool = False  # The ranks' train or eval modes differed, and no body followed.
     searched: bool = True  # Whether `unsaved` is from a search at this step, and not an earlier.
     modes_kept: bool = False  # Whether the pass before is known to have changed no such mode.
+    saved: tuple[str, ...] = ()  # What the program carries outside it that checkpoints hold.
 
 
 class Pacing(Record, frozen=True):

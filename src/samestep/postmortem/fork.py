@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from samestep.core.carried import is_needed
+from samestep.core.carried import HARMLESS
 from samestep.core.entries import (
     Break,
     Checkpoint,
@@ -71,7 +71,8 @@ def create_fork(
     entry = Fork(str(files.location), at, skips, time.time(), _metrics_left_out(ledger, kept()))
     added: list[Checkpoint] = []
     job = forked_job_id(ledger.history.job, entry)
-    if not ledger.start.settings.stateless:
+    checks = ledger.history.checks
+    if not ledger.start.settings.stateless or (checks.saved and at > checks.untouched):
         checkpoint = _copy_checkpoint(files, ledger.history, at, folder, job)
         if checkpoint is None:
             if at == ledger.history.origin > 0:
@@ -144,11 +145,12 @@ def _carried(ledger: LedgerReader, at: int, state: StateCheck | None) -> tuple[s
     if not at:
         return ()
     then, now = LedgerReader(ledger.before(at)).history, ledger.history
-    names = [*then.checks.needed, *then.checks.left_behind * (at == then.origin)]
+    names = then.checks.left_behind * (at == then.origin)
+    names += then.checks.unsaved * then.checks.lacks_unsaved(at)
     if state and state.searched:
-        names += filter(is_needed, state.unsaved)
-    elif at > now.checks.bare:
-        names += now.checks.needed
+        names += (name for name in state.unsaved if not name.startswith(HARMLESS))
+    elif now.checks.lacks_unsaved(at):
+        names += now.checks.unsaved
     return tuple(sorted(set(names)))
 
 

@@ -2,8 +2,10 @@
 
 from typing import NamedTuple
 
-from samestep.core.carried import as_harmless, is_needed
+from samestep.core.carried import HARMLESS
 from samestep.core.entries import StateCheck
+
+_MOST_SAVED = 32
 
 
 class TurnedNan(NamedTuple):
@@ -22,40 +24,37 @@ class StateChecks:
         # results and on the whole state that follows them.
         self.provable = 0
         self.tidy_from = 0  # The step after the last one whose recorded state is not `tidy`.
-        self.unsaved: list[str] = []  # The data that the program carries outside `state`, by name.
+        # The data that the program carries outside `state`, by name. Checkpoints hold some,
+        self.saved: list[str] = []
+        self.untouched = 0  # and this is the last step at which a search found none of that.
+        self.unsaved: list[str] = []  # They lack the rest, as they lacked all up to version 0.4.
+        self.bare = 0  # The last step at which a search had yet to find any of that,
+        self.clear_from: int | None = None  # and the step from which none has found any more.
         self.unjudged: set[str] = set()  # Those that only a release up to 0.3 has named.
-        self.bare = 0  # The last step at which a search found nothing that is `needed`.
-        self.left_behind: list[str] = []  # What was `needed` by the job of which this is a fork.
-        self._outdated = False  # Whether `unsaved` is that of a program that has been edited since.
+        self.left_behind: list[str] = []  # What was `unsaved` in the job of which this is a fork.
+        self._outdated = False  # Whether the names are those of a program that has been edited.
         self.nans: list[TurnedNan] = []
         self._nan_names: set[str] | None = None  # Every key of the state that has held a NaN.
 
-    @property
-    def needed(self) -> list[str]:
-        """Those of `unsaved` on which training may depend."""
-        return list(filter(is_needed, self.unsaved))
+    def lacks_unsaved(self, step: int) -> bool:
+        """Whether a worker that begins at this step lacks data that no checkpoint holds."""
+        is_over = self.clear_from is not None and step >= self.clear_from
+        return bool(self.unsaved) and step > self.bare and not is_over
 
     def note_edit(self) -> None:
         """An edited program has proved itself. Its workers' next report replaces `unsaved`."""
         self._outdated = True
 
     def note_fork(self, carried: tuple[str, ...]) -> None:
-        self.left_behind, self.unsaved, self.nans = sorted({*self.needed, *carried}), [], []
+        lacking = self.unsaved if self.clear_from is None else []
+        self.left_behind, self.unsaved, self.nans = sorted({*lacking, *carried}), [], []
 
     def note(self, step: int, state: StateCheck, last_run: int, *, is_judged: bool) -> None:
         """`last_run` is the last step that was committed and not skipped.
 
-        `is_judged` says that the workers mark what is harmless.
+        `is_judged` is false up to version 0.3, which also named timers.
         """
-        if self._outdated:
-            self.unsaved, self._outdated = [], False
-        named = set(state.unsaved)
-        self.unjudged = self.unjudged - named if is_judged else self.unjudged | named
-        cleared = {name for name in self.unjudged if as_harmless(name) in named}
-        self.unsaved = [name for name in self.unsaved if name not in cleared]
-        self.unsaved += (name for name in state.unsaved if name not in self.unsaved)
-        if state.searched and not self.needed:
-            self.bare = max(self.bare, step)
+        self._note_carried(step, state, is_judged=is_judged)
         if self._nan_names is None:
             # NaNs that the first state has are taken to be on purpose.
             self._nan_names = set(state.nans)
@@ -68,3 +67,20 @@ class StateChecks:
             self.provable = last_run
         if step >= self.step:
             self.step, self.last = step, state
+
+    def _note_carried(self, step: int, state: StateCheck, *, is_judged: bool) -> None:
+        if self._outdated:
+            self.saved, self.unsaved, self._outdated = [], [], False
+        named = [name for name in state.unsaved if not name.startswith(HARMLESS)]
+        self.unjudged = self.unjudged - {*named} if is_judged else self.unjudged | {*named}
+        cleared = {name for name in self.unjudged if HARMLESS + name in state.unsaved}
+        self.unsaved = [x for x in dict.fromkeys([*self.unsaved, *named]) if x not in cleared]
+        self.saved = list(dict.fromkeys([*self.saved, *state.saved]))[:_MOST_SAVED]
+        if named:
+            self.clear_from = None
+        elif state.searched and self.clear_from is None:
+            self.clear_from = step
+        if state.searched and not self.unsaved:
+            self.bare = max(self.bare, step)
+        if (state.searched and not self.saved) or self.last is None:
+            self.untouched = max(self.untouched, step)

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from samestep.core.carried import MOST_NAMED
 from samestep.core.entries import MAX_METRICS, LateMetrics, Timing
 from samestep.core.errors import Exit
 from samestep.core.messages.agents import (
@@ -19,8 +20,6 @@ from samestep.core.messages.agents import (
 from samestep.core.reduce.spec import Name
 from samestep.core.reduce.tree import Spans
 from samestep.protocol.halt import MustHalt, left_early
-
-_MOST_UNSAVED = 16  # Names, so that a commit stays small.
 
 
 class Tally:
@@ -157,7 +156,7 @@ class Tally:
             theirs.names if ours.names is None else ours.names,
             ours.work | theirs.work,
             ours.modes or theirs.modes,
-            tuple(sorted({*ours.unsaved, *theirs.unsaved})[:_MOST_UNSAVED]),
+            tuple(sorted({*ours.unsaved, *theirs.unsaved})[:MOST_NAMED]),
             metrics=largest(ours.metrics, theirs.metrics),
             layers=layers,
             code=ours.code | theirs.code,
@@ -167,6 +166,8 @@ class Tally:
             searched=ours.searched and theirs.searched,
             modes_set=ours.modes_set or theirs.modes_set,
             held=tuple(sorted({*ours.held, *theirs.held})),
+            saved=tuple(sorted({*ours.saved, *theirs.saved})[:MOST_NAMED]),
+            lost=dict(sorted([*ours.lost.items(), *theirs.lost.items()])),
         )
 
 

@@ -18,7 +18,6 @@ from samestep.data.phases import PhaseList, Phases, as_manifest, as_phases
 from samestep.device import cuda
 from samestep.state.checkpoint_file import carried_in
 from samestep.state.digest import plain_values
-from samestep.state.outside.carried import harmless_variables
 from samestep.state.state import State
 from samestep.transport.memory import check_mappings
 from samestep.worker.body.run import BodyRun
@@ -93,7 +92,7 @@ def join(
         later_phases=tuple(later),
         inputs=files.inputs,
         altered=files.altered,
-        harmless=harmless_variables(),
+        harmless=(),
     )
     return Job(link, start, corpus, kept)
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from samestep.core.errors import UsageError
 from samestep.core.messages.agents import Findings
 from samestep.state.digest import StateDigests, changed_names, survey
+from samestep.state.outside.after_join import AfterJoin
 from samestep.state.outside.carried import Carried
 from samestep.state.state import State
 from samestep.worker.metrics import as_metrics, as_text, check_name
@@ -31,17 +32,24 @@ class SelfCheck:
         # that call. It is None if this worker did not run the pass.
         self._names: dict[str, StateDigests] | None = None
         self._carried: Carried | None = None
+        self._joined = AfterJoin()
+        self._lost: dict[str, int] = {}  # See `Findings`. It is reported until a step is committed.
         self._searched = True  # Whether that has looked since the loop's last pass.
         self._step: Step | None = None  # The one whose pass is running.
         self._metrics: dict[str, float] = {}  # What the last pass left in `step.metrics`.
 
-    def begin_loop(self, saved: Sequence[bytes | None] = (), rank: int = 0) -> None:
+    def begin_loop(self, saved: Sequence[bytes | None], rank: int, step: int) -> None:
         """`saved` has what each rank's `carried_bytes` gave for the restored checkpoint."""
-        self._carried = Carried(self._values)
+        self._carried = Carried(self._values, saved, rank=rank, step=step, joined=self._joined)
+        self._lost = self._carried.lost
+        if any(saved):
+            self.require_unchanged("restoring the program's own data", "It runs generators again")
 
     def carried_bytes(self) -> bytes:
-        """This rank's carried data. Call it between two steps. None is saved yet."""
-        return b""
+        """This rank's carried data. Call it while the loop waits for a step."""
+        assert self._carried is not None
+        self._searched = True
+        return self._carried.save()
 
     def look_outside(self, *, surely: bool) -> None:
         """Looks for data that the program carries outside the state."""
@@ -85,6 +93,7 @@ class SelfCheck:
 
     def begin_pass(self, step: Step) -> None:
         self._names, self._step, self._searched = {}, step, False
+        self._lost = {}
         self._state.modes.begin_pass()
 
     def end_pass(self) -> None:
@@ -120,13 +129,15 @@ class SelfCheck:
         modes = self._state.modes.digests() if layers and computed() else {}
         found = Findings(
             names=names,
-            work=work or {},
+            first_values=self._carried.first_digest if self._carried else 0,
             modes=modes,
             metrics=self._metrics,
             layers=layers,
+            lost=self._lost,
             modes_set=self._state.modes.were_set(),
             held=self._state.memory.unannounced(),
         )
+        found = found.with_work(work) if work else found
         if now is None:
             return found
         for name, then in (self._names or {}).items():
@@ -140,7 +151,8 @@ class SelfCheck:
             found,
             state=now.digests,
             nans=now.nans,
-            unsaved=self._carried.names if self._carried else (),
+            unsaved=self._carried.unsaved if self._carried else (),
+            saved=self._carried.names if self._carried else (),
             saved_modes=self._state.modes.after_pass if layers else (),
             searched=self._searched,
         )

@@ -9,6 +9,7 @@ A machine's place is its index in the view. A pass is one run of the body of the
 from enum import IntEnum
 
 from msgspec import field
+from msgspec.structs import replace
 
 from samestep.core.entries import LateMetrics, Machine, Policy, Record, Start, Timing, View
 from samestep.core.errors import Exit
@@ -190,6 +191,15 @@ class Findings(Record, frozen=True):
     # Whether the last pass changed a train or eval mode. Before any pass, whether the body did.
     modes_set: bool = False
     held: tuple[str, ...] = ()  # See `Commit`.
+    saved: tuple[str, ...] = ()  # Like `unsaved`.
+    # The carried data that its checkpoint could not give it, each up to some step.
+    lost: dict[str, int] = field(default_factory=dict)
+    first_values: int = 0  # A digest of what it read from the state between `join` and its loop.
+
+    def with_work(self, digests: dict[str, int]) -> "Findings":
+        """A copy of a live state gives a worker other first values, so a proof compares those."""
+        key = "(what the program read from `state` between `join` and its loop)"
+        return replace(self, work=digests | {key: self.first_values})
 
 
 class Vote(Record, frozen=True, tag=True):

@@ -1,17 +1,19 @@
 """A job never goes on once every rank has lost data that its program carries outside `state`.
 
-A worker has that data if it has run every pass since before the data first changed. If none has,
-the job replays from its first step where that is cheap, and otherwise halts until the user chooses.
+A worker has that data if it has run every pass since before the data first changed, or since the
+job was restored from a checkpoint that held it. If none has, the job goes back to a checkpoint.
+For data that cannot be saved, it replays from its first step where that is cheap, and otherwise
+halts until the user chooses.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
-from samestep.core.entries import Policy, Recover, Start
+from samestep.core.carried import listed
+from samestep.core.entries import Policy, Recover, StateSource
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import Heartbeat
+from samestep.core.messages.agents import Findings, Heartbeat
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
-from samestep.protocol.leader.proofs import listed
 
 REBUILD_S = 60.0  # How much is replayed unasked. The data may well be harmless.
 
@@ -20,35 +22,48 @@ def is_cheap_to_rebuild(history: History) -> bool:
     return bool(history.checks.unsaved) and history.run_s < REBUILD_S
 
 
+def needs_no_checkpoint(history: History) -> bool:
+    """Whether the job has `state=None`, and carries nothing that a checkpoint would hold."""
+    return bool(history.start and history.start.settings.stateless and not history.checks.saved)
+
+
 def is_lost(history: History, policy: Policy, start: int, kept: Iterable[Heartbeat]) -> bool:
-    """Whether the job would lack it from `start` on, with only these machines' old workers.
-
-    A rerun, as for `samestep replay`, commits nothing and is compared with the ledger.
-    """
-    starts = [start, *(each.loop.since for each in kept if each.loop.since is not None)]
-    return bool(_needed(history, history.start)) and _begins_late(history, policy, min(starts))
+    """Whether the job would lack unsaved data from `start` on, with these machines' old workers."""
+    lacks = (x > history.origin and history.checks.lacks_unsaved(x) for x in _starts(start, kept))
+    return _is_guarded(policy) and bool(_needed(history)) and all(lacks)
 
 
-def check_program(history: History, policy: Policy, start: int, program: Start) -> None:
-    """Raises `MustHalt` at the first resume of a run of 0.3, if its data proves to be needed.
-
-    That release named timers too, and only the workers, which begin in a view, can tell them apart.
-    """
-    is_first = history.start is not None and history.start.harmless is None
-    if is_first and _needed(history, program) and _begins_late(history, policy, start):
-        raise refusal(history, "an earlier version named it", program)
+def must_go_back(history: History, policy: Policy, start: int, kept: Sequence[Heartbeat]) -> bool:
+    """Whether these machines' workers lack any carried data, so that their state is not enough."""
+    restores = [view.start for view in history.recent_views if view.source is not StateSource.LIVE]
+    whole_up_to = max(history.checks.untouched, (restores or [history.restored_at])[-1])
+    lacks_saved = bool(history.checks.saved) and min(_starts(start, kept)) > whole_up_to
+    return (lacks_saved and _is_guarded(policy)) or is_lost(history, policy, start, kept)
 
 
-def _needed(history: History, program: Start | None) -> list[str]:
-    unjudged = history.checks.unjudged
-    if program is not None and program.harmless is not None:
-        unjudged = unjudged.intersection(program.harmless)
-    return [name for name in history.checks.needed if name not in unjudged]
+def check_restore(history: History, policy: Policy, findings: Findings) -> None:
+    """Raises `MustHalt` if a worker could not get its data from the checkpoint."""
+    whole_up_to = max(history.checks.untouched, history.origin)
+    names = [name for name, step in findings.lost.items() if step > whole_up_to]
+    if names and _is_guarded(policy):
+        raise refusal(history, "the checkpoint cannot give it to this program", names)
 
 
-def _begins_late(history: History, policy: Policy, start: int) -> bool:
-    is_guarded = policy.recover is not Recover.LOSSY and policy.replay_from is None
-    return is_guarded and start > max(history.checks.bare, history.origin)
+def _starts(start: int, kept: Iterable[Heartbeat]) -> list[int]:
+    return [start, *(each.loop.since for each in kept if each.loop.since is not None)]
+
+
+def _needed(history: History) -> list[str]:
+    """Version 0.4 may have found some of the names that 0.3 gave to be harmless."""
+    harmless = history.checks.unjudged.intersection(
+        (history.start and history.start.harmless) or ()
+    )
+    return [name for name in history.checks.unsaved if name not in harmless]
+
+
+def _is_guarded(policy: Policy) -> bool:
+    """A rerun, as for `samestep replay`, commits nothing and is compared with the ledger."""
+    return policy.recover is not Recover.LOSSY and policy.replay_from is None
 
 
 def check_fork(history: History, policy: Policy) -> None:
@@ -63,8 +78,8 @@ def check_fork(history: History, policy: Policy) -> None:
         )
 
 
-def refusal(history: History, reason: str, program: Start | None = None) -> MustHalt:
-    names = listed(_needed(history, program or history.start))
+def refusal(history: History, reason: str, lost: Sequence[str] = ()) -> MustHalt:
+    names = listed(lost or _needed(history))
     risk, user = "the job could end in another model", "training"
     if history.finished:
         risk = "the code after the loop could write over the results of this finished job"

@@ -10,7 +10,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.layout import among_contributors
-from samestep.protocol.leader import proofs
+from samestep.protocol.leader import carried, proofs
 from samestep.protocol.leader.commits import (
     make_commit,
     result_mismatch,
@@ -122,9 +122,7 @@ def _stops_next(term: Term) -> bool:
     checkpoint.
     """
     history, policy, following = term.history, term.roster.policy, term.directive.step + 1
-    if term.directive.action is not Action.RUN or (
-        history.start and history.start.settings.stateless
-    ):
+    if term.directive.action is not Action.RUN or carried.needs_no_checkpoint(history):
         return False
     return (term.stop_requested or policy.until == following) and following != history.limit
 

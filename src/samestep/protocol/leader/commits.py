@@ -62,7 +62,15 @@ def _found_state(tally: Tally, history: History) -> StateCheck:
     mixed = len(found.saved_modes) > 1 and not found.modes
     kept = bool(found.saved_modes) and not found.modes_set
     return StateCheck(
-        digest_of(digests), parts, found.nans, found.unsaved, tidy, mixed, found.searched, kept
+        digest_of(digests),
+        parts,
+        found.nans,
+        found.unsaved,
+        tidy,
+        mixed,
+        found.searched,
+        kept,
+        found.saved,
     )
 
 

@@ -2,13 +2,13 @@
 
 from collections.abc import Iterator
 
-from samestep.core.carried import is_needed
+from samestep.core.carried import listed
 from samestep.core.entries import Entry, Policy, Recover, Start, StateSource, Trial, View
 from samestep.core.reduce.spec import spell
 from samestep.protocol.agreement import changes
 from samestep.protocol.history import History
 from samestep.protocol.leader.cover import may_cover
-from samestep.protocol.leader.proofs import listed, rank_to_restart
+from samestep.protocol.leader.proofs import rank_to_restart
 from samestep.protocol.state_checks import TurnedNan
 
 
@@ -18,28 +18,36 @@ class Notices:
     def __init__(self, history: History) -> None:
         self._history = history
         self._nans, self._unsaved = len(history.checks.nans), set(history.checks.unsaved)
+        self._saved = set(history.checks.saved)
 
     def about(self, entry: Entry) -> Iterator[str]:
         """Call with each entry, once the history has applied it."""
         history = self._history
         yield from _about_entry(history, entry)
         yield from map(_turned_nan, history.checks.nans[self._nans :])
+        if saved := [name for name in history.checks.saved if name not in self._saved]:
+            yield (
+                f"the program carries {listed(saved)} from one pass to the next, outside `state`. "
+                "Checkpoints hold such data, but a worker that is replaced while others live "
+                "begins it afresh"
+            )
+        self._saved.update(saved)
         if fresh := [name for name in history.checks.unsaved if name not in self._unsaved]:
-            yield _about_carried(history, fresh)
+            yield _about_unsaved(history, fresh)
         self._nans = len(history.checks.nans)
         self._unsaved.update(fresh)
 
 
-def _about_carried(history: History, names: list[str]) -> str:
+def _about_unsaved(history: History, names: list[str]) -> str:
     words = (
         f"the program carries {listed(names)} from one pass to the next, outside `state`. "
-        "A worker that is restarted begins such data afresh"
+        "No checkpoint can hold that, so a worker that is restarted begins it afresh"
     )
-    needed, policy = list(filter(is_needed, names)), history.view and history.view.policy
-    if not needed or (policy and policy.recover is not Recover.LATEST):
+    policy = history.view and history.view.policy
+    if policy and policy.recover is not Recover.LATEST:
         return words
     return (
-        f"{words}. Once the job has run for a minute, it will not resume without {listed(needed)}: "
+        f"{words}. Once the job has run for a minute, it will not resume without {listed(names)}: "
         "move that into `state` now, or else resume with --recover origin, which replays every "
         "step, or with --recover lossy, which accepts the loss"
     )
@@ -103,7 +111,7 @@ def _about_replay(history: History, view: View) -> Iterator[str]:
             yield f"the job replays from its first step, as --recover origin asks ({view.reason})"
     elif names and view.start == history.origin:
         yield f"the job replays from its first step, to rebuild what `state` lacks: {names}"
-    elif names and (view.start > history.checks.bare or not history.checks.needed):
+    elif history.checks.lacks_unsaved(view.start):
         yield (
             f"the job goes on from step {view.start}, without what `state` lacks: {names}. "
             "--recover origin would rebuild it, by a replay from the first step"

@@ -23,7 +23,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from enum import Enum, auto
 from itertools import takewhile
 
-from samestep.core.carried import unmarked
+from samestep.core.carried import listed
 from samestep.core.entries import Commit, Policy, Restart, StateSource, Trial, View
 from samestep.core.errors import Exit, without_traceback
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Trust
@@ -119,7 +119,8 @@ def self_test_step(history: History, view: View, policy: Policy) -> int | None:
     if policy.self_test_new_job and history.cursor <= history.origin + _NEW_JOB_TESTED_AT:
         return history.origin + _NEW_JOB_TESTED_AT
     resumed = view.source is StateSource.CHECKPOINT and history.origin < view.start < history.cursor
-    return history.cursor if resumed and policy.self_test else None
+    # The worker that it restarts would lose the carried data that it has just been given.
+    return history.cursor if resumed and policy.self_test and not history.checks.saved else None
 
 
 def trial_of(commit: Commit, history: History, *, disputed: bool, self_test: bool) -> Trial | None:
@@ -162,9 +163,10 @@ def explained(exit_order: ExitOrder, history: History) -> str:
         return exit_order.reason
     view, words = suspects[0], without_traceback(exit_order.reason)
     sentence = words if words.endswith((".", "?")) else f"{words}."
+    names = [*history.checks.saved, *history.checks.unsaved]
     cause = (
-        f"The program keeps {listed(history.checks.unsaved)} outside it."
-        if history.checks.unsaved and ranks_differ
+        f"The program keeps {listed(names)} outside it."
+        if names and ranks_differ
         else "Is a counter, a best value or the index of `enumerate` kept outside it, does a "
         "result hold a timing, or can the script not start twice?"
     )
@@ -172,10 +174,6 @@ def explained(exit_order: ExitOrder, history: History) -> str:
         f"{sentence} A worker was started anew at step {view.start} ({view.reason}), and then had "
         f"only what is in `state`. {cause}"
     ) + exit_order.reason.removeprefix(words)
-
-
-def listed(names: Sequence[str]) -> str:
-    return ", ".join(f"`{name}`" if " " not in name else name for name in map(unmarked, names))
 
 
 def refuted(history: History, step: int, what: str, heartbeats: Sequence[Heartbeat]) -> MustHalt:

@@ -58,13 +58,14 @@ def latest_restore(history: History, policy: Policy, heartbeats: Sequence[Heartb
     It usually lies below the last commit, so that the workers prove themselves by a replay.
     """
     ended = history.cursor == history.limit and history.cursor in history.checkpoints
-    ended &= not _must_break_again(history, heartbeats)
+    # A `while` may see that the job is done, and so never begin the loop that restores its data.
+    ended &= not (_must_break_again(history, heartbeats) or history.checks.saved)
     nothing_lost = history.finished and least_trust(heartbeats) is Trust.TRUSTED
     if _begins_again(history, policy) and not nothing_lost:
         provable = history.origin
     elif ended and not history.edited:
         provable = history.cursor  # The last pass has ended, and nothing more will be computed.
-    elif history.start is not None and history.start.settings.stateless:
+    elif carried.needs_no_checkpoint(history):
         provable = min(history.last_run, history.checks.step)  # Later passes may still be owed.
     else:
         provable = history.checks.provable
@@ -89,7 +90,7 @@ def reason_to_go_back(
     if view.source is StateSource.LIVE:
         if policy.recover is Recover.ORIGIN and least_trust(heartbeats) < Trust.TRUSTED:
             return "a worker was lost during the roll call"
-        if carried.is_lost(history, policy, view.start, heartbeats):
+        if carried.must_go_back(history, policy, view.start, heartbeats):
             return "the last worker with all the program's data was lost during the roll call"
         missed_break = view.start == history.broke_at and _must_break_again(history, heartbeats)
         lost_pass = missed_break or any(heartbeat.loop.rewind for heartbeat in heartbeats)
@@ -184,7 +185,7 @@ def plan_recovery(
     carries = carried.is_lost(history, policy, last, ())
     if _is_uncompared(history, live, heartbeats, carries=carries):  # Unless there is no other.
         live = -1 if newest_checkpoint(history, heartbeats, 0, last) else live
-    stateless = history.start is not None and history.start.settings.stateless
+    stateless = carried.needs_no_checkpoint(history)
     if found := newest_checkpoint(
         history, heartbeats, max(live + 1, last if stateless else 0), last
     ):
@@ -204,7 +205,7 @@ def plan_recovery(
         return plan(last, StateSource.FRESH, None, [machines[0]])
     if history.cursor and (patient or any(each.process.disk_trouble for each in answers)):
         return None
-    rebuilds = _begins_again(history, policy) and bool(history.checks.needed)
+    rebuilds = _begins_again(history, policy) and bool(history.checks.unsaved)
     must_prove = history.edited or history.refuted or history.trial
     if not (must_prove or rebuilds or policy.recover is Recover.ORIGIN):
         found = newest_checkpoint(history, heartbeats, last, latest_start(history, policy))
@@ -212,6 +213,8 @@ def plan_recovery(
         checkpoint, keepers = found
         recovery = plan(checkpoint.step, StateSource.CHECKPOINT, checkpoint.digest, keepers)
         return recovery._replace(unproven=True)
+    if history.start is not None and history.start.settings.stateless:
+        return plan(history.origin, StateSource.FRESH, None, [machines[0]])
     if history.origin:
         raise MustHalt(
             Exit.FAILED,
@@ -308,6 +311,6 @@ def _live_state(
     ]
     live = max(steps, default=-1)
     holders = [heartbeat for heartbeat in answers if heartbeat.holds == live]
-    if carried.is_lost(history, policy, live, holders):
+    if carried.must_go_back(history, policy, live, holders):
         return -1, []
     return live, [heartbeat.machine for heartbeat in holders]

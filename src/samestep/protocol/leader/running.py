@@ -75,10 +75,10 @@ class Running:
             if self._cover.hear(message):
                 self._term.tell_all(replace(self._term.directive, held_back=self._cover.held_back))
             if message.start is not None:
-                history, policy = self._term.history, self._term.roster.policy
-                carried.check_program(history, policy, self._view.start, message.start)
                 self._agreement.hear(message.machine, message.start)
         if vote is not None:
+            if vote.findings.lost and vote.view == self._view.number:
+                carried.check_restore(self._term.history, self._term.roster.policy, vote.findings)
             self._tally.add(vote)
             if isinstance(message, Heartbeat) and self._tally.unlisted.intersection(vote.listers):
                 self._term.port.send(message.machine.id, ListAgain(vote.view, self._tally.step))

@@ -15,6 +15,7 @@ replays the steps that are left.
 from samestep.core.entries import StateSource, View
 from samestep.core.errors import Exit
 from samestep.protocol.halt import MustHalt
+from samestep.protocol.leader.carried import needs_no_checkpoint
 from samestep.protocol.leader.term import Term
 
 
@@ -79,8 +80,7 @@ class Stopping:
 
     def _lacks_step_before(self, step: int) -> bool:
         history = self._term.history
-        is_stateless = history.start is not None and history.start.settings.stateless
-        return not is_stateless and step - 1 not in history.checkpoints
+        return not needs_no_checkpoint(history) and step - 1 not in history.checkpoints
 
     def _tries_one_more(self, step: int) -> bool:
         """A view's first new step is run for the sake of its checkpoint, unless it may never end.

@@ -68,7 +68,7 @@ class WorkerRun:
             work = Work()
             for each, data in self.contributions:
                 work.add_sent(each.spec, each.listing, each.span, data)
-            self.done = replace(self.done, findings=replace(self.done.findings, work=work.digests))
+            self.done = replace(self.done, findings=self.done.findings.with_work(work.digests))
 
     def add_slots(self, slots: Spans, *, last: bool) -> None:
         self.slots, self.claiming = joined((*self.slots, *slots)), not last

@@ -1,163 +1,174 @@
-"""Names the data that the program carries from one pass of its loop to the next, outside the state.
+"""Saves and restores the data that the program carries from pass to pass, outside its state.
 
-A *scope* is a set of named values: a running function's variables, a module's globals, or the
-attributes of an object or a class. The scopes that the program's own code can reach are sampled now
-and then, and a name whose data has changed is reported. A job does not go on without such
-data, unless `harmless.py`, `timers.py` or `caches.py` shows that it cannot change the state.
+When the loop of a resumed worker begins, the program's own variables are as they were in the
+unbroken run at that step. What cannot be made so is named, and the job decides what to do.
+
+`census.py` notes what the program has when its loop begins. `changes.py` finds what differs from
+that later, and `restoring.py` makes the same changes in a process that has just begun its loop.
 """
 
-import gc
-from collections import deque
+import sys
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from datetime import datetime, timedelta
-from itertools import islice
-from types import FrameType, GeneratorType
+from numbers import Number
 from typing import Any
 
-from samestep.core.carried import as_harmless, is_needed
-from samestep.state.outside.caches import is_cache
-from samestep.state.outside.frames import running_frames, temporaries, variables_of
-from samestep.state.outside.harmless import Source
-from samestep.state.outside.hooks import global_hooks, hooks_on
-from samestep.state.outside.kinds import living
-from samestep.state.outside.samples import HOOKS, Sample, Sampler, Scope
-from samestep.state.outside.saved import Saved
-from samestep.state.outside.timers import is_timer
-from samestep.state.tensors import is_module, is_tensor
-from samestep.system.own_code import is_own
+import msgspec
+import numpy as np
+import xxhash
 
-_MOST_NAMED, _MOST_HARMLESS, _MOST_LISTED = 8, 4, 32
-_MOST_NAMES_IN_A_SCOPE = 1000
-_MOST_WRAPPED = 200  # The objects between a counter and the loop, with all that they hold.
-_MOST_VALUES = 20_000  # A look begins no further scope once it has sampled so many.
+from samestep.core.carried import ALL_STEPS, MOST_NAMED, listed
+from samestep.state.outside.after_join import AfterJoin
+from samestep.state.outside.census import Census, Known, has_identity, leaves_of, parts_of
+from samestep.state.outside.changes import Change, Search
+from samestep.state.outside.encoding import Encoder
+from samestep.state.outside.interpreter import CannotSave
+from samestep.state.outside.kinds import is_a
+from samestep.state.outside.parts import containers, objects
+from samestep.state.outside.parts.base import CANNOT_BE_SET
+from samestep.state.outside.restoring import VERSION, Load, Restore, share_of
+from samestep.state.outside.roots import Relative, Root, find_roots
+from samestep.state.outside.samples import Sampler
+from samestep.state.outside.saved import Saved
+from samestep.state.tensors import is_module
+
+_LARGE_BYTES = 256 << 20
 
 
 class Carried:
-    """Make it while the program's loop waits for its first step."""
+    """Make it, and call its methods, while the program's loop waits for a step.
 
-    def __init__(self, values: dict[Any, Any]) -> None:
-        self._values, self._names = values, _counters_around_the_loop()
-        # By scope, the first sample under each name. It is None for a value that was not sampled.
-        self._first: dict[int, dict[str, Sample | None]] = {}
-        self._harmless: set[tuple[int, str]] = set()  # Each with its scope's id.
-        self._chances = 0
-        self.look(surely=True)
+    The loop begins at `step`. `saved` has what `save` gave on each rank, for that step.
+    """
 
-    @property
-    def names(self) -> tuple[str, ...]:
-        harmless = [name for name in self._names if not is_needed(name)][:_MOST_HARMLESS]
-        return tuple(sorted([*filter(is_needed, self._names), *harmless][:_MOST_NAMED]))
+    def __init__(
+        self,
+        values: dict[Any, Any],
+        saved: Sequence[bytes | None] = (),
+        *,
+        rank: int = 0,
+        step: int = 0,
+        joined: AfterJoin | None = None,
+    ) -> None:
+        self.names: tuple[str, ...] = ()  # What a checkpoint would hold,
+        self.unsaved: tuple[str, ...] = ()  # and what it would lack.
+        self.lost: dict[str, int] = {}  # What the restore lacked, each up to a step.
+        self.first_digest = 0  # Of what was computed from the state between `join` and the loop.
+        self._values, self._census, self._modules = values, Census(), frozenset(sys.modules)
+        self._since, self._chances, self._has_warned = step, 1, False
+        self._unsaved_by_last_save: set[str] = set()
+
+        sampler = Sampler(Saved(values))
+        reader = joined.read(sampler.saved) if joined else None
+        self._relative: Relative = reader.relative if reader else {}
+        roots, covered = find_roots(self._relative)
+        self._census.roots = known = {key: Known((key,), root.kind) for key, root in roots.items()}
+        self._census.take([(roots[key].value, known[key]) for key in roots], sampler, covered)
+        first = self._carry_first_values(reader.places(), roots, sampler.saved) if reader else []
+        self._restore(saved, rank, roots, sampler.saved)
+        self._digest_first_values(first, sampler)
 
     def look(self, *, surely: bool) -> bool:
-        """Call while the loop waits for a step. It looks at once, or ever more seldom.
+        """Samples the program's data, at once or ever more seldom. Returns whether it has.
 
         That is four times while the number of calls doubles, so ranks look in the same steps.
-        Returns whether it has looked.
         """
         self._chances += 1
-        gap = 1 << (self._chances // 8).bit_length()
-        is_full = sum(map(is_needed, self._names)) >= _MOST_NAMED
-        if looks := not is_full and (surely or self._chances % gap == 0):
-            self._look()
+        if looks := surely or self._chances % (1 << (self._chances // 8).bit_length()) == 0:
+            self._search(whole=False)
         return looks
 
-    def _look(self) -> None:
-        saved, scopes, seen = Saved(self._values), deque(_running_scopes()), set()
-        sampler = Sampler(saved, scopes)
-        scopes.append(Scope(id(self._values), "", saved.code.copy))
-        scopes.append(Scope(id(self), "", lambda: _hooks_on_no_layer(saved)))
-        while scopes and sampler.count < _MOST_VALUES:
-            if (scope := scopes.popleft()).id not in seen:
-                seen.add(scope.id)
-                # The program's data may be in any condition, and its threads may be changing it.
-                with suppress(Exception):
-                    self._compare(scope, sampler)
-        scopes.clear()  # They refer to the sampler, and a cycle would keep the program's values.
-        self._first = {key: first for key, first in self._first.items() if key in seen}
+    def save(self) -> bytes:
+        """Compares all of the program's data, and returns what has changed."""
+        search, roots = self._search(whole=True)
+        ended = (x for key, x in self._census.roots.items() if key not in roots and x.carried)
+        lacking = search.unsaved | {f"what {str(x.path[0])[:-2]} had" for x in ended}
+        if not (search.changes or lacking or search.left or self._since):
+            return b""
+        load = Load(self._since, search.changes, sorted(lacking), sorted(search.left))
+        data = bytes([VERSION]) + msgspec.msgpack.encode(load)
+        if len(data) > _LARGE_BYTES and not self._has_warned:
+            self._has_warned = True
+            largest = max(search.changes, key=lambda change: len(msgspec.msgpack.encode(change)))
+            _say(
+                f"each checkpoint holds {len(data) >> 20:,} MiB that this rank carries outside "
+                f"`state`, above all {listed([largest.name])}. If the program can make that again, "
+                "keep it on an object with the attribute samestep_scratch = True"
+            )
+        return data
 
-    def _compare(self, scope: Scope, sampler: Sampler) -> None:
-        now: dict[str, Sample | None] = dict.fromkeys(scope.temporary)
-        values = dict(islice(scope.read().items(), _MOST_NAMES_IN_A_SCOPE))
-        for key, value in values.items():
-            name = scope.prefix + key
-            is_named = name in self._names or (scope.id, key) in self._harmless
-            if not (key in now or key.startswith("__") or is_named):
-                now[key] = None
-                with suppress(Exception):
-                    now[key] = sampler.sample(value, name)
-        first = self._first.setdefault(scope.id, now)
-        for key, sample in now.items():
-            if (old := first.get(key, Sample(set(), set()))) is None:
-                first[key] = sample
-            elif sample and sample.differs_from(old):
-                name = scope.prefix + key
-                if _is_harmless(scope, key, values[key]):
-                    self._harmless.add((scope.id, key))
-                    name = as_harmless(name)
-                self._names.append(name)
+    def _search(self, *, whole: bool) -> tuple[Search, set[str]]:
+        roots, covered = find_roots(self._relative)
+        search = Search(self._census, Sampler(Saved(self._values)), self._modules, whole=whole)
+        search.run(roots, covered)
+        if whole:
+            self._unsaved_by_last_save = search.unsaved
+        unsaved = search.unsaved | self._unsaved_by_last_save
+        self.unsaved = tuple(sorted(unsaved)[:MOST_NAMED])
+        self.names = tuple(sorted(_names(search.changes) - unsaved)[:MOST_NAMED])
+        return search, set(roots)
+
+    def _restore(
+        self, data: Sequence[bytes | None], rank: int, roots: dict[str, Root], saved: Saved
+    ) -> None:
+        if (share := share_of(data, rank)) is None:
+            return
+        self._since = 0  # The job goes on only if nothing is lost, or the user accepts the loss.
+        restore = Restore(self._census, roots, saved)
+        restore.prepare(share.common, are_own=False)
+        restore.prepare(share.own, are_own=True)
+        restore.apply()
+        lost = dict.fromkeys(sorted({*restore.failed, *share.unsaved}), ALL_STEPS)
+        if share.since:
+            lost |= dict.fromkeys(sorted(restore.restored) or ["the program's data"], share.since)
+        self.lost = dict(list(lost.items())[:MOST_NAMED])
+        if taken := sorted(_names(share.common) & restore.restored):
+            _say(f"the checkpoint lacks this rank's own {listed(taken)}, so it takes the others'")
+        if share.afresh:
+            _say(f"this rank lacks all or a part of {listed(share.afresh)}, in which ranks differ")
+        if restore.gone:
+            _say(f"the program has no place for the saved {listed(sorted(restore.gone))}")
+        if share.left:
+            _say(f"this rank begins {listed(share.left)} afresh, since no checkpoint can hold that")
+
+    def _carry_first_values(
+        self, places: Iterable[tuple[Any, str]], roots: dict[str, Root], saved: Saved
+    ) -> list[tuple[Any, Known, str]]:
+        """Has the numbers at these places saved, with those in their containers and layers."""
+        frames = {id(root.value): self._census.roots[key] for key, root in roots.items()}
+        todo, seen, found = list(places), set(), []
+        for owner, only in todo:
+            known = frames.get(id(owner)) or self._census.find(owner, saved)
+            if known is None or (known, only) in seen or (not only and saved.holds(owner)):
+                continue
+            seen.add((known, only))
+            if type(known.kind) is objects.Weight and not only:
+                known.kind = containers.Tensor()
+            parts = parts_of(owner, known.kind, saved)
+            if not only and not containers.is_container(known.kind):
+                todo += ((x, "") for x in parts.passages.values() if is_module(owner))
+                continue
+            for key, item in parts.values.items():
+                if only in ("", key) and not key.endswith(CANNOT_BE_SET):
+                    leaves = leaves_of(item)
+                    todo += ((leaf, "") for _, leaf in leaves or () if has_identity(leaf))
+                    if leaves is None or any(is_a(leaf, Number | np.bool_) for _, leaf in leaves):
+                        known.carried.add(key)
+                        found.append((owner, known, key))
+        return found
+
+    def _digest_first_values(self, first: list[tuple[Any, Known, str]], sampler: Sampler) -> None:
+        encoder, total = Encoder(sampler, self._modules, whole=True), xxhash.xxh3_64()
+        for owner, known, key in first:
+            with suppress(CannotSave):
+                item = parts_of(owner, known.kind, sampler.saved).values.get(key)
+                total.update(msgspec.msgpack.encode(encoder.encode(item, "", lambda _: ())))
+        self.first_digest = total.intdigest() >> 1 if first else 0
 
 
-def harmless_variables() -> tuple[str, ...]:
-    """Those of the running code that a loop changes, and that cannot change the state."""
-    sources = [Source(frame, {}) for frame in _own_frames()]  # No rank's settings may count.
-    named = [(name, source) for source in sources for name in source.names_in_loops()]
-    needed = {name for name, source in named if not source.is_harmless(name)}
-    return tuple(sorted({name for name, _ in named} - needed)[:_MOST_LISTED])
+def _names(changes: Iterable[Change]) -> set[str]:
+    return {change.name for change in changes if not change.is_quiet}
 
 
-def _is_harmless(scope: Scope, variable: str, value: object) -> bool:
-    if scope.owner is not None:
-        is_time = isinstance(value, int | float | datetime | timedelta) and is_timer(variable)
-        return is_time or (is_module(scope.owner) and is_cache(type(scope.owner), variable))
-    sources = [_source(frame) for frame in _own_frames() if _scope_id(frame) == scope.id]
-    return bool(sources) and all(source.is_harmless(variable) for source in sources)
-
-
-def _source(frame: FrameType) -> Source:
-    return Source(frame, variables_of(frame) or {})
-
-
-def _own_frames() -> list[FrameType]:
-    return [frame for frame in running_frames() if is_own(frame.f_code)]
-
-
-def _scope_id(frame: FrameType) -> int:
-    return id(frame.f_globals if frame.f_code.co_name == "<module>" else frame.f_code)
-
-
-def _hooks_on_no_layer(saved: Saved) -> dict[str, Any]:
-    bare = {k: x for k, x in saved.sources.items() if k not in saved.owners and is_tensor(x)}
-    return {f"torch.{HOOKS}": global_hooks()} | {
-        f"{name}.{HOOKS}": hooks_on(tensor) for name, tensor in bare.items()
-    }
-
-
-def _running_scopes() -> list[Scope]:
-    frames, scopes = _own_frames(), []
-    for frame in frames:
-        code, variables = frame.f_code, variables_of(frame) or {}
-        flags = frozenset(name for name, value in variables.items() if type(value) is bool)
-        temporary = temporaries(code, frame.f_lasti, flags)
-        scopes.append(Scope(_scope_id(frame), "", variables.copy, temporary))
-    return scopes + [Scope(id(frame.f_globals), "", frame.f_globals.copy) for frame in frames]
-
-
-def _counters_around_the_loop() -> list[str]:
-    """No variable holds the count of an `enumerate` that the `for` itself has made."""
-
-    def wraps_the_loop(counter: Any) -> bool:
-        inner = [counter]
-        for each in islice(inner, _MOST_WRAPPED):
-            if type(each) is GeneratorType:
-                if each.gi_frame in frames:
-                    return True
-            elif type(each) in (tuple, dict) or hasattr(type(each), "__next__"):
-                inner += gc.get_referents(each)[:_MOST_WRAPPED]
-        return False
-
-    kinds, frames = (enumerate, islice, zip), running_frames()
-    found = [type(x) for x in living(kinds.__contains__) if wraps_the_loop(x)]
-    names = {kind: f"the count in {kind.__name__}()" for kind in kinds if kind in found}
-    if found.count(enumerate) == 1 and any(_source(x).count_is_harmless() for x in _own_frames()):
-        names[enumerate] = as_harmless(names[enumerate])
-    return list(names.values())
+def _say(words: str) -> None:
+    print(f"samestep: {words}", file=sys.stderr, flush=True)

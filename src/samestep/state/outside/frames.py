@@ -1,4 +1,4 @@
-"""The variables of the functions that are running, and which of them are only temporary."""
+"""The variables and loops of the functions that are running, and which are only temporary."""
 
 import dis
 import re
@@ -9,10 +9,11 @@ from inspect import CO_OPTIMIZED
 from itertools import takewhile
 from traceback import walk_stack
 from types import CodeType, FrameType
-from typing import Any
+from typing import Any, NamedTuple
 
 _DEAD_END = re.compile("RETURN_|RAISE_|RERAISE|JUMP_(FOR|BACK)WARD")
 _UNPACKING = re.compile("UNPACK_|STORE_|EXTENDED_ARG")
+_ITERATOR_BELOW = {"FOR_ITER": 1, "SEND": 2}  # How far below the top of the stack it lies.
 _OF_A_VARIABLE = re.compile("_(FAST|NAME|GLOBAL|DEREF)(?!_AND_CLEAR)")
 
 
@@ -90,6 +91,64 @@ def temporaries(code: CodeType, offset: int, flags: frozenset[str]) -> frozenset
         if not any(_reads_first(uses[place], name) for place in reached(name, flag))
     )
     return frozenset([*unread, *names("STORE", targets)])
+
+
+class OpenLoop(NamedTuple):
+    """A `for` or a `yield from` whose iterator lies on a frame's stack."""
+
+    depth: int
+    number: int  # Among those of its function.
+    targets: tuple[str, ...]
+    waits: bool  # Whether the frame is asking that iterator for an item.
+
+
+@cache
+def open_loops(code: CodeType, offset: int) -> tuple[OpenLoop, ...]:
+    """Those of code that waits at `offset`, the outermost first."""
+    listing = _listing(code)
+    here = max(place for place, each in enumerate(listing) if each.offset <= offset)
+    heads = [place for place, each in enumerate(listing) if each.opname in _ITERATOR_BELOW]
+
+    def targets(head: int) -> tuple[str, ...]:
+        stores = takewhile(lambda each: _UNPACKING.match(each.opname), listing[head + 1 :])
+        return tuple(name for each in stores for verb, name in _uses(each) if verb == "STORE")
+
+    return tuple(
+        OpenLoop(depth, heads.index(head), targets(head), head == here)
+        for depth, head in _iterators(code).get(here, {}).items()
+    )
+
+
+def yields_before(code: CodeType, offset: int) -> int:
+    """How many of its `yield`s stand at or before `offset`."""
+    return sum(each.opname == "YIELD_VALUE" and each.offset <= offset for each in _listing(code))
+
+
+@cache
+def _iterators(code: CodeType) -> dict[int, dict[int, int]]:
+    """For each place, the depths of the stack that hold an iterator, each with its loop's head."""
+    listing, handlers = _listing(code), vars(dis.Bytecode(code))["exception_entries"]
+    places = {each.offset: place for place, each in enumerate(listing)}
+    first = next(place for place, each in enumerate(listing) if each.opname == "RESUME")
+    found: dict[int, dict[int, int]] = {}
+    todo: list[tuple[int, int, dict[int, int]]] = [(first, 0, {})]
+    for place, depth, before in todo:
+        if place in found:
+            continue
+        each = listing[place]
+        found[place] = held = {at: head for at, head in before.items() if at < depth}
+        if each.opname in _ITERATOR_BELOW:
+            held[depth - _ITERATOR_BELOW[each.opname]] = place
+        if not _DEAD_END.match(each.opname):
+            todo += [(place + 1, depth + dis.stack_effect(each.opcode, each.arg, jump=False), held)]
+        if each.opcode in dis.hasjrel:
+            effect = dis.stack_effect(each.opcode, each.arg, jump=True)
+            rest = {at: head for at, head in held.items() if head != place}
+            todo += [(places[each.argval], depth + effect, rest)]
+        for handler in (x for x in handlers if x.start <= each.offset < x.end):
+            rest = {at: head for at, head in held.items() if at < handler.depth}
+            todo += [(places[handler.target], handler.depth + handler.lasti + 1, rest)]
+    return found
 
 
 @cache

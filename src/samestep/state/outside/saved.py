@@ -9,14 +9,10 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
-from samestep.state import generators
 from samestep.state.contents import parts
-from samestep.state.tensors import is_optimizer, is_size
-from samestep.state.tree import CONTAINERS, Flattener, Node, is_array
-
-_IMMUTABLE = type(None), bool, int, float, complex, str, bytes
-_CONTAINERS = CONTAINERS | {set, frozenset, bytearray}
-_MOST_SETTINGS = 32  # A short container in an object is taken for a setting, such as `betas`.
+from samestep.state.outside.kinds import is_a
+from samestep.state.tensors import imported_torch, is_optimizer
+from samestep.state.tree import Flattener, Node
 
 
 class Saved(Flattener):
@@ -48,24 +44,36 @@ class Saved(Flattener):
     def has_address(self, address: int) -> bool:
         return bisect_right(self._ends, address) % 2 == 1
 
-    def would_be_left_alone(self, value: Any) -> bool:
-        """Whether a restore is known to write nothing into it, once the state has let it go."""
-        kind, is_bare = type(value), id(value) in self._outside_objects
-        if kind in _IMMUTABLE or issubclass(kind, np.generic) or is_size(value):
+    def holds(self, value: Any) -> bool:
+        """Like `has`, but also true of a view of its memory, and of a layer with such a view."""
+        torch = imported_torch()
+        if self.has(value):
             return True
-        if kind not in _CONTAINERS:
-            return is_bare and generators.kind_of(value) is not None
-        if not is_bare and kind is not tuple and len(value) > _MOST_SETTINGS:
-            return False
-        spares_arrays = is_bare and kind in CONTAINERS
-        items = value.values() if issubclass(kind, dict) else value
-        return all(spares_arrays if is_array(x) else self.would_be_left_alone(x) for x in items)
+        if is_a(value, np.ndarray):
+            return self.has_address(np.ndarray.view(value, np.ndarray).ctypes.data)
+        if torch and type(value) in (torch.Tensor, torch.nn.Parameter):
+            return value.layout is torch.strided and self.has_address(value.data_ptr())
+        if torch and is_a(value, torch.nn.Module):
+            tables = (vars(value).get(x, {}) for x in ("_parameters", "_buffers", "_modules"))
+            return any(x is not None and self.holds(x) for each in tables for x in each.values())
+        return False
 
     @cached_property
-    def _outside_objects(self) -> set[int]:
-        """The ids of the containers and generators that no `load_state_dict` can reach."""
-        inside = {id(self.mutable[place]) for place in self.mutable_owners}
-        return set(map(id, self.mutable.values())) - inside
+    def in_objects(self) -> set[int]:
+        """The ids of the arrays and containers that a `load_state_dict` may write into."""
+        arrays = (self.sources[name] for name in self.owners)
+        return {*map(id, arrays), *(id(self.mutable[name]) for name in self.mutable_owners)}
+
+    @cached_property
+    def by_name(self) -> dict[str, Any]:
+        """The program's own values in the state. An object and its `state_dict` share a name."""
+        tables = {"array": self.sources, "container": self.mutable, "object": self.code}
+        return {f"{kind} {name}": x for kind, each in tables.items() for name, x in each.items()}
+
+    @cached_property
+    def names(self) -> dict[int, str]:
+        """The keys of `by_name`, by the ids of its values."""
+        return {id(value): name for name, value in self.by_name.items()}
 
     def _note_next_call(self, watched: Any, undo: ExitStack) -> None:
         own = getattr(watched, "__dict__", {})

@@ -1,0 +1,177 @@
+"""Builds the values that `encoding.py` wrote.
+
+It imports nothing, and calls no class or function that a node names: an object is allocated, and
+given its attributes. Only a key of a dict or a set has its own `__hash__` and `__eq__` called.
+"""
+
+import io
+from array import ArrayType
+from collections import defaultdict, deque
+from collections.abc import Callable
+from functools import partial
+from types import MethodType
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import byte_bounds
+
+from samestep.device.arrays import memory_at
+from samestep.state import generators
+from samestep.state.outside.census import Path
+from samestep.state.outside.encoding import NATIVE_BASES, loaded, native_base
+from samestep.state.outside.interpreter import CannotSave
+from samestep.state.outside.parts import QUEUES, iterators, kind_of
+from samestep.state.outside.parts.base import PLACE, Items
+from samestep.state.outside.parts.objects import set_attribute
+from samestep.state.outside.plain import Node, plain_value, raw_dtype
+from samestep.state.outside.saved import Saved
+from samestep.state.tensors import imported_torch, tensor_copy, tensor_on_storage, view_of
+
+_BLANKS: dict[str, Any] = {kind.__name__: kind for kind in (*QUEUES, io.BytesIO, io.StringIO)}
+
+
+class Decoder:
+    """`find` gives what this process has at a path. Call `finish` once all parts have been set."""
+
+    def __init__(self, saved: Saved, find: Callable[[Path], Any]) -> None:
+        self._saved, self._find, self._label = saved, find, ""
+        self._built: dict[tuple[str, int], Any] = {}
+        self._moves: list[Callable[[], None]] = []
+
+    def decode(self, node: Node, label: str) -> Any:
+        self._label = label
+        return self._value(node)
+
+    def finish(self) -> None:
+        """Moves the new iterators, whose sources had yet to be filled."""
+        for move in self._moves:
+            move()
+
+    def _value(self, node: Node) -> Any:
+        if type(node) is not list:
+            return node
+        match node:
+            case ["new", number, *rest]:
+                key = self._label, number
+                self._built[key] = self._new(rest, key)
+                return self._built[key]
+            case ["items" | "tuple" | "frozenset" as tag, items]:
+                kind = {"items": list, "tuple": tuple, "frozenset": frozenset}[tag]
+                return kind(map(self._value, items))
+            case ["slice", numbers]:
+                return slice(*self._value(numbers))
+            case ["elements", dtype, shape, pieces]:
+                return np.ndarray(shape, raw_dtype(dtype), b"".join(pieces))
+            case ["objects", shape, items]:
+                return np.fromiter(map(self._value, items), object, len(items)).reshape(shape)
+            case ["same", label, number]:
+                return self._built[label, number]
+            case ["first", path]:
+                return self._find(tuple(path))
+            case ["state", name]:
+                return self._saved.by_name[name]
+            case ["memory", name]:
+                return self._saved.arrays[name]
+            case ["named", module, name]:
+                return loaded(module, name)
+            case ["member", kind, name]:
+                return vars(self._value(kind))["_member_map_"][name]
+        return plain_value(node)
+
+    def _new(self, node: Node, key: tuple[str, int]) -> Any:
+        match node:
+            case ["object", kind, option, items, attributes]:
+                self._built[key] = value = _allocate(self._value(kind), self._value(option))
+                if items is not None:
+                    Items(value).fill(list(map(self._value, items)))
+                if attributes is None:
+                    object.__setattr__(value, "__dict__", value)
+                return self._with(value, attributes or {})
+            case ["record", kind, items]:
+                base: Any = tuple if issubclass(kind := self._value(kind), tuple) else frozenset
+                return base.__new__(kind, map(self._value, items))
+            case ["array", content, axes]:
+                return _in_order(self._value(content), axes, lambda each: each.copy())
+            case ["tensor", content, axes, [on_device, is_parameter, is_trained], grad, attributes]:
+                copy = partial(tensor_copy, device=on_device)
+                value = _in_order(self._value(content), axes, copy).detach()
+                value = imported_torch().nn.Parameter(value, False) if is_parameter else value
+                value.requires_grad_(is_trained).grad = self._value(grad)
+                return self._with(value, attributes)
+            case ["view", base, is_tensor, dtype, shape, offset, strides]:
+                view = _view(self._value(base), raw_dtype(dtype), shape, offset, strides)
+                return tensor_on_storage(view) if is_tensor else view
+            case ["mapped", place]:
+                name, dtype, _, *rest = self._value(place)
+                return np.memmap(name, dtype, "r", *rest)
+            case ["buffer", code, content]:
+                raw = self._value(content).tobytes()
+                return ArrayType(code, raw) if code else bytearray(raw)
+            case ["random", kind, state]:
+                return generators.with_state(kind, self._value(state), None)
+            case ["method", parts]:
+                return MethodType(*self._value(parts))
+            case ["partial", parts]:
+                function, arguments, keywords = self._value(parts)
+                return partial(function, *arguments, **keywords)
+            case ["iter" | "reversed" as tag, source, index]:
+                if type(source := self._value(source)) not in iterators.sequences():
+                    raise CannotSave
+                iterator: Any = iter(source) if tag == "iter" else reversed(source)
+                self._moves += [] if index is None else [partial(iterator.__setstate__, index)]
+                return iterator
+            case ["blank", name, option, parts]:
+                return self._filled(_blank(name, self._value(option), list(parts)), parts)
+        raise CannotSave
+
+    def _with(self, value: Any, attributes: dict[str, Node]) -> Any:
+        for name, node in attributes.items():
+            set_attribute(value, name, self._value(node))
+        return value
+
+    def _filled(self, value: Any, parts: dict[str, Node]) -> Any:
+        kind = kind_of(value)
+        assert kind is not None
+        for key, node in parts.items():
+            put = partial(kind.put, value, key, self._value(node))
+            self._moves.append(put) if key == PLACE else put()
+        return value
+
+
+def _allocate(kind: type, option: Any) -> Any:
+    if (base := native_base(kind)) not in NATIVE_BASES:
+        raise CannotSave
+    value = base.__new__(kind)
+    if base is defaultdict:
+        defaultdict.__init__(value, option)
+    elif base is deque:
+        deque.__init__(value, (), option)
+    return value
+
+
+def _blank(name: str, option: Any, keys: list[str]) -> Any:
+    if name == "file":
+        path, mode, *rest = option
+        return open(path, {"r": "r", "rb": "rb"}[mode], *rest[:4])
+    if name in _BLANKS:
+        return _BLANKS[name](*[option] * (option is not None))
+    return iterators.blank_wrapper(name, keys)
+
+
+def _in_order(source: Any, axes: list[int], copy: Callable[[Any], Any]) -> Any:
+    """A copy whose axes lie in memory in this order, since that can change a kernel's bits."""
+    if axes == sorted(axes):
+        return copy(source)
+    made, back = copy(source.transpose(axes)), np.argsort(axes).tolist()
+    return made.transpose(back) if isinstance(made, np.ndarray) else made.permute(back)
+
+
+def _view(base: Any, dtype: Any, shape: list[int], offset: int, strides: list[int]) -> Any:
+    whole = base if isinstance(base, np.ndarray) else view_of(base)
+    low, high = byte_bounds(whole)
+    if whole.dtype.hasobject:
+        raise CannotSave
+    # Where it can, it keeps the base as its own, so that the next checkpoint knows it for a view.
+    is_one_piece = whole.flags.forc
+    memory = whole.ravel("K").view(np.uint8) if is_one_piece else memory_at(low, high - low, whole)
+    return np.ndarray(shape, dtype, memory, offset, strides)

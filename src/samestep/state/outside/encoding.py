@@ -1,0 +1,273 @@
+"""Carried values as nodes for msgpack. `decoding.py` builds them again.
+
+What the program had when its loop began is written as its path, and what lies in the state as its
+name there. Any other value is written out once, and after that as a reference to that place.
+"""
+
+import io
+import sys
+from array import ArrayType
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection
+from enum import Enum
+from functools import partial
+from mmap import mmap
+from types import MethodType, ModuleType, SimpleNamespace
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import byte_bounds
+
+from samestep.device import arrays
+from samestep.state import generators
+from samestep.state.outside.census import Path
+from samestep.state.outside.interpreter import CannotSave
+from samestep.state.outside.kinds import attributes_of, is_a, is_own_code, is_scratch
+from samestep.state.outside.parts import (
+    NO_DATA,
+    QUEUES,
+    containers,
+    is_ours,
+    iterators,
+    kind_of,
+    streams,
+)
+from samestep.state.outside.parts.base import BASES, UNREADABLE, Elements, Items
+from samestep.state.outside.plain import AS_THEY_ARE, NOT_PLAIN, Node, dtype_node, plain_node
+from samestep.state.outside.samples import Sampler
+from samestep.state.tensors import imported_torch
+
+NATIVE_BASES: tuple[Any, ...] = defaultdict, *BASES, SimpleNamespace, object
+_PIECE_BYTES = 1 << 30  # msgpack holds less than 4 GiB in one piece.
+_IMMUTABLE_TYPE, _HEAP_TYPE = 1 << 8, 1 << 9
+_IN_MEMORY = io.BytesIO, io.StringIO
+# A library's object that has one of these stands for more than its attributes.
+_OF_A_RESOURCE = "__del__", "__exit__", "__next__", "close"
+
+
+def loaded(module: str, name: str) -> Any:
+    """What an imported module has under this dotted name. It imports and runs nothing."""
+    found = sys.modules[module]
+    for each in filter(None, name.split(".")):
+        found = vars(found)[each]
+    return found
+
+
+def native_base(kind: type) -> Any:
+    """The nearest of its bases that is not written in Python."""
+
+    def is_native(base: type) -> bool:
+        is_fixed = base.__flags__ & (_HEAP_TYPE | _IMMUTABLE_TYPE) != _HEAP_TYPE
+        return is_fixed or getattr(vars(base).get("__new__"), "__self__", None) is base
+
+    return next(filter(is_native, kind.__mro__))
+
+
+class Encoder:
+    """Unless it is `whole`, it only tries a sample of each value, and its nodes are of no use.
+
+    `modules` are those that had been imported when the loop began.
+    """
+
+    def __init__(self, sampler: Sampler, modules: Collection[str], *, whole: bool) -> None:
+        self._sampler, self._saved, self._modules = sampler, sampler.saved, modules
+        self._whole = whole
+        self._written: dict[int, tuple[Node, Any]] = {}  # It holds the values, so no id is reused.
+
+    def encode(self, value: Any, label: str, path_of: Callable[[Any], Path | None]) -> Node:
+        """Raises `CannotSave`. Other nodes refer to the values in this one by `label`."""
+        self._label, self._path_of, self._before = label, path_of, len(self._written)
+        self._tries = 1000
+        try:
+            return self._node(value)
+        except Exception as error:  # The program's objects may be in any condition.
+            while len(self._written) > self._before:
+                self._written.popitem()
+            raise CannotSave from error
+        finally:
+            del self._path_of  # A cycle would keep the program's values.
+
+    def _node(self, value: Any) -> Node:
+        if (node := plain_node(value)) is not NOT_PLAIN:
+            return node
+        kind = type(value)
+        if kind is Items:
+            return ["items", self._nodes(value)]
+        if kind is Elements:
+            return self._elements(self._sampler.readable(value.array))
+        if kind is containers.Drawn:
+            return self._node(value.state)
+        if kind in (tuple, frozenset):
+            return [kind.__name__, self._nodes(Items(value))]
+        if kind is slice:
+            return ["slice", self._node((value.start, value.stop, value.step))]
+        if value is UNREADABLE:
+            raise CannotSave
+        path = self._path_of(value)
+        if id(value) in self._saved.names:
+            return ["state", self._saved.names[id(value)]]
+        if named := self._by_name(value):
+            return named
+        if path is not None:
+            return ["first", path]
+        if id(value) in self._written:
+            return self._written[id(value)][0]
+        number = len(self._written) - self._before
+        self._written[id(value)] = ["same", self._label, number], value
+        return ["new", number, *self._new(value)]
+
+    def _nodes(self, items: Items) -> list[Node]:
+        self._tries -= 1
+        values = items.all() if self._whole else items.ends() if self._tries > 0 else []
+        return values if AS_THEY_ARE.issuperset(map(type, values)) else [*map(self._node, values)]
+
+    def _pairs(self, values: dict[str, Any]) -> dict[str, Node]:
+        if not all(type(key) is str for key in values):
+            raise CannotSave
+        return {key: self._node(item) for key, item in list(values.items())}
+
+    def _by_name(self, value: Any) -> Node:
+        """A module, a class or a function that any process of this program has."""
+        if is_a(value, Enum):
+            is_member = type(value)._member_map_.get(value._name_) is value
+            return is_member and ["member", self._node(type(value)), value._name_]
+        if is_a(value, ModuleType):
+            module, name = str(attributes_of(value).get("__name__")), ""
+        elif is_a(value, type) or type(value).__name__.endswith(("function", "function_or_method")):
+            module, name = value.__module__, value.__qualname__
+            name = value.__name__ if name.startswith("_VariableFunctionsClass.") else name
+        else:
+            return None
+        try:
+            return (
+                module in self._modules
+                and loaded(module, name) is value
+                and ["named", module, name]
+            )
+        except (KeyError, TypeError):
+            return None
+
+    def _new(self, value: Any) -> list[Node]:
+        kind, reader = type(value), kind_of(value)
+        if type(reader) in (containers.Array, containers.Tensor):
+            return self._array(value)
+        if kind in (bytearray, ArrayType):
+            content = self._elements(np.frombuffer(value, np.uint8))
+            return ["buffer", kind is ArrayType and value.typecode, content]
+        if (generator := generators.kind_of(value)) is not None:
+            return ["random", generator, self._node(generators.get_state(value))]
+        if kind is MethodType:
+            return ["method", self._node((value.__func__, value.__self__))]
+        if kind is partial:
+            return ["partial", self._node((value.func, value.args, value.keywords))]
+        if kind is iterators.RANGE:
+            return ["iter", self._node(iterators.rest_of_range(value)), None]
+        if kind in iterators.INDEXED or kind in iterators.SHRINKING:
+            source, index = iterators.source_and_index(value)
+            if type(source) not in iterators.sequences():
+                raise CannotSave
+            return [value.__reduce__()[0].__name__, self._node(source), index]
+        if reader and (kind in (*iterators.LAYOUTS, *streams.FILES, *QUEUES, *_IN_MEMORY)):
+            return [*self._blank(value), self._pairs(reader.read(value, self._saved).values)]
+        return self._object(value)
+
+    def _blank(self, value: Any) -> list[Node]:
+        """How to make one like it, which is then given its parts."""
+        kind = type(value)
+        if kind in streams.FILES:
+            inner = value.buffer if kind is io.TextIOWrapper else value
+            if streams.is_read(value) and type(inner) in streams.FILES and type(value.name) is str:
+                return ["blank", "file", self._node(streams.how_opened(value))]
+        elif kind in QUEUES:
+            if not streams.is_served(value):
+                return ["blank", kind.__name__, getattr(value, "maxsize", None)]
+        elif kind in _IN_MEMORY:
+            if not value.closed:
+                return ["blank", kind.__name__, None]
+        elif not iterators.wraps_the_loop(value):
+            return ["blank", kind.__name__, None]
+        raise CannotSave
+
+    def _object(self, value: Any) -> list[Node]:
+        """A container, or an object that is nothing but its attributes."""
+        kind, base = type(value), native_base(type(value))
+        theirs = [each for each in kind.__mro__ if not is_own_code(each)]
+        owns_more = any(name in vars(each) for each in theirs for name in _OF_A_RESOURCE)
+        if base not in NATIVE_BASES or kind is object or owns_more:
+            raise CannotSave
+        if is_ours(value) or is_a(value, NO_DATA) or kind.__module__ == "logging":
+            raise CannotSave
+        if kind not in BASES and is_scratch(value):
+            raise CannotSave
+        option = value.default_factory if base is defaultdict else base is deque and value.maxlen
+        if is_a(value, tuple | frozenset):
+            return ["record", self._node(kind), self._nodes(Items(value))]
+        head = ["object", self._node(kind), self._node(option)]
+        items = self._nodes(Items(value)) if is_a(value, BASES) else None
+        attributes = attributes_of(value)
+        return [*head, items, None if attributes is value else self._pairs(attributes)]
+
+    def _array(self, value: Any) -> list[Node]:
+        array, torch = self._sampler.readable(value), imported_torch()
+        is_tensor = not is_a(value, np.ndarray)
+        if not is_tensor and type(value) not in (np.ndarray, np.memmap):
+            raise CannotSave
+        if view := self._view(value, array if is_tensor else value):
+            return view
+        if type(value) is np.memmap and is_a(value.base, mmap) and value.mode == "r":
+            order = "C" if value.flags.c_contiguous else "F"
+            place = str(value.filename), value.dtype, "r", value.offset, value.shape, order
+            return ["mapped", self._node(place)]
+        content = self._elements(array)
+        axes = sorted(range(array.ndim), key=lambda axis: -abs(array.strides[axis]))
+        if not is_tensor:
+            return ["array", content, axes]
+        # The graph behind a tensor is of no use after its step, so only its values are kept.
+        is_trained = value.is_leaf and value.requires_grad
+        added = {key: x for key, x in attributes_of(value).items() if key[:1] != "_"}
+        flags = [not value.is_cpu, type(value) is torch.nn.Parameter, is_trained]
+        gradient = self._node(value.grad if is_trained else None)
+        return ["tensor", content, axes, flags, gradient, self._pairs(added)]
+
+    def _view(self, value: Any, array: Any) -> list[Node] | None:
+        """Of the state's memory, or of an array that is restored too."""
+        if array is None or not array.size or array.dtype.hasobject:
+            return None
+        is_tensor, (low, high) = not is_a(value, np.ndarray), byte_bounds(array)
+        base = value._base if is_tensor else value.base
+        if self._saved.has_address(low):
+            bounds = ((name, *byte_bounds(each)) for name, each in self._saved.arrays.items())
+            name = next(name for name, start, end in bounds if start <= low and high <= end)
+            node, whole = ["memory", name], self._saved.arrays[name]
+        elif base is not None and (id(base) in self._written or self._path_of(base)):
+            whole = self._sampler.readable(base) if is_tensor else base
+            if not is_a(whole, np.ndarray):
+                return None
+            node = self._node(base)
+        else:
+            return None
+        offset = array.ctypes.data - byte_bounds(whole)[0]
+        return [
+            "view",
+            node,
+            is_tensor,
+            dtype_node(array.dtype),
+            array.shape,
+            offset,
+            array.strides,
+        ]
+
+    def _elements(self, array: Any) -> Node:
+        if array is None:
+            raise CannotSave
+        if array.dtype == object:
+            return ["objects", array.shape, self._nodes(Items(array.ravel().tolist()))]
+        if array.dtype.hasobject:
+            raise CannotSave
+        pieces = []
+        if self._whole and array.nbytes:
+            if arrays.on_device(array) or not array.flags.c_contiguous:
+                array = arrays.copy_of(array, device=False)
+            raw = array.reshape(-1).view(np.uint8)
+            pieces = [raw[at : at + _PIECE_BYTES].data for at in range(0, raw.size, _PIECE_BYTES)]
+        return ["elements", dtype_node(array.dtype), array.shape, pieces]

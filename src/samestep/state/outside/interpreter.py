@@ -1,0 +1,92 @@
+"""What CPython keeps of a running program, and gives no way to read or set.
+
+That is the iterator of a `for`, a function's variables before Python 3.13, and the fields of
+iterators such as `enumerate`. No other module touches the interpreter's memory. On a Python whose
+layouts are not known, each function raises `CannotSave`.
+"""
+
+import ctypes
+import sys
+import sysconfig
+from types import CodeType, FrameType
+from typing import Any
+
+_FRAME_HEADER = {(3, 11): 9, (3, 12): 9, (3, 13): 9}  # The words of `_PyInterpreterFrame`.
+_WORD = 8
+IS_KNOWN = (
+    sys.version_info[:2] in _FRAME_HEADER
+    and ctypes.sizeof(ctypes.c_void_p) == _WORD
+    and not sysconfig.get_config_var("Py_GIL_DISABLED")
+)
+
+
+class CannotSave(Exception):
+    """A value cannot be read or rebuilt."""
+
+
+class _Absent:
+    """Stands for a variable that is unbound, a key that is missing, or a null pointer."""
+
+
+ABSENT = _Absent()
+
+
+class Word:
+    """A field of a C struct. Use it at once: a frame's memory moves when its function returns."""
+
+    def __init__(self, address: int) -> None:
+        if not IS_KNOWN:
+            raise CannotSave
+        self._memory = ctypes.c_ssize_t.from_address(address)
+
+    @property
+    def number(self) -> int:
+        return self._memory.value
+
+    @number.setter
+    def number(self, number: int) -> None:
+        self._memory.value = number
+
+    @property
+    def held(self) -> Any:
+        """The object that it points to. The field must be a pointer to one."""
+        return ctypes.cast(self.number, ctypes.py_object).value if self.number else ABSENT
+
+    @held.setter
+    def held(self, value: Any) -> None:
+        old = self.held
+        if value is not ABSENT:
+            ctypes.pythonapi.Py_IncRef(ctypes.py_object(value))
+        self.number = 0 if value is ABSENT else id(value)
+        if old is not ABSENT:
+            ctypes.pythonapi.Py_DecRef(ctypes.py_object(old))
+
+
+def field(value: object, index: int) -> Word:
+    """The word at this index after the object's header."""
+    offset = object.__basicsize__ + index * _WORD
+    assert offset < type(value).__basicsize__
+    return Word(id(value) + offset)
+
+
+def item_of(items: tuple[Any, ...], index: int) -> Word:
+    return Word(id(items) + tuple.__basicsize__ + range(len(items))[index] * _WORD)
+
+
+def copy_fields(target: object, source: object) -> None:
+    """Both are of one type, whose fields are all numbers."""
+    assert type(target) is type(source)
+    for index in range((type(source).__basicsize__ - object.__basicsize__) // _WORD):
+        field(target, index).number = field(source, index).number
+
+
+def slot_names(code: CodeType) -> list[str]:
+    """The variables of a function, in the order of their slots. Its stack lies after them."""
+    cells = (name for name in code.co_cellvars if name not in code.co_varnames)
+    return [*code.co_varnames, *cells, *code.co_freevars]
+
+
+def slot(frame: FrameType, index: int) -> Word:
+    """The frame must be one of this thread's, or that of a paused generator."""
+    inner = field(frame, 1).number
+    return Word(inner + (_FRAME_HEADER[sys.version_info[:2]] + index) * _WORD)

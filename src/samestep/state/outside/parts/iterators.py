@@ -1,0 +1,220 @@
+"""The parts of Python's own iterators. Each is moved in place, since a `for` may hold it."""
+
+import gc
+import itertools
+from collections import deque
+from itertools import chain, count, cycle, islice, repeat
+from operator import length_hint
+from types import GeneratorType
+from typing import Any
+
+import numpy as np
+
+from samestep.state.outside.interpreter import ABSENT, CannotSave, copy_fields, field, item_of
+from samestep.state.outside.kinds import is_own_code
+from samestep.state.outside.parts.base import FIXED, PLACE, UNREADABLE, Kind, Parts
+from samestep.state.outside.saved import Saved
+from samestep.state.tensors import imported_torch
+from samestep.system.own_code import is_own
+
+RANGE = type(iter(range(1)))
+INDEXED: set[type] = {
+    *map(type, map(iter, ([], (), "", "é", b"", np.empty(0)))),
+    *(reversed, type(reversed([]))),
+}
+# They only say how many items they have left.
+SHRINKING: set[type] = set(map(type, map(iter, (set(), deque(), {}, {}.values(), {}.items()))))
+# The fields of each wrapper: a number, an object, an iterator, a list, or a tuple of iterators.
+# One in capitals may be null, and a dot is none of the program's.
+LAYOUTS: dict[type, str] = {
+    enumerate: "ni",
+    islice: "Innnn",
+    count: "nOo",
+    repeat: "on",
+    cycle: "Iln",
+    chain: "II",
+    filter: "oi",
+    map: "to",
+    zip: ".t",
+}
+OTHER_WRAPPERS = {x for x in vars(itertools).values() if hasattr(x, "__next__")} - LAYOUTS.keys()
+_MOST_WRAPPED = 200  # The objects between a wrapper and the loop, with all that they hold.
+_SIZED = {RANGE, repeat, *SHRINKING, *INDEXED}
+_TAKEN = "(taken)"
+
+
+def is_iterator(value: Any) -> bool:
+    return any("__next__" in vars(base) for base in type(value).__mro__)
+
+
+def wrapped_by(iterator: Any) -> list[Any]:
+    """The iterator, and those behind it as far as the first generator."""
+    found = [iterator]
+    for each in islice(found, _MOST_WRAPPED):
+        if type(each) in (tuple, dict) or (is_iterator(each) and type(each) is not GeneratorType):
+            found += gc.get_referents(each)[:_MOST_WRAPPED] if type(each) not in INDEXED else ()
+    return list(filter(is_iterator, found[:_MOST_WRAPPED]))
+
+
+def wraps_the_loop(iterator: Any) -> bool:
+    return any(
+        each.gi_running
+        if type(each) is GeneratorType
+        else str(type(each).__module__).startswith("samestep.")
+        for each in wrapped_by(iterator)
+    )
+
+
+def rest_of_range(iterator: Any) -> range:
+    _, (whole,), index = iterator.__reduce__()
+    rest: range = whole[index or 0 :]
+    return rest
+
+
+def source_and_index(iterator: Any) -> tuple[Any, int | None]:
+    """Of one of `INDEXED`. The index is None once it has ended."""
+    _, (source,), *index = iterator.__reduce__()
+    return source, index[0] if index else None
+
+
+class Range(Kind):
+    def read(self, value: Any, saved: Saved) -> Parts:
+        return Parts({PLACE: rest_of_range(value)})
+
+    def put(self, value: Any, key: str, item: Any) -> None:
+        """The program may have made a shorter range for the steps that are left, or a longer one.
+
+        If it has done both, nothing shows how many items should come.
+        """
+        ours = rest_of_range(value)
+        if ours.stop == item.stop or len(ours) == len(item):
+            copy_fields(value, iter(item))
+        elif ours.start != item.start:
+            raise CannotSave
+
+
+class Indexed(Kind):
+    def read(self, value: Any, saved: Saved) -> Parts:
+        source, index = source_and_index(value)
+        return Parts({PLACE: index} | ({} if index is None else {FIXED: source}))
+
+    def put(self, value: Any, key: str, item: Any) -> None:
+        if item is not None:
+            value.__setstate__(item)
+        else:
+            field(value, 1).held = ABSENT  # Its source, which it lets go of when it ends.
+
+
+class Shrinking(Kind):
+    def read(self, value: Any, saved: Saved) -> Parts:
+        return Parts({PLACE: length_hint(value)})
+
+    def put(self, value: Any, key: str, item: Any) -> None:
+        deque(islice(value, length_hint(value) - item), 0)
+
+
+class Wrapper(Kind):
+    """One of `LAYOUTS`. Its numbers are its place, and its other fields are "(0)", "(1)"..."""
+
+    def read(self, value: Any, saved: Saved) -> Parts:
+        layout, found = LAYOUTS[type(value)], dict[str, Any]()
+        for index, letter in enumerate(layout):
+            if letter == "t":
+                found |= {f"({index} {at})": x for at, x in enumerate(field(value, index).held)}
+            elif letter not in "n.":
+                found[f"({index})"] = field(value, index).held
+        own = {key: x for key, x in found.items() if not (is_iterator(x) and wraps_the_loop(x))}
+        parts = Parts(own)
+        if "t" in layout and len(own) < len(found):
+            # It has already taken this step's item from each source that stands before the loop.
+            before = list(itertools.takewhile(own.__contains__, found))
+            taken = tuple(_last_item(own[key]) for key in before)
+            is_known = type(value) is zip and all(x is not UNREADABLE for x in taken)
+            own |= {_TAKEN: taken if is_known else UNREADABLE} if taken else {}
+            sources = (x for key, x in found.items() if " " in key and key in own)
+            own |= {} if all(map(_has_a_place, sources)) else {FIXED: UNREADABLE}
+        if numbers := [field(value, at).number for at, x in enumerate(layout) if x == "n"]:
+            own[PLACE] = tuple(numbers)
+        return parts
+
+    def put(self, value: Any, key: str, item: Any) -> None:
+        layout = LAYOUTS[type(value)]
+        if key == PLACE:
+            self._move(value, item)
+            return
+        if key == _TAKEN:
+            for index, each in enumerate(item):  # Into the tuple that the `zip` is filling.
+                item_of(field(value, 2).held, index).held = each
+            return
+        index, *at = map(int, key.strip("()").split())
+        letter = layout[index]
+        fits = {"o": True, "l": type(item) is list} | dict.fromkeys("it", is_iterator(item))
+        if index < 0 or not (letter.isupper() if item is ABSENT else fits[letter.lower()]):
+            raise CannotSave
+        if letter == "t":
+            sources = list(field(value, index).held)
+            sources[at[0]] = item
+            item = tuple(sources)
+        field(value, index).held = item
+
+    def _move(self, value: Any, numbers: tuple[int, ...]) -> None:
+        if type(value) is cycle and not 0 <= numbers[0] < max(len(field(value, 1).held), 1):
+            raise CannotSave
+        if type(value) is islice:  # As for a range, it has the same end or as many items left.
+            (_, stop, _, taken), ours = numbers, field(value, 2).number
+            if ours not in (-1, stop, stop - taken + field(value, 4).number):
+                raise CannotSave
+        places = (at for at, letter in enumerate(LAYOUTS[type(value)]) if letter == "n")
+        for at, number in zip(places, numbers, strict=True):
+            field(value, at).number = number
+
+
+def blank_wrapper(name: str, keys: list[str]) -> Any:
+    """One that `Wrapper.put` can give these parts."""
+    (kind,) = (each for each in LAYOUTS if each.__name__ == name)
+    sources = [()] * sum(" " in key for key in keys)
+    arguments: dict[type, list[Any]] = {islice: [(), None], count: [], filter: [None, ()]}
+    arguments |= {zip: sources, map: [None, *sources]}
+    return kind(*arguments.get(kind, [()]))
+
+
+class OtherWrapper(Kind):
+    """One that may hold items of its own, such as a sum so far, so it cannot be moved."""
+
+    def read(self, value: Any, saved: Saved) -> Parts:
+        if wraps_the_loop(value):
+            return Parts()
+        places = [
+            repr(x) if type(x) is count else length_hint(x) if type(x) in _SIZED else None
+            for x in wrapped_by(value)
+        ]
+        held = [x for x in gc.get_referents(value) if type(x) in (int, float, str)]
+        return Parts({FIXED: (*places, *held), "(sources)": tuple(wrapped_by(value)[1:])})
+
+
+def _has_a_place(iterator: Any) -> bool:
+    """False if a library's iterator lies behind it."""
+    return all(
+        is_own(each.gi_code)
+        if type(each) is GeneratorType
+        else type(each) in (*_SIZED, *LAYOUTS) or is_own_code(type(each))
+        for each in wrapped_by(iterator)
+    )
+
+
+def _last_item(iterator: Any) -> Any:
+    if type(iterator) is RANGE:
+        return (rest := rest_of_range(iterator)).start - rest.step
+    if type(iterator) is count and field(iterator, 1).held is ABSENT:  # It counts by one.
+        return field(iterator, 0).number - 1
+    if type(iterator) in INDEXED and "reverse" not in type(iterator).__name__:
+        source, index = source_and_index(iterator)
+        if index and type(source) in sequences():
+            return source[index - 1]
+    return UNREADABLE
+
+
+def sequences() -> tuple[type, ...]:
+    """The types that can be indexed without running any of the program's code."""
+    torch = imported_torch()
+    return list, tuple, str, bytes, range, np.ndarray, *([torch.Tensor] if torch else [])

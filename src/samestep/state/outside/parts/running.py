@@ -1,0 +1,142 @@
+"""The parts of a running function or a paused generator: its variables, and its `for` loops."""
+
+import gc
+import sys
+from collections.abc import Collection
+from inspect import CO_OPTIMIZED
+from types import CellType, FrameType
+from typing import Any
+
+from samestep.state.outside.frames import OpenLoop, open_loops, temporaries, yields_before
+from samestep.state.outside.interpreter import ABSENT, IS_KNOWN, CannotSave, Word, slot, slot_names
+from samestep.state.outside.parts.base import FIXED, UNREADABLE, YIELD, Kind, Parts
+from samestep.state.outside.parts.iterators import is_iterator, wraps_the_loop
+from samestep.state.outside.parts.objects import Cell, named, set_item
+from samestep.state.outside.saved import Saved
+from samestep.system.own_code import is_own
+
+LOOPS = "(loops)"  # Which loops a frame is in. It cannot be set, but it may be the same by itself.
+FOR = "(for "
+_MOST_ITEMS_SKIPPED = 10**7
+
+
+def iterator_of(frame: FrameType, loop: OpenLoop) -> Word:
+    return slot(frame, len(slot_names(frame.f_code)) + loop.depth)
+
+
+def cells_of(frame: FrameType) -> dict[str, CellType]:
+    """Those that hold the variables which it shares with other functions."""
+    code = frame.f_code
+    shared = (*code.co_cellvars, *code.co_freevars) if IS_KNOWN else ()
+    held = {x: slot(frame, at).held for at, x in enumerate(slot_names(code)) if x in shared}
+    return {name: cell for name, cell in held.items() if type(cell) is CellType}
+
+
+def variables(frame: FrameType) -> dict[str, Any]:
+    """Before Python 3.13, reading `f_locals` would fill the very dict that `locals()` returns."""
+    if _has_f_locals(frame):
+        return named(frame.f_locals)
+    found = {name: slot(frame, at).held for at, name in enumerate(slot_names(frame.f_code))}
+    found |= {name: (*gc.get_referents(x), ABSENT)[0] for name, x in cells_of(frame).items()}
+    return {name: value for name, value in named(found).items() if value is not ABSENT}
+
+
+def _has_f_locals(frame: FrameType) -> bool:
+    return sys.version_info >= (3, 13) or not frame.f_code.co_flags & CO_OPTIMIZED
+
+
+def _key(loop: OpenLoop) -> str:
+    return f"{FOR}{', '.join(loop.targets)} {loop.depth})"
+
+
+class Frame(Kind):
+    """`relative` names the variables that count this process's own passes. They begin afresh."""
+
+    deletes = True
+
+    def __init__(self, relative: Collection[str] = ()) -> None:
+        self._relative = frozenset(relative)
+
+    def read(self, value: Any, saved: Saved) -> Parts:
+        found = variables(value)
+        flags = frozenset(name for name, item in found.items() if type(item) is bool)
+        skipped = temporaries(value.f_code, value.f_lasti, flags) | self._relative
+        found = {name: item for name, item in found.items() if name not in skipped}
+        try:
+            loops = self._loops(value)
+        except CannotSave:
+            return Parts(found | {LOOPS + FIXED: UNREADABLE}, skipped=skipped)
+        found[LOOPS] = tuple(loop.number for loop in loops)
+        found |= {_key(loop): iterator_of(value, loop).held for loop in loops}
+        return Parts(found, skipped=skipped, depend_on={_key(x): x.targets for x in loops})
+
+    def put(self, value: Any, key: str, item: Any) -> None:
+        if key == LOOPS:
+            if item != tuple(loop.number for loop in self._loops(value)):
+                raise CannotSave
+        elif key.startswith(FOR):
+            if is_iterator(item):  # Otherwise that loop has ended, which `LOOPS` answers for.
+                (loop,) = (each for each in self._loops(value) if _key(each) == key)
+                iterator_of(value, loop).held = item
+        elif not value.f_code.co_flags & CO_OPTIMIZED:
+            set_item(value.f_locals, key, item)
+        elif key not in (names := slot_names(value.f_code)):
+            raise Gone
+        elif cell := cells_of(value).get(key):
+            Cell().put(cell, key, item)
+        elif IS_KNOWN:
+            slot(value, names.index(key)).held = item
+        elif item is not ABSENT:
+            value.f_locals[key] = item
+
+    def _loops(self, frame: FrameType) -> list[OpenLoop]:
+        """Those that count something other than the job's steps."""
+        return [
+            loop
+            for loop in open_loops(frame.f_code, frame.f_lasti)
+            if not loop.waits and self._relative.isdisjoint(loop.targets)
+            if not wraps_the_loop(iterator_of(frame, loop).held)
+        ]
+
+
+class Gone(Exception):
+    """The program has no such variable any more."""
+
+
+class Generator(Frame):
+    """To be restored, it is run as far as the `yield` at which it was, and then given its parts.
+
+    Of a progress bar's generator, only the loop is restored.
+    """
+
+    def read(self, value: Any, saved: Saved) -> Parts:
+        if value.gi_running:
+            return Parts(skipped=_Everything())
+        if (frame := value.gi_frame) is None:
+            return Parts({YIELD: None}, skipped=_Everything())
+        parts = super().read(frame, saved)
+        parts.values.pop(LOOPS, None)
+        if not is_own(value.gi_code):
+            parts.values = {key: x for key, x in parts.values.items() if key.startswith(FOR)}
+        parts.values[YIELD] = at = yields_before(frame.f_code, frame.f_lasti)
+        # One that has only come to its first `yield` would come there again by itself.
+        parts.quiet = parts.private = [YIELD] * (at == 1 == yields_before(frame.f_code, 1 << 30))
+        parts.depend_on = dict.fromkeys(parts.values, parts.values)
+        return parts
+
+    def put(self, value: Any, key: str, item: Any) -> None:
+        if key != YIELD:
+            super().put(value.gi_frame, key, item)
+        elif item is None:
+            value.close()
+        else:
+            for _ in range(_MOST_ITEMS_SKIPPED):
+                if yields_before(value.gi_code, value.gi_frame.f_lasti) == item:
+                    return
+                next(value)
+            raise CannotSave
+
+
+class _Everything(frozenset[str]):
+    def __contains__(self, key: object) -> bool:
+        return True

@@ -1,0 +1,198 @@
+"""Gives a resumed program the data that its ranks carried when the checkpoint was written."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import msgspec
+
+from samestep.core.errors import DataError
+from samestep.state import generators
+from samestep.state.outside.census import Census, Known, Path, parts_of
+from samestep.state.outside.changes import Change
+from samestep.state.outside.decoding import Decoder
+from samestep.state.outside.kinds import is_a
+from samestep.state.outside.parts import containers, kind_of, objects
+from samestep.state.outside.parts.base import CONTENT, PLACE, YIELD, Items, Kind
+from samestep.state.outside.parts.running import Gone
+from samestep.state.outside.roots import Root
+from samestep.state.outside.saved import Saved
+
+VERSION = 1
+
+
+class Load(msgspec.Struct, array_like=True):
+    """What one rank carries. Checkpoints store it, after one byte with the `VERSION`."""
+
+    since: int  # It lacks what the passes before this step did, since its worker began afresh.
+    changes: list[Change]
+    unsaved: list[str]
+    left: list[str]  # See `Search`.
+
+    def by_name(self) -> dict[str, list[Change]]:
+        found = defaultdict(list)
+        for change in self.changes:
+            found[change.name].append(change)
+        return found
+
+
+def read_load(data: bytes) -> Load:
+    if not data:
+        return Load(0, [], [], [])
+    if data[0] != VERSION:
+        raise DataError(
+            f"the checkpoint's carried data has format version {data[0]}, and this samestep reads "
+            f"version {VERSION}; use the samestep that wrote it"
+        )
+    return msgspec.msgpack.decode(memoryview(data)[1:], type=Load)
+
+
+class _Head(msgspec.Struct, array_like=True):
+    since: int
+
+
+class Share(NamedTuple):
+    """What one rank gets of all the ranks' data."""
+
+    own: list[Change]
+    common: list[Change]  # From other ranks.
+    afresh: list[str]  # The names that it lacks, or has only in part.
+    since: int  # The least of any rank.
+    unsaved: list[str]
+    left: list[str]
+
+
+def share_of(saved: Sequence[bytes | None], rank: int) -> Share | None:
+    """A rank that has no whole data of its own gets each name on which the whole ranks agree."""
+    given = {at: data for at, data in enumerate(saved) if data is not None}
+    if not given:
+        return None
+    own = read_load(given.get(rank, b""))
+    heads = {at: _since(data) for at, data in given.items()}
+    since = min(heads.values())
+    if heads.get(rank) == since:
+        return Share(own.changes, [], [], since, own.unsaved, own.left)
+    whole = list({bytes(given[at]): None for at, each in heads.items() if each == since})
+    first = read_load(whole[0])
+    encode, mine = msgspec.msgpack.encode, own.by_name()
+    agreed, names = first.by_name(), {x.name for x in first.changes + own.changes if not x.is_quiet}
+    for other in map(read_load, whole[1:]):
+        theirs = other.by_name()
+        agreed = {name: x for name, x in agreed.items() if encode(x) == encode(theirs.get(name))}
+        names.update(change.name for change in other.changes if not change.is_quiet)
+    agreed = {name: x for name, x in agreed.items() if not _are_apart(mine.get(name, []), x)}
+    return Share(
+        [change for change in own.changes if change.name not in agreed],
+        [change for change in first.changes if change.name in agreed],
+        sorted(names - agreed.keys()),
+        since,
+        first.unsaved,
+        first.left,
+    )
+
+
+def _since(data: bytes) -> int:
+    is_readable = data and data[0] == VERSION
+    return msgspec.msgpack.decode(memoryview(data)[1:], type=_Head).since if is_readable else 0
+
+
+def _are_apart(part: list[Change], whole: list[Change]) -> bool:
+    """Whether a list that was begun late is not the end of the whole one, as with a rank's rows."""
+    match part, whole:
+        case [Change(node=["items", [*ours]])], [Change(node=["items", [*theirs]])]:
+            is_plain = b"\xa3new" not in msgspec.msgpack.encode(ours)
+            return is_plain and len(ours) < len(theirs) and ours[-1:] not in ([], theirs[-1:])
+    return False
+
+
+class Restore:
+    """Call `prepare` with each list of changes, and then `apply`."""
+
+    def __init__(self, census: Census, roots: dict[str, Root], saved: Saved) -> None:
+        self.restored: set[str] = set()
+        self.gone: set[str] = set()  # The program has no place for them any more.
+        self.failed: set[str] = set()
+        self._census, self._saved = census, saved
+        self._finder = _Finder(census, roots, saved)
+        self._decoders: list[Decoder] = []
+        self._ready: list[tuple[Change, Any, Kind, Known | None, Any]] = []
+
+    def prepare(self, changes: list[Change], *, are_own: bool) -> None:
+        """Follows all paths now, since they lead through the program as it began."""
+        self._decoders.append(decoder := Decoder(self._saved, self._finder.value_at))
+        for change in changes:
+            owner, kind, known = None, None, None
+            try:
+                owner, kind, known = self._finder.find(change.path)
+            except Gone:
+                self._note(self.failed if change.is_late else self.gone, change)
+            try:
+                item = decoder.decode(change.node, change.label)  # Others may refer to it.
+            except Exception:
+                self._note(self.failed if are_own and kind else self.gone, change)
+                continue
+            reading = known.readings.get(change.key) if known else None
+            if kind and not (reading and change.first_reading not in ("", repr(reading))):
+                self._ready.append((change, owner, kind, known, item))
+
+    def apply(self) -> None:
+        # A generator that is run as far as its `yield` may draw from one of these.
+        randoms = [x for x in self._saved.mutable.values() if generators.kind_of(x)]
+        states = [generators.get_state(each) for each in randoms]
+        self._ready.sort(key=lambda each: {YIELD: 0, PLACE: 2}.get(each[0].key, 1))
+        for change, owner, kind, known, item in self._ready:
+            if type(kind) is objects.Weight and change.key == CONTENT and known:
+                known.kind = kind = containers.Tensor()
+            try:
+                kind.put(owner, change.key, item)
+            except Exception as error:
+                self._note(self.gone if type(error) is Gone else self.failed, change)
+                continue
+            self._note(self.restored, change)
+            if known and not change.is_quiet:
+                known.carried.add(change.key)
+        for decoder in self._decoders:
+            decoder.finish()
+        for each, state in zip(randoms, states, strict=True):
+            containers.Random().put(each, CONTENT, state)
+
+    def _note(self, names: set[str], change: Change) -> None:
+        if not change.is_quiet:
+            names.add(change.name)
+
+
+class _Finder:
+    def __init__(self, census: Census, roots: dict[str, Root], saved: Saved) -> None:
+        self._census, self._roots, self._saved = census, roots, saved
+        self._inner: dict[Path, Any] = {}
+
+    def find(self, path: Path) -> tuple[Any, Kind, Known | None]:
+        """An object, its kind, and its entry in the census. Raises `Gone`."""
+        value = self.value_at(path)
+        if len(path) == 1:
+            known: Known | None = self._census.roots[str(path[0])]
+        else:
+            known = self._census.find(value, self._saved)
+        if (kind := known.kind if known else kind_of(value)) is None:
+            raise Gone
+        return value, kind, known
+
+    def value_at(self, path: Path) -> Any:
+        outer, key = path[:-1], path[-1]
+        try:
+            if not outer:
+                return self._roots[str(key)].value
+            if key == CONTENT and is_a(value := self.value_at(outer), dict):
+                return Items(value)
+            if outer not in self._inner:
+                self._inner[outer] = self._open(outer, by_index=type(key) is int)
+            return self._inner[outer][key]
+        except (LookupError, TypeError, StopIteration):
+            raise Gone from None
+
+    def _open(self, path: Path, *, by_index: bool) -> Any:
+        if by_index:
+            value = self.value_at(path)
+            return (value if type(value) is Items else Items(value)).all()
+        parts = parts_of(*self.find(path)[:2], self._saved)
+        return parts.values | parts.passages

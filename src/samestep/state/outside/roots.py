@@ -1,0 +1,82 @@
+"""Where the search begins: the program's running code, the counters around its loop, its state."""
+
+from collections import Counter
+from collections.abc import Mapping
+from itertools import islice, takewhile
+from types import CodeType, FrameType
+from typing import Any, NamedTuple
+
+from samestep.state.outside.frames import open_loops, running_frames
+from samestep.state.outside.hooks import global_hooks
+from samestep.state.outside.interpreter import IS_KNOWN
+from samestep.state.outside.kinds import living
+from samestep.state.outside.parts import iterators, objects, running
+from samestep.state.outside.parts.base import HOOKS, Kind, Parts
+from samestep.state.outside.saved import Saved
+from samestep.state.tensors import is_tensor
+from samestep.system.own_code import is_own
+
+Relative = Mapping[CodeType, frozenset[str]]  # See `running.Frame`.
+_LOOP = "samestep.worker.loop"
+_COUNTERS = enumerate, islice, zip, map
+_GLOBALS = objects.Globals()
+
+
+class Root(NamedTuple):
+    value: Any
+    kind: Kind
+    name: str = ""
+
+
+class _OfState(Kind):
+    deletes = True
+
+    def read(self, value: Any, saved: Saved) -> Parts:
+        sources = saved.sources.items()
+        bare = {f"{key}.": x for key, x in sources if key not in saved.owners and is_tensor(x)}
+        hooks = objects.hooks_as_parts(bare) | {f"torch.{HOOKS}": global_hooks()}
+        return Parts(hooks, dict(saved.code))
+
+
+def find_roots(relative: Relative) -> tuple[dict[str, Root], set[int]]:
+    """The roots, by keys that are the same in each process, and the ids that they stand for."""
+    roots: dict[str, Root] = {}
+    covered, counts = set[int](), Counter[str]()
+
+    def add(label: str, root: Root) -> None:
+        counts[label] += 1
+        roots[f"{label} {counts[label]}"] = root
+
+    # A checkpoint may be asked for while the step function waits for a result.
+    frames = list(takewhile(lambda x: x.f_globals.get("__name__") != _LOOP, running_frames()))
+    own = [frame for frame in frames if is_own(frame.f_code)]
+    for frame in own:
+        code = frame.f_code
+        add(code.co_qualname, Root(frame, running.Frame(relative.get(code, ()))))
+        covered.update(map(id, running.cells_of(frame).values()))
+        covered.update([id(frame.f_globals)] * (code.co_name == "<module>"))
+    for frame in own:
+        if id(frame.f_globals) not in covered:
+            covered.add(id(frame.f_globals))
+            add(f"globals of {frame.f_globals.get('__name__')}", Root(frame.f_globals, _GLOBALS))
+    for counter in _counters(frames, relative):
+        name = f"the count in {type(counter).__name__}()"
+        add(name, Root(counter, iterators.Wrapper(), name))
+        covered.add(id(counter))
+    add("state", Root(None, _OfState()))
+    return roots, covered
+
+
+def _counters(frames: list[FrameType], relative: Relative) -> list[Any]:
+    """No variable holds the count of an `enumerate` that the `for` itself has made."""
+    if not IS_KNOWN:
+        found = living(_COUNTERS[:3].__contains__)
+    else:
+        found = [
+            each
+            for frame in frames
+            for loop in open_loops(frame.f_code, frame.f_lasti)
+            if loop.waits and relative.get(frame.f_code, frozenset()).isdisjoint(loop.targets)
+            for each in iterators.wrapped_by(running.iterator_of(frame, loop).held)
+        ]
+    return [x for x in found if type(x) in _COUNTERS and iterators.wraps_the_loop(x)]
