@@ -44,7 +44,7 @@ def test_read_errors_leave_the_ledgers_as_they_are(shell, bad_disk):
 def test_the_tools_pass_over_a_minority_of_unreadable_ledgers(shell, bad_disk):
     shell.run("run", "--dir", "run", "--until", 15, shell.script, code=75)
     (shell.folder / "reads").touch()
-    one, two = ({"BAD_LEDGERS": f"*-[{numbers}]/*.sqlite"} for numbers in ("1", "12"))
+    one, two = ({"BAD_LEDGERS": f"*/coordinator-[{numbers}]/*.sqlite"} for numbers in ("1", "12"))
     assert shell.run("status", "--dir", "run", "--json", env=one).json["committed_steps"] == 15
     shell.run("status", "--dir", "run", env=two, code=1)
 
@@ -54,11 +54,11 @@ def test_a_job_resumes_beside_one_ledger_that_stays_unreadable(shell, bad_disk):
     run, bad = ("run", "--dir", "run"), shell.folder / "run/coordinator-1" / DATABASE
     shell.run(*run, "--until", 15, shell.script, code=75)
     (shell.folder / "reads").touch()
-    before, one = bad.read_bytes(), {"BAD_LEDGERS": "*-1/*.sqlite"}
+    before, one = bad.read_bytes(), {"BAD_LEDGERS": "*/coordinator-1/*.sqlite"}
     assert str(bad) in shell.run(*run, "--until", 18, shell.script, code=75, env=one).err
     assert bad.read_bytes() == before
     # It is now behind, and another is unreadable.
-    other = {"BAD_LEDGERS": "*-0/*.sqlite"}
+    other = {"BAD_LEDGERS": "*/coordinator-0/*.sqlite"}
     assert shell.run("status", "--dir", "run", "--json", env=other).json["committed_steps"] == 18
     assert f"total {shell.total}," in shell.run(*run, shell.script, env=other).out
     (shell.folder / "reads").unlink()
@@ -72,7 +72,7 @@ def test_an_empty_ledger_does_not_outvote_an_unreadable_one(shell, bad_disk):
     shell.run(*run, code=75)
     shutil.rmtree(shell.folder / "run/coordinator-0")
     (shell.folder / "reads").touch()
-    shell.run(*run, code=1, env={"BAD_LEDGERS": "*-1/*.sqlite"})
+    shell.run(*run, code=1, env={"BAD_LEDGERS": "*/coordinator-1/*.sqlite"})
 
 
 def test_no_flipped_bit_in_the_first_page_leaves_a_ledger_unusable(tmp_path):
