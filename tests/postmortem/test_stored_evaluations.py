@@ -33,7 +33,8 @@ def evaluate(when):
         note("parts", when, job.rank)
         return {"sum": FACTOR * len(part.ids), "clock": time.time() % 1000}
 
-    sums = job.evaluate(held_out, measure, batch=4, name=os.environ.get("NAME"))
+    name = os.environ.get("NAME")
+    sums = job.evaluate(held_out, measure, batch=4, name=name, varying=["clock"])
     note("totals", when, job.rank, int(sums["sum"]), float(sums["clock"]))
     return sums
 
@@ -111,7 +112,7 @@ def test_a_replay_after_every_worker_dies_gets_the_sums_without_computing(
     assert len(got[7, 0]) > 1
     assert all(each == [each[0]] * len(each) for each in got.values())
     parts = Counter(when for when, _ in take_notes(shell, "parts"))
-    assert parts[4] == parts[7] == (4 if "NAME" in env else 4 * workers)
+    assert parts[4] == parts[7] == (3 + workers if "NAME" in env else 4 * workers)
 
 
 @slow
@@ -144,7 +145,7 @@ def test_a_rank_that_comes_late_to_a_new_leader_gets_the_same_sums(shell, start)
     run.ends_with(0)
     sums = {rank: sums for when, rank, *sums in take_notes(shell, "totals") if when == 7}
     assert sums[0] == sums[1]
-    assert [rank for when, rank in take_notes(shell, "parts") if when == 7] == [0] * 4
+    assert [rank for when, rank in take_notes(shell, "parts") if when == 7] == [0] * 4 + [1]
 
 
 @slow
@@ -233,7 +234,7 @@ with samestep.join(data, seed=1, global_batch=2, state=state) as job:
 @slow
 def test_the_manuals_loop_stops_early_and_keeps_the_best_model_through_a_kill(shell):
     page = (Path(__file__).parents[2] / "docs" / "evaluation.md").read_text()
-    (loop,) = re.findall(r"```python\n(.*?)```", page, re.S)
+    loop, *_ = re.findall(r"```python\n(.*?)```", page, re.S)
     (shell.folder / "job.py").write_text(MANUAL_SETTING + textwrap.indent(loop, "    "))
     (shell.folder / "held_out.txt").write_text("a line\n" * 100)
     shell.run("index", "held_out.txt", "-o", "held_out.json")

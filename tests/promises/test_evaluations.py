@@ -1,6 +1,7 @@
 """Whatever a correct function is made of, it gives the plain sums, with a name or without."""
 
 import json
+import statistics
 
 import pytest
 
@@ -113,7 +114,8 @@ with samestep.join(data, seed=1, global_batch=8, steps=1, state=None) as job:
         "logged": [logged],
     }[sys.argv[1]]
     for function in [count, *functions]:
-        sums = job.evaluate(data, function, batch=2, name=sys.argv[2] or None)
+        varying = ["seconds"] * ("timing" in sys.argv[1] and function is not count)
+        sums = job.evaluate(data, function, batch=2, name=sys.argv[2] or None, varying=varying)
         print("sums", json.dumps([int(sums["ids"]), str(sums["nan"]), float(sums["draw"])]))
 """
 
@@ -138,9 +140,13 @@ def test_whatever_a_correct_function_holds_it_gives_the_plain_sums(shell, functi
     evaluate(shell, functions, name)
 
 
-def test_a_named_function_that_logs_its_rank_repeats_no_part(shell):
-    parts = [line.split()[-3] for line in evaluate(shell, "logged", "held out") if "part" in line]
-    assert sorted(map(int, parts)) == list(range(20))
+def test_a_named_function_that_logs_its_rank_repeats_one_part_on_each_rank(shell):
+    calls = [
+        line.split()[-3::2] for line in evaluate(shell, "logged", "held out") if "part" in line
+    ]
+    common = statistics.mode(part for part, _ in calls)
+    assert sorted(rank for part, rank in calls if part == common) == ["0", "1", "2"]
+    assert sorted(int(part) for part, _ in calls) == sorted([*range(20), *[int(common)] * 2])
 
 
 UNLIKE_JOB = """
@@ -180,9 +186,73 @@ with samestep.join(data, seed=1, global_batch=320, state=None) as job:
 """
 
 
-@pytest.mark.xfail(strict=True, reason="a name is trusted, so the ranks' functions are mixed")
-def test_ranks_that_give_one_name_to_two_functions_get_their_own_sums_or_a_stop(shell):
-    (shell.folder / "job.py").write_text(MISNAMED_JOB)
-    job = shell.start("run", "--dir", "run", "--workers", 2, "job.py")
-    code = job.process.wait()
-    assert code == 2 or {"[rank 0] score 640", "[rank 1] score 64000"} <= {*job.out.splitlines()}
+def run_misnamed(shell, script, code):
+    (shell.folder / "job.py").write_text(script)
+    layout = "--workers", 2, "--coordinators", 1
+    return shell.run("run", "--dir", "run", *layout, "job.py", code=code)
+
+
+def test_ranks_that_give_one_name_to_two_functions_are_stopped(shell):
+    job = run_misnamed(shell, MISNAMED_JOB, 2)
+    assert "named 'score': key 'score' differs between rank 0 and rank 1" in job.err
+    scores = {line for line in job.out.splitlines() if "] score" in line}
+    assert scores < {"[rank 0] score 640", "[rank 1] score 64000"}
+
+
+LATE_JOB = """
+import os, time, samestep
+
+data = samestep.Manifest.from_counts([640])
+with samestep.join(data, seed=1, global_batch=320, state=None) as job:
+    for step, _ in job.map_reduce(lambda part: {"count": 1}):
+        while job.rank and not os.path.exists("stored"):
+            time.sleep(0.01)
+        print("score", job.evaluate(data, lambda part: {"x": job.rank}, name="score")["x"])
+        open("stored", "w")
+"""
+
+
+def test_a_rank_that_comes_too_late_to_take_part_is_stopped_too_and_so_is_the_resume(shell):
+    for _ in range(2):
+        job = run_misnamed(shell, LATE_JOB, 2)
+        assert "key 'x' differs" in job.err and "[rank 1] score" not in job.out
+
+
+RARE_JOB = """
+import itertools, time, samestep
+
+calls = itertools.count()
+
+def scaled(part, scale):
+    time.sleep(0.02)
+    return {{"score": len(part.ids) * (scale if next(calls) else 1)}}
+
+data = samestep.Manifest.from_counts([1280])
+with samestep.join(data, seed=1, global_batch=640, state=None) as job:
+    list(job.map_reduce(lambda part: {{"count": 1}}))
+    print("score", job.evaluate(data, {}, name="score")["score"])
+"""
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        "[lambda part: scaled(part, 1), lambda part: scaled(part, 100)][job.rank]",
+        pytest.param(
+            "lambda part: scaled(part, 100**job.rank)",
+            marks=pytest.mark.xfail(strict=True, reason="named-functions-agree-on-the-sample"),
+        ),
+    ],
+    ids=["other code", "the same code"],
+)
+def test_two_functions_that_agree_on_the_common_part_are_not_mixed(shell, function):
+    lines = run_misnamed(shell, RARE_JOB.format(function), 0).out.splitlines()
+    assert {"[rank 0] score 1280", f"[rank 1] score {32 + 39 * 3200}"} <= {*lines}
+
+
+@pytest.mark.parametrize(
+    ("varying", "words"), [("'score'", "must be a list"), ("['time']", "does not return")]
+)
+def test_varying_must_list_keys_of_the_function(shell, varying, words):
+    script = RARE_JOB.format(f"lambda part: scaled(part, 1), varying={varying}")
+    assert words in run_misnamed(shell, script, 2).err

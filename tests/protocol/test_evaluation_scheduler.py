@@ -12,7 +12,7 @@ import pytest
 
 from samestep.core import entries
 from samestep.core.entries import Commit, Evaluation, Fork, Machine, StateSource, Timing, View
-from samestep.core.messages.evaluation import Answer, Ask, Call, Wanted
+from samestep.core.messages.evaluation import SAMPLE_TASK, Answer, Ask, Call, Wanted
 from samestep.core.reduce.tree_sum import Value
 from samestep.protocol.history import History
 from samestep.protocol.leader.evaluations import EvaluationScheduler
@@ -40,7 +40,7 @@ class Cluster:
         self.random, self.faults, self.time = Random(seed), faults, 0.0
         self.machines, self.workers, self.world_size = machines, workers, machines * workers
         self.ledger, self.queued, self.wire, self.inbox = [], [], [], []
-        self.computed = self.leaders = 0
+        self.computed = self.sampled = self.leaders = 0
         self._ids = count(1)
         self.elect()
         self.launch()
@@ -58,7 +58,7 @@ class Cluster:
         self.queued.append(entry)
 
     def send(self, agent, message):
-        if isinstance(message, Answer) and self.all_are_stored:
+        if isinstance(message, Answer) and self.all_are_stored and not message.error:
             assert any(entries.encode(message.sums) in entry.sums for entry in self.committed()), (
                 "a rank was given sums that the ledger lacks"
             )
@@ -122,7 +122,17 @@ class Cluster:
             elif agent in self.agents:
                 self.agents[agent][0].hear(message)
 
-    def evaluate(self, function, *, tasks=None, in_pass=True, ranks=None, key=lambda rank: 7):
+    def evaluate(
+        self,
+        function,
+        *,
+        tasks=None,
+        in_pass=True,
+        ranks=None,
+        key=lambda rank: 7,
+        code=lambda rank: 1,
+        sample=lambda rank: 1,
+    ):
         """Each rank's answer. With `tasks` the call has a name. A rank that dies calls again."""
         step, answers, calls = self.history.cursor, {}, {}
         self.all_are_stored = bool(tasks) or self.world_size <= MAX_RESULTS
@@ -133,7 +143,9 @@ class Cluster:
         }
         for rank in evaluations if ranks is None else ranks:
             alone = None if tasks else rank
-            calls[rank] = Call(step, key(rank), in_pass, 1, self.world_size, alone)
+            calls[rank] = Call(
+                step, key(rank), in_pass, 1, self.world_size, alone, rank, code(rank)
+            )
         late = list(calls)
         self.random.shuffle(late)
         for tick in range(200_000):
@@ -153,14 +165,18 @@ class Cluster:
             if self.inbox and self.random.random() < 0.5:
                 worker, reply = self.inbox.pop(0)
                 if isinstance(reply, Answer):
-                    assert answers.setdefault(worker.rank, reply.sums) == reply.sums
+                    answer = reply.error or reply.sums
+                    assert answers.setdefault(worker.rank, answer) == answer or reply.error
                 elif self.chance(0.05):
                     worker.set_ask(None)
                     late.append(worker.rank)
                 else:
-                    self.computed += 1
-                    sums = function(worker.rank, reply.task)
-                    wanted = Wanted(calls[worker.rank], tasks or 1, reply.task, sums)
+                    is_sample = reply.task == SAMPLE_TASK
+                    self.computed += not is_sample
+                    self.sampled += is_sample
+                    sums = None if is_sample else function(worker.rank, reply.task)
+                    own = {"x": sample(worker.rank)} if tasks else None
+                    wanted = Wanted(calls[worker.rank], tasks or 1, reply.task, sums, sample=own)
                     evaluations[worker.rank][0].want(worker, wanted)
             if len(answers) == len(calls):
                 return answers
@@ -214,6 +230,38 @@ def test_a_rank_is_never_taken_for_one_that_agreed_with_the_others(seed):
     cluster.elect()
     cluster.launch()
     assert cluster.evaluate(function) == {rank: function(rank, 0) for rank in range(12)}
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_rank_whose_sample_differs_neither_adds_to_the_sums_nor_gets_them(seed):
+    cluster = Cluster(seed, machines=2, workers=2)
+    function = cluster.timed(lambda rank, task: 100 ** (rank % 2))
+    for _ in "first", "replay":
+        answers = cluster.evaluate(function, tasks=9, sample=lambda rank: rank % 2)
+        refused = [rank for rank, answer in answers.items() if isinstance(answer, str)]
+        assert refused and all("key 'x' differs between" in answers.pop(x) for x in refused)
+        assert all(sums["x"] == value(9 * 100 ** (rank % 2)) for rank, sums in answers.items())
+        cluster.elect()
+        cluster.launch()
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_functions_with_one_name_and_other_code_are_summed_apart(seed):
+    cluster, options = Cluster(seed, machines=2, workers=3), {"tasks": 3, "code": lambda x: x % 3}
+    answers = cluster.evaluate(cluster.timed(lambda rank, task: rank % 3), **options)
+    assert [answers[rank]["x"] for rank in range(6)] == [value(0), value(3), value(6)] * 2
+    assert cluster.replay(**options) == answers
+
+
+def test_a_replay_repeats_no_sample_that_has_matched():
+    cluster = Cluster(0, machines=8, workers=8, faults=0)
+    answers = cluster.evaluate(lambda rank, task: {"x": value(1)}, tasks=3)
+    cluster.commit()
+    assert cluster.sampled == 64 and len(cluster.committed()) == 2
+    cluster.history.cursor -= 1
+    cluster.sampled = 0
+    cluster.launch()
+    assert cluster.evaluate(None, tasks=3) == answers and not cluster.sampled
 
 
 def test_the_simulation_changes_leaders_in_the_middle_of_evaluations():

@@ -4,17 +4,19 @@ The total is a function of the state, the data, the batch and the job's seed. Tr
 that it ran: the state, its layers' modes and the random generators are left as they were found.
 
 Two ranks' functions may differ, and only running both on every part would show it. So ranks share
-the work only if the program says that they evaluate the same thing, by giving the call a name. See
-journal/stored-evaluations.md.
+the work only if the program says that they evaluate the same thing, by giving the call a name. The
+functions' code, and their results on one part, test that word. See journal/named-evaluations.md.
 """
 
+import inspect
 import sys
 import time
 import traceback
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import closing
-from functools import cached_property
+from functools import cached_property, partial
+from types import CodeType
 from typing import Any
 
 import numpy as np
@@ -22,7 +24,7 @@ from numpy.typing import NDArray
 
 from samestep.core.entries import digest_of
 from samestep.core.errors import UsageError
-from samestep.core.messages.evaluation import Answer, Call, Evaluated, Wanted
+from samestep.core.messages.evaluation import SAMPLE_TASK, Answer, Call, Evaluated, Sample, Wanted
 from samestep.core.reduce import arithmetic
 from samestep.core.reduce.tree_sum import Sums, TreeSum, Value
 from samestep.data import retry
@@ -97,6 +99,7 @@ class Evaluator:
         batch: int,
         name: str | None,
         *,
+        varying: Collection[str],
         rank: int,
         world_size: int,
     ) -> dict[str, Any]:
@@ -104,14 +107,17 @@ class Evaluator:
             raise UsageError("the manifest has no records, so there is nothing to evaluate")
         if not isinstance(name, str | None):
             raise UsageError(f"the name of an evaluation must be a string, not {name!r}")
+        if isinstance(varying, str) or not isinstance(varying, Collection):
+            raise UsageError(f"varying must be a list of the function's keys, not {varying!r}")
         forget_history()
         parts = range(-(-manifest.records // batch))
         before = digests(self._state.values)
         # Without a name, what a rank evaluates may depend on how many ranks there are.
         owner = world_size if name is None else ascii(name)
         key = self._key((sorted(before.items()), manifest.fingerprint, batch, owner))
-        alone = rank if name is None else None
-        call = Call(self._step, key, self._in_pass, self._calls.total(), world_size, alone)
+        alone, code = (rank, 0) if name is None else (None, _code_digest(function))
+        number = self._calls.total()
+        call = Call(self._step, key, self._in_pass, number, world_size, alone, rank, code)
         began, settings = time.monotonic(), KeptSettings(self._state.values)
         with generators_kept(), closing(Reader(manifest, is_aside=True)) as reader:
 
@@ -124,9 +130,9 @@ class Evaluator:
                 finally:
                     settings.put_back()  # A rank may get no part, and a replay runs none.
 
-            answer = self._work(call, parts, leaf, lambda: self._refuse_change(before))
+            answer = self._work(call, parts, leaf, varying, lambda: self._refuse_change(before))
         if answer.error:
-            raise UsageError(answer.error)
+            raise UsageError(f"the evaluation named {name!r}: {answer.error}")
         if alone == 0 and world_size > 1:
             self._advise(time.monotonic() - began, world_size)
         return {key: _final(value, len(parts)) for key, value in sorted(answer.sums.items())}
@@ -145,7 +151,12 @@ class Evaluator:
         return digest_of((call, self._calls[call]))
 
     def _work(
-        self, call: Call, parts: range, leaf: Callable[[int], Sums], check: Callable[[], None]
+        self,
+        call: Call,
+        parts: range,
+        leaf: Callable[[int], Sums],
+        varying: Collection[str],
+        check: Callable[[], None],
     ) -> Answer:
         """Does the tasks that this worker is given, until the answer comes.
 
@@ -155,6 +166,12 @@ class Evaluator:
         tasks = _MAX_TASKS if call.rank is None else 1
         width = 1 << ((len(parts) - 1) // tasks).bit_length()
         wanted, tasks_done = Wanted(call, -(-len(parts) // width)), 0
+        # The sample moves from call to call, and is not the last part, which may be short.
+        common, sampled = call.key % max(len(parts) - 1, 1), dict[int, Sums]()
+
+        def leaf_once(slot: int) -> Sums:
+            return sampled[slot] if slot in sampled else leaf(slot)
+
         try:
             while True:
                 self._session.queue(wanted)
@@ -162,13 +179,19 @@ class Evaluator:
                 if isinstance(reply, Answer):
                     break
                 assert reply.task is not None
-                sums = self._task(call, parts[reply.task * width : (reply.task + 1) * width], leaf)
-                wanted, tasks_done = Wanted(call, wanted.tasks, reply.task, sums), tasks_done + 1
+                if reply.task == SAMPLE_TASK:
+                    sampled[common] = leaf(common)
+                    sample = _sample(sampled[common], varying)
+                    wanted = Wanted(call, wanted.tasks, reply.task, sample=sample)
+                    continue
+                sums = self._task(call, parts[reply.task * width :][:width], leaf_once)
+                wanted = Wanted(call, wanted.tasks, reply.task, sums, sample=wanted.sample)
+                tasks_done += 1
                 if tasks_done == 1:
                     check()
         finally:
             self._session.tell(Evaluated())
-        if tasks_done > 1:
+        if tasks_done > 1 or (sampled and not tasks_done):
             check()
         return reply
 
@@ -197,6 +220,32 @@ class Evaluator:
                 "`job.evaluate` a `name=`, and they will share the work.",
                 file=sys.stderr,
             )
+
+
+def _code_digest(function: Any) -> int:
+    """Of the code that a call enters first. It says nothing of what that code reads or calls."""
+    while isinstance(function, partial) or inspect.ismethod(function):
+        function = function.func if isinstance(function, partial) else function.__func__
+    entry = (
+        function
+        if inspect.isfunction(function)
+        else inspect.getattr_static(type(function), "__call__", None)
+    )
+    return digest_of(_described(entry.__code__)) if inspect.isfunction(entry) else 0
+
+
+def _described(constant: object) -> object:
+    """A piece of compiled code, in a form that is the same in every process."""
+    if isinstance(constant, CodeType):
+        names = constant.co_names, constant.co_freevars
+        return constant.co_code, names, [_described(each) for each in constant.co_consts]
+    return sorted(map(ascii, constant)) if isinstance(constant, frozenset) else ascii(constant)
+
+
+def _sample(sums: Sums, varying: Collection[str]) -> Sample:
+    if unknown := [key for key in varying if not (isinstance(key, str) and key in sums)]:
+        raise UsageError(f"varying names {unknown[0]!r}, a key that the function does not return")
+    return {key: 0 if key in varying else digest_of(value) for key, value in sums.items()}
 
 
 def _leaf(values: Mapping[str, Any]) -> Sums:

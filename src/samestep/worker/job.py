@@ -1,7 +1,7 @@
 """`join`, and the job as the program sees it."""
 
 import os
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
 from typing import Any, Self, TypeVar
@@ -209,6 +209,7 @@ class Job:
         *,
         batch: int = 32,
         name: str | None = None,
+        varying: Collection[str] = (),
     ) -> dict[str, Any]:
         """The sums, by key, of what `function` returns for each `batch` records of `manifest`.
 
@@ -216,6 +217,9 @@ class Job:
         same `name` share the work. Without a name, each rank that calls makes the whole pass
         itself. The sums are stored, so a replay gets them back. It may take any time as long as
         its parts keep ending, and no digest includes the sums.
+
+        Ranks that share the work all compute one common part, and must get the same bits for it,
+        but for the keys in `varying`, such as a timing.
         """
         if self._session.in_body:
             raise UsageError("evaluate belongs in the loop or after it, not in a body or function")
@@ -227,6 +231,7 @@ class Job:
                 function,
                 whole_number("batch", batch, 1),
                 name,
+                varying=varying,
                 rank=self.rank,
                 world_size=self.world_size,
             )

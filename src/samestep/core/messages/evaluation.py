@@ -2,10 +2,18 @@
 
 The data is cut into parts, which are the leaves of the sum tree. A task is a whole subtree of
 parts, so neither who does a task nor how large tasks are can change a bit of the total.
+
+Before a rank takes any task of a shared call, or its answer, it computes the call's *sample*: one
+part, which is the same on every rank.
 """
 
 from samestep.core.entries import Record, digest_of
 from samestep.core.reduce.tree_sum import Sums
+
+SAMPLE_TASK = -1
+
+Sample = dict[str, int]
+"""A digest of each key's value in the sample. It is 0 for a key that the program says may vary."""
 
 
 class Call(Record, frozen=True):
@@ -17,6 +25,8 @@ class Call(Record, frozen=True):
     number: int  # Counts this worker's calls at this step, from 1.
     world_size: int
     rank: int | None  # The rank that computes the sums alone, or None if the ranks share the work.
+    caller: int = 0  # The worker's rank.
+    code: int = 0  # A digest of the function's code, if the work is shared.
 
     @property
     def place(self) -> tuple[int, int]:
@@ -25,8 +35,8 @@ class Call(Record, frozen=True):
 
     @property
     def reply_key(self) -> int:
-        """Replies carry this, so that a rank which computes alone never takes another's."""
-        return digest_of((self.key, self.rank))
+        """Replies carry this, so that no rank takes one that is meant for another function."""
+        return digest_of((self.key, self.rank, self.code))
 
 
 class Wanted(Record, frozen=True, tag=True):
@@ -37,6 +47,7 @@ class Wanted(Record, frozen=True, tag=True):
     done: int | None = None  # The task that it has just finished,
     sums: Sums | None = None  # with these sums.
     working: bool = False  # True if this only reports progress on the task that it has.
+    sample: Sample | None = None  # Once it has done `SAMPLE_TASK`.
 
 
 class Evaluated(Record, frozen=True, tag=True):
@@ -65,5 +76,6 @@ class Grant(Record, frozen=True, tag=True):
 
 class Answer(Record, frozen=True, tag=True):
     key: int
+    ranks: tuple[int, ...]  # The callers that it is for. Others' samples may differ.
     sums: Sums
     error: str = ""

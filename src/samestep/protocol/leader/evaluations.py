@@ -5,17 +5,19 @@ and never makes the call. So the leader relies on no particular worker. A task t
 handed out again, and only its first result counts. Only totals are stored, and no worker gets one
 before the ledger has it. Until then agents repeat themselves, and a new leader starts over.
 
-Only calls with a name are shared out. A call without one is a single task, which is done by the
-rank that made the call.
+Only calls with a name are shared out, and only among ranks whose functions have the same code. A
+rank neither adds to a total nor gets one before its sample has matched the first caller's. A call
+without a name is a single task, which is done by the rank that made the call.
 """
 
 from dataclasses import dataclass
+from itertools import chain
 from typing import Protocol
 
 from samestep.core.entries import Commit, Entry, Evaluation, Halt, View
 from samestep.core.errors import UsageError
-from samestep.core.messages.evaluation import Answer, Ask, Grant, Wanted
-from samestep.core.reduce.tree_sum import TreeSum
+from samestep.core.messages.evaluation import SAMPLE_TASK, Answer, Ask, Grant, Sample, Wanted
+from samestep.core.reduce.tree_sum import Sums, TreeSum
 from samestep.protocol.history import History
 from samestep.protocol.leader.stored_sums import LedgerPort, StoredSums
 
@@ -38,12 +40,12 @@ class _Lease:
 
 
 class _SharedPass:
-    def __init__(self, tasks: int, reply_key: int) -> None:
-        self.reply_key = reply_key
-        self.sum = TreeSum(tasks)
-        self.agents: set[int] = set()
+    def __init__(self, first: Wanted, sample: Sample) -> None:
+        self.call, self.sample = first.call, sample
+        self.sum = TreeSum(first.tasks)
+        self.ranks: dict[int, set[int]] = {}  # By agent, the callers that have this sample.
         self.asked_at = 0.0
-        self._fresh = iter(range(tasks))
+        self._fresh = iter(range(first.tasks))
         self._done: set[int] = set()
         self._leases: dict[int, _Lease] = {}  # Oldest first.
         self._held: dict[Asker, int] = {}
@@ -78,7 +80,7 @@ class EvaluationScheduler:
         self._port = port
         self._stored = StoredSums(port, history)
         self._agents: set[int] = set()  # Those of the current view.
-        self._open: dict[tuple[int, int], _SharedPass] = {}
+        self._open: dict[tuple[tuple[int, int], int], _SharedPass] = {}  # By place and code.
         # These are answered once the ledger has their sums.
         self._waiting: dict[tuple[int, int], dict[Asker, Ask]] = {}
 
@@ -86,9 +88,9 @@ class EvaluationScheduler:
         if ask.agent not in self._agents:
             return
         if (rank := ask.wanted.call.rank) is None:
-            self._share(ask, now)
+            self._share(ask, now, deadline_s)
         elif not self._answer_alone(ask, rank):
-            self._grant_alone(ask, deadline_s)
+            self._grant_own(ask, 0, deadline_s)
 
     def learned(self, index: int, entry: Entry) -> None:
         """A majority has the entry, and the history has applied it."""
@@ -115,44 +117,79 @@ class EvaluationScheduler:
 
     def _written(self, place: tuple[int, int]) -> None:
         self._stored.written(place)
-        shared = self._open.get(place)
-        if shared is not None and shared.sum.total is not None:
-            self._close(place, Answer(shared.reply_key, shared.sum.total))
+        for shared in [each for each in self._open.values() if each.call.place == place]:
+            if stored := self._stored.shared(shared.call):
+                self._close(shared, stored.sums)
+            elif shared.sum.total is not None:  # It came while another function's was on its way.
+                self._stored.write(place)
         for ask in self._waiting.pop(place, {}).values():
             assert ask.wanted.call.rank is not None
             self._answer_alone(ask, ask.wanted.call.rank)
 
     # Calls with a name.
 
-    def _share(self, ask: Ask, now: float) -> None:
-        wanted, call, worker = ask.wanted, ask.wanted.call, (ask.agent, ask.local_rank)
-        if stored := self._stored.durable(call):
-            return self._port.send(ask.agent, Answer(call.reply_key, stored[0].sums))
-        if call.place not in self._open:
+    def _share(self, ask: Ask, now: float, deadline_s: float) -> None:
+        call, sample = ask.wanted.call, ask.wanted.sample
+        stored = self._stored.shared(call)
+        if stored and (stored.sample is None or stored.bits >> call.caller & 1):
+            self._answer(ask, stored.sums)
+        elif sample is None:
+            self._grant_own(ask, SAMPLE_TASK, deadline_s)
+        elif stored is None or stored.sample is None:
+            shared = self._pass_for(ask.wanted, sample, now)
+            if self._matches(ask, shared.sample, shared.call.caller):
+                self._take_part(shared, ask, now)
+                self._report_if_overdue(ask, deadline_s)
+        elif self._matches(ask, stored.sample, stored.bits.bit_length() - 1):
+            self._stored.add_caller(call)
+            self._answer(ask, stored.sums)
+
+    def _matches(self, ask: Ask, first: Sample, rank: int) -> bool:
+        """Whether the caller's sample is that of `rank`. If not, the caller is refused."""
+        call, own = ask.wanted.call, ask.wanted.sample or {}
+        if own != first:
+            key, _ = min(own.items() ^ first.items())
+            between = "rank {} and rank {}".format(*sorted((rank, call.caller)))
+            error = (
+                f"key {key!r} differs between {between} on the same records. If the ranks evaluate "
+                "different things, give each its own name, or none. If the value cannot be "
+                f"repeated, as a timing cannot, pass varying=[{key!r}]"
+            )
+            self._answer(ask, {}, error)
+        return own == first
+
+    def _pass_for(self, wanted: Wanted, sample: Sample, now: float) -> _SharedPass:
+        name = wanted.call.place, wanted.call.code
+        if name not in self._open:
             self._open = {
-                place: each
-                for place, each in self._open.items()
+                other: each
+                for other, each in self._open.items()
                 if now - each.asked_at < _ABANDONED_S or each.sum.total is not None
             }
-            self._open[call.place] = _SharedPass(wanted.tasks, call.reply_key)
-        shared = self._open[call.place]
-        shared.agents.add(ask.agent)
+            self._open[name] = _SharedPass(wanted, sample)
+        return self._open[name]
+
+    def _take_part(self, shared: _SharedPass, ask: Ask, now: float) -> None:
+        wanted, call, worker = ask.wanted, ask.wanted.call, (ask.agent, ask.local_rank)
+        shared.ranks.setdefault(ask.agent, set()).add(call.caller)
         shared.asked_at = now
-        if shared.sum.total is not None:
-            return  # The total is on its way to the ledger.
+        if shared.sum.total is not None:  # It is on its way to the ledger.
+            return self._stored.add_caller(call)
         try:
             shared.take(worker, wanted, now)
         except UsageError as error:
-            return self._close(call.place, Answer(call.reply_key, {}, str(error)))
+            return self._close(shared, {}, str(error))
         if shared.sum.total is not None:
-            self._stored.add_shared(call, shared.sum.total)
+            ranks = chain.from_iterable(shared.ranks.values())
+            self._stored.add_shared(call, shared.sum.total, shared.sample, ranks)
         elif ask.free:
             grant = Grant(call.reply_key, ask.local_rank, wanted.done, shared.give(worker, now))
             self._port.send(ask.agent, grant)
 
-    def _close(self, place: tuple[int, int], answer: Answer) -> None:
-        for agent in self._open.pop(place).agents:
-            self._port.send(agent, answer)
+    def _close(self, shared: _SharedPass, sums: Sums, error: str = "") -> None:
+        del self._open[shared.call.place, shared.call.code]
+        for agent, ranks in shared.ranks.items():
+            self._port.send(agent, Answer(shared.call.reply_key, tuple(ranks), sums, error))
 
     # Calls without a name.
 
@@ -170,19 +207,25 @@ class EvaluationScheduler:
         if new:
             self._waiting.setdefault(call.place, {})[ask.agent, ask.local_rank] = ask
         else:
-            self._port.send(ask.agent, Answer(call.reply_key, sums))
+            self._answer(ask, sums)
         return True
 
-    def _grant_alone(self, ask: Ask, deadline_s: float) -> None:
-        """Tells a rank to compute its call alone, or reports that it is overdue.
+    # Both kinds.
 
-        It is overdue, and may have hung, if another rank has finished the same call, and it has not
-        reported any progress for a whole deadline.
-        """
+    def _answer(self, ask: Ask, sums: Sums, error: str = "") -> None:
         call = ask.wanted.call
+        self._port.send(ask.agent, Answer(call.reply_key, (call.caller,), sums, error))
+
+    def _grant_own(self, ask: Ask, task: int, deadline_s: float) -> None:
+        """Gives a rank a task that no other can do for it."""
         if ask.free:
-            self._port.send(ask.agent, Grant(call.reply_key, ask.local_rank, None, 0))
-        elif ask.quiet_s > deadline_s and self._stored.durable(call):
+            self._port.send(ask.agent, Grant(ask.wanted.call.reply_key, ask.local_rank, None, task))
+        self._report_if_overdue(ask, deadline_s)
+
+    def _report_if_overdue(self, ask: Ask, deadline_s: float) -> None:
+        """A rank may have hung if another has its sums, and it has been silent for a deadline."""
+        call = ask.wanted.call
+        if not ask.free and ask.quiet_s > deadline_s and self._stored.durable(call):
             self._port.send(
                 ask.agent, Grant(call.reply_key, ask.local_rank, None, None, overdue=True)
             )

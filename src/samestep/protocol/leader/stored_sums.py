@@ -1,21 +1,23 @@
 """The evaluations in the ledger: which of them may answer a call, and when to write one.
 
 One entry holds all that is known about a call, and a later entry for the call replaces it. For a
-call without a name, that is each different result with the ranks that computed it. A result is
-written at once if it is new. That another rank computed the same is written later, for many ranks
-together, so the number of entries does not grow with the number of ranks.
+call without a name, that is each different result with the ranks that computed it. For one with a
+name, it is each function's result, with the ranks whose samples matched. A result is written at
+once if it is new. That another rank agrees is written later, for many ranks together, so the number
+of entries does not grow with the number of ranks.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import lru_cache, reduce
 from typing import Protocol
 
 import msgspec
+from msgspec.structs import replace
 
 from samestep.core import entries
 from samestep.core.entries import Entry, Evaluation, Record
-from samestep.core.messages.evaluation import Call
+from samestep.core.messages.evaluation import Call, Sample
 from samestep.core.reduce.tree_sum import Sums
 from samestep.protocol.history import History
 
@@ -27,7 +29,10 @@ class EvaluationResult(Record, frozen=True):
     """`Evaluation.sums` is a list of these, so this is stored data."""
 
     sums: Sums
-    ranks: bytes = b""  # One bit for each rank that computed them alone, the lowest first.
+    ranks: bytes = b""  # One bit for each rank whose sums they are, the lowest first.
+    # Of a call with a name. Up to 0.4 none was taken, and such sums answer every rank.
+    sample: Sample | None = None
+    code: int = 0  # See `Call`.
 
     @property
     def bits(self) -> int:
@@ -35,7 +40,7 @@ class EvaluationResult(Record, frozen=True):
 
     def with_rank(self, rank: int) -> "EvaluationResult":
         bits = self.bits | 1 << rank
-        return EvaluationResult(self.sums, bits.to_bytes((bits.bit_length() + 7) // 8, "little"))
+        return replace(self, ranks=bits.to_bytes((bits.bit_length() + 7) // 8, "little"))
 
 
 class LedgerPort(Protocol):
@@ -78,9 +83,22 @@ class StoredSums:
         """
         return call.in_pass and call.step > self._history.origin
 
-    def add_shared(self, call: Call, sums: Sums) -> None:
-        self._drafts[call.place] = _Draft([EvaluationResult(sums)])
+    def add_shared(self, call: Call, sums: Sums, sample: Sample, ranks: Iterable[int]) -> None:
+        result = EvaluationResult(sums, sample=sample, code=call.code)
+        self._change(call, [*self._known(call), reduce(EvaluationResult.with_rank, ranks, result)])
         self.write(call.place)
+
+    def shared(self, call: Call) -> EvaluationResult | None:
+        """The durable result for the function of this call with a name."""
+        found = (x for x in self.durable(call) if x.sample is None or x.code == call.code)
+        return next(found, None)
+
+    def add_caller(self, call: Call) -> None:
+        """Notes that the caller's sample matches the stored one, for a later `write`."""
+        known = self._known(call)
+        results = [x.with_rank(call.caller) if x.code == call.code else x for x in known]
+        if results != known:
+            self._change(call, results)
 
     def of_rank(self, call: Call, rank: int) -> Sums | None:
         """What this rank has computed alone. It may not be durable yet."""
@@ -96,9 +114,12 @@ class StoredSums:
             results.append(EvaluationResult(sums).with_rank(rank))
         else:
             return False
+        self._change(call, results)
+        return True
+
+    def _change(self, call: Call, results: list[EvaluationResult]) -> None:
         draft = self._drafts.setdefault(call.place, _Draft(results))
         draft.results, draft.changed = results, True
-        return True
 
     def _has_room_for(self, call: Call) -> bool:
         """Whether another call may be stored for this step.

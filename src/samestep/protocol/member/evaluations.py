@@ -52,8 +52,9 @@ class EvaluationRelay:
                 continue
             passed_on = replace(reply, key=self._reply_keys[worker.local_rank])
             if isinstance(reply, Answer):
-                worker.set_ask(None)
-                self._port.workers.send(worker.local_rank, passed_on)
+                if ask.wanted.call.caller in reply.ranks:
+                    worker.set_ask(None)
+                    self._port.workers.send(worker.local_rank, passed_on)
             elif reply.overdue:
                 if not ask.free:
                     worker.set_ask(None)  # Deadlines apply to it again until its next request.
