@@ -13,8 +13,9 @@ from typer import Argument, Option
 from samestep.cli.options import Folder
 from samestep.core.errors import UsageError
 from samestep.postmortem.ledger_reader import LedgerReader
-from samestep.postmortem.series import Rows, means_of, rows_of
+from samestep.postmortem.series import means_of, rows_of
 from samestep.protocol.commit_index import distinct
+from samestep.protocol.metric_rows import Rows
 
 _FORMULA_SIGNS = "=", "+", "-", "@", "\t", "\r"  # A spreadsheet would run a cell that begins so.
 _PLOT_LINES = 16

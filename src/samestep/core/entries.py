@@ -226,6 +226,7 @@ class Commit(Record, frozen=True, tag=3):
     written: tuple[str, ...] = ()
     # Arrays of the state that a rank has turned out to keep a reference to. See `state.aliasing`.
     held: tuple[str, ...] = ()
+    delivered: int = 0  # As `Delivered.step`.
 
 
 class Checkpoint(Record, frozen=True, tag=4):
@@ -320,6 +321,15 @@ class TakeUp(Record, frozen=True, tag=12):
     """The entries so far are a shared folder's, whose run had no halt and may have gone on."""
 
 
+class Delivered(Record, frozen=True, tag=16):
+    """The callback of `job.on_metrics` has returned for every step below `step`.
+
+    Commits say so too, so this is written only where a run ends.
+    """
+
+    step: int
+
+
 Entry = (
     Start
     | View
@@ -333,6 +343,7 @@ Entry = (
     | Break
     | Trial
     | TakeUp
+    | Delivered
 )
 
 encode = msgspec.msgpack.Encoder().encode

@@ -14,6 +14,7 @@ from samestep.core.entries import (
     Break,
     Checkpoint,
     Commit,
+    Delivered,
     Entry,
     Evaluation,
     Finish,
@@ -37,6 +38,7 @@ from samestep.core.order.order import ORDER_VERSION
 from samestep.core.os_text import as_given
 from samestep.protocol.commit_index import CommitIndex
 from samestep.protocol.data_plan import PLAN_SETTINGS, moves_the_past, plan_of, refusal
+from samestep.protocol.metric_rows import RowIndex
 from samestep.protocol.retention import Retention
 from samestep.protocol.state_checks import StateChecks
 
@@ -104,6 +106,8 @@ class History:
         self.refuted = False  # The job halted as not reproducible, and has committed nothing since.
         self.run_s = 0.0  # About how long the steps since the last fork took.
         self.metrics: dict[str, float] = {}  # The latest value of each name.
+        self.rows = RowIndex(self.commits)
+        self.delivered = 0  # See `Delivered`.
         self.broke_at: int | None = None  # A run that does not finish the job takes this back.
         self.left_at: int | None = None  # The same, but it is kept until the next commit.
         self.finished = False
@@ -211,6 +215,7 @@ class History:
 
     def apply(self, index: int, entry: Entry) -> None:
         self.length = index + 1
+        self.rows.add(index, entry, self.restored_at)
         match entry:
             case Commit():
                 self.commits.add(self.cursor, index, entry.keys)
@@ -219,6 +224,7 @@ class History:
                 self.slots, self.chain = entry.next_slots, entry.chain
                 self.recent_commits.append(entry)
                 self._note_metrics(entry)
+                self.delivered = entry.delivered
                 self.pacing = entry.pacing or self.pacing
                 self.written += entry.written
                 self.held += entry.held
@@ -291,6 +297,8 @@ class History:
                 self.trial, self.trial_begun = entry, False
                 self._note_metrics(entry.commit)
                 self._note_state(entry.commit.step, entry.commit.state)
+            case Delivered():
+                self.delivered = entry.step
             case Break():
                 self.broke_at = self.left_at = entry.step
             case Evaluation():
@@ -327,6 +335,7 @@ class History:
                 self.shared_folders, self.proven_folder = [], ""
                 self._clean_halt = self.finished_at = self.failed_pass = None
                 self.job = forked_job_id(self.job, entry)
+                self.delivered = 0  # With its id, a fork begins a new run of the program's logger.
                 self.finished, self.broke_at, self.trial = False, None, None
                 self.left_at, self._break_compared, self._break_final = None, False, False
                 self.checks.note_fork(entry.carried)

@@ -36,6 +36,7 @@ class Tally:
         self.arrivals: dict[int, dict[int, float]] = {}
         self.busy_s: dict[int, float] = {}
         self.late_metrics: LateMetrics = {}
+        self.delivered, self.lagging = 0, False
         self.held: dict[int, Spans] = {}
         self._ranks: dict[str, int] = {}
 
@@ -61,6 +62,8 @@ class Tally:
         self.held.update(vote.held)
         for step, metrics in vote.late_metrics.items():
             self.late_metrics[step] = largest(self.late_metrics.get(step, {}), metrics)
+        self.delivered = max(self.delivered, vote.delivered)
+        self.lagging |= vote.lagging
         self.checked &= vote.checked
         self.dispute = self.dispute or vote.dispute
         self.timing = _slower(self.timing, vote.timing)
@@ -112,6 +115,8 @@ class Tally:
             self.busy_s,
             self.late_metrics,
             self.held,
+            delivered=self.delivered,
+            lagging=self.lagging,
         )
 
     def holds_each_once(self, slots: int) -> bool:
@@ -132,6 +137,13 @@ class Tally:
             )
         if None not in (ours.names, theirs.names) and ours.broke != theirs.broke:
             raise left_early(self.step, [(self._ranks if ours.broke else ranks)["names"]])
+        callbacks = {ours.has_callback, theirs.has_callback} - {None}
+        if len(callbacks) > 1:
+            raise MustHalt(
+                Exit.USAGE,
+                "only some ranks call `job.on_metrics`. Call it on every rank, since a resize may "
+                "make any of them rank 0. The callback still runs on rank 0 alone.",
+            )
         if key := _differing(ours.state, theirs.state):
             raise MustHalt(
                 Exit.NOT_REPRODUCIBLE,
@@ -158,6 +170,7 @@ class Tally:
             ours.modes or theirs.modes,
             tuple(sorted({*ours.unsaved, *theirs.unsaved})[:MOST_NAMED]),
             metrics=largest(ours.metrics, theirs.metrics),
+            has_callback=next(iter(callbacks), None),
             layers=layers,
             code=ours.code | theirs.code,
             written=tuple(sorted({*ours.written, *theirs.written})),

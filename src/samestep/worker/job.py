@@ -21,6 +21,7 @@ from samestep.state.digest import plain_values
 from samestep.state.state import State
 from samestep.transport.memory import check_mappings
 from samestep.worker.body.run import BodyRun
+from samestep.worker.delivery import Callback
 from samestep.worker.evaluation import Evaluator, Function
 from samestep.worker.leaving.loop_end import LoopEnd
 from samestep.worker.loop import Loop
@@ -122,6 +123,8 @@ class Job:
             version=reading.order_version,
         )
         self._feed = feed = Feed(corpus, order, reading.skips, start.limit)
+        self.id = f"{admit.job:016x}"
+        """The job's id, as `samestep status` shows it. A resume keeps it, but a fork does not."""
         self.first_step = admit.step
         """The step at which this process's loop begins."""
         self.restarted = admit.step > 0 or admit.replayed
@@ -237,6 +240,15 @@ class Job:
             )
         finally:
             self._session.in_body = False
+
+    def on_metrics(self, callback: Callback) -> Callback:
+        """Has rank 0 call `callback(step, metrics)` for every committed step, between passes.
+
+        Steps come in order, and at least once through any fault. `metrics` is the ledger's row.
+        Call this on every rank, before the loop. `callback` must not change `state`.
+        """
+        self._loop.set_callback(callback)
+        return callback
 
     def checkpoint(self, name: str) -> None:
         """Saves the state as this pass of the loop leaves it, for `load_state(run, name)`.

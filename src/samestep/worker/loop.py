@@ -24,6 +24,7 @@ from samestep.state.generators import mark_system_entropy
 from samestep.state.state import State
 from samestep.worker.body.run import BodyRun
 from samestep.worker.body.stand_in import OutOfReach, StandIn
+from samestep.worker.delivery import Callback, Deliverer
 from samestep.worker.evaluation import Evaluator
 from samestep.worker.prepare.preparers import Preparers
 from samestep.worker.seeding import loop_seed, seed_generators
@@ -70,6 +71,16 @@ class Loop:
         evaluator.reached(admit.step, in_pass=False)
         seen.job, seen.steps = admit.job, admit.step
         mark_system_entropy()
+
+    def set_callback(self, callback: Callback) -> None:
+        if not callable(callback):
+            raise UsageError(
+                f"job.on_metrics takes a function of (step, metrics), not {callback!r:.80}"
+            )
+        if self._begun or self.over or self.self_check.has_callback:
+            raise UsageError("call job.on_metrics once, before the loop")
+        self.self_check.has_callback = True
+        self._session.deliver = Deliverer(self._session, self.self_check, callback).deliver
 
     def steps(
         self, body: Body, collect: Callable[[Any, BodyRun], Value], preparers: Preparers | None

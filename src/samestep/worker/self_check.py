@@ -34,6 +34,7 @@ class SelfCheck:
         self._carried: Carried | None = None
         self._joined = AfterJoin()
         self._lost: dict[str, int] = {}  # See `Findings`. It is reported until a step is committed.
+        self.has_callback = False  # See `Findings`.
         self._searched = True  # Whether that has looked since the loop's last pass.
         self._step: Step | None = None  # The one whose pass is running.
         self._metrics: dict[str, float] = {}  # What the last pass left in `step.metrics`.
@@ -132,6 +133,7 @@ class SelfCheck:
             first_values=self._carried.first_digest if self._carried else 0,
             modes=modes,
             metrics=self._metrics,
+            has_callback=self.has_callback,
             layers=layers,
             lost=self._lost,
             modes_set=self._state.modes.were_set(),

@@ -20,6 +20,7 @@ from samestep.core.messages.agents import ExitOrder
 from samestep.core.messages.evaluation import Answer, Grant
 from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet, Met
+from samestep.core.messages.metrics import MetricRows
 from samestep.core.messages.workers import (
     Began,
     CarriedBytes,
@@ -64,6 +65,7 @@ class Session:
         self.in_body = False  # It stays true if the body raises.
         # Call it when the program is done with the job, with the exception that it ends by.
         self.on_end: Callable[[BaseException | None], None] = lambda _: None
+        self.deliver: Callable[[MetricRows], None] | None = None  # See `job.on_metrics`.
         self._pid, self._main_exits = os.getpid(), 0
         self._exit_order: ExitOrder | None = None
         self._channel = Channel(descriptor, Envelope[ToWorker])
@@ -116,6 +118,9 @@ class Session:
             message, data = self._deferred.popleft() if self._deferred else self._read()
             if isinstance(message, Give):
                 self._give(message)
+            elif isinstance(message, MetricRows):
+                assert self.deliver is not None
+                self.deliver(message)
             else:
                 self.waited_s += time.perf_counter() - began
                 return message, data

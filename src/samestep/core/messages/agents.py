@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from samestep.core.entries import LateMetrics, Machine, Policy, Record, Start, Timing, View
 from samestep.core.errors import Exit
 from samestep.core.messages.evaluation import Answer, Ask, Grant
+from samestep.core.messages.metrics import MetricRows
 from samestep.core.order.order import ORDER_VERSION
 from samestep.core.reduce.spec import Name, Spec
 from samestep.core.reduce.teams import Learned, Routing
@@ -195,6 +196,7 @@ class Findings(Record, frozen=True):
     # The carried data that its checkpoint could not give it, each up to some step.
     lost: dict[str, int] = field(default_factory=dict)
     first_values: int = 0  # A digest of what it read from the state between `join` and its loop.
+    has_callback: bool | None = None  # Whether the program has called `job.on_metrics`.
 
     def with_work(self, digests: dict[str, int]) -> "Findings":
         """A copy of a live state gives a worker other first values, so a proof compares those."""
@@ -221,6 +223,8 @@ class Vote(Record, frozen=True, tag=True):
     busy_s: dict[int, float] = field(default_factory=dict)  # By place, its slowest worker's time.
     late_metrics: LateMetrics = field(default_factory=dict)
     held: dict[int, Spans] = field(default_factory=dict)  # By place, its workers' slots, unmerged.
+    delivered: int = 0  # As `Delivered.step`, but of these machines' workers alone.
+    lagging: bool = False  # A worker follows alone, so its metrics will be late.
 
 
 class Stall(Record, frozen=True):
@@ -327,6 +331,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     loop: LoopProgress = LoopProgress()
     follower: Following = Following()
     process: Process = Process()
+    delivered: int = 0  # As in `Vote`.
 
 
 class Packed(Record, frozen=True, tag=True):
@@ -368,5 +373,14 @@ class Accepted(Record, frozen=True, tag=True):
 
 ToLeader = Heartbeat | Vote | ResultList | Ask
 FromLeader = (
-    Directive | HeartbeatReply | KnownWork | ListAgain | Evict | ExitOrder | Grant | Answer | Busy
+    Directive
+    | HeartbeatReply
+    | KnownWork
+    | ListAgain
+    | Evict
+    | ExitOrder
+    | Grant
+    | Answer
+    | Busy
+    | MetricRows
 )

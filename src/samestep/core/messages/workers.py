@@ -10,6 +10,7 @@ from samestep.core.messages.agents import Action, ExitOrder, Findings, Reading
 from samestep.core.messages.evaluation import Answer, Evaluated, Grant, Wanted
 from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet, Met
+from samestep.core.messages.metrics import MetricRows, RowsTaken
 from samestep.core.reduce.spec import Name, Spec
 from samestep.core.reduce.tree import Span, Spans
 
@@ -180,7 +181,9 @@ class Crashing(Record, frozen=True, tag=True):
 
 Give = Donate | GiveCarried
 Given = Donation | CarriedBytes
-ToWorker = Go | Slots | Result | Committed | Give | Admit | ExitOrder | Grant | Answer | Met
+ToWorker = (
+    Go | Slots | Result | Committed | Give | Admit | ExitOrder | Grant | Answer | Met | MetricRows
+)
 OfRun = Contribution | SlotClaim | Waiting | Compared | Done
-OfLoop = Began | Meet | Left | PassFailed
+OfLoop = Began | Meet | Left | PassFailed | RowsTaken
 FromWorker = Joined | OfRun | OfLoop | Given | Unhurried | Ending | Crashing | Wanted | Evaluated

@@ -46,7 +46,11 @@ def close_step(
         return None
     if directive.action is Action.CLOSE:
         stops = stopping.saved is not None or view.stands_for
-        if not stops and step == history.limit != policy.until:
+        finishes = not stops and step == history.limit != policy.until
+        delivered = term.delivery.close(stops=term.stop_requested or not finishes)
+        if delivered or term.delivery.is_pending:
+            return delivered
+        if finishes and term.delivery.is_complete:
             return Finish(step)
         raise MustHalt(Exit.STOPPED, f"stopped at step {stopping.saved or step}, with a checkpoint")
     if tally.doubled_names():
@@ -67,6 +71,8 @@ def close_step(
         raise proofs.refuted(history, step, mismatch, term.member_heartbeats)
     if step < history.cursor:
         return REPLAYED
+    if term.delivery.taken:
+        commit = replace(commit, delivered=term.delivery.taken)
     if term.pace.known != history.pacing:
         commit = replace(commit, pacing=term.pace.known)
     if directive.action is Action.SKIP:

@@ -84,6 +84,7 @@ class Leader:
         if agent in term.members:
             self._must_halt = self._must_halt or heartbeat.failure
             term.stop_requested |= heartbeat.stop
+            term.delivery.hear(heartbeat)
         self._hear(heartbeat)
 
     def vote(self, vote: Vote | ResultList) -> None:
@@ -126,6 +127,7 @@ class Leader:
         for text in self._notices.about(entry):
             self._port.warn(text)
         term.checkpoint_schedule.learned(entry)
+        term.delivery.learned(entry)
         match entry, self._phase:
             case View() as view, _:
                 term.take_members()

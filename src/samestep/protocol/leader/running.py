@@ -108,6 +108,8 @@ class Running:
             self._tally.checked &= not self._cover.owes_passes
             self._resizing &= self._tally.checked or not self._narrows
             testing = term.directive.step == self._self_test_step and not term.stop_requested
+            late = self._cover.following if self._cover.owes_passes else ()
+            term.delivery.voted(self._tally, late)
             closed = close_step(
                 term,
                 self._view,

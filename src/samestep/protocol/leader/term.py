@@ -7,6 +7,7 @@ from samestep.core.messages.agents import Action, Directive, Heartbeat, Heartbea
 from samestep.protocol.history import History
 from samestep.protocol.leader.checkpoint_schedule import CheckpointSchedule
 from samestep.protocol.leader.deadlines import Deadlines
+from samestep.protocol.leader.delivery import Delivery
 from samestep.protocol.leader.invitations import Invitations
 from samestep.protocol.leader.pace import Pace
 from samestep.protocol.leader.roster import Roster
@@ -30,6 +31,7 @@ class Term:
         )
         self.members: dict[int, Machine] = {}  # By agent id. There are none after a halt.
         self.deadlines = Deadlines()
+        self.delivery = Delivery(port, history)
         self.checkpoint_schedule = CheckpointSchedule(history)
         self.routing_choice, self.pace = RoutingChoice(self.roster.heartbeats), Pace(history.pacing)
         self.roster.note_slow(self.pace.was_slow())

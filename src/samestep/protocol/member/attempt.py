@@ -161,6 +161,8 @@ class Attempt:
             held += self._local_workers.dealer.unclaimed
         own.held[self.layout.place] = tuple(held)
         own.late_metrics = dict(self._local_workers.late_metrics)
+        own.delivered = self._local_workers.delivered
+        own.lagging = any(x.absent and x.step is not None for x in self._local_workers.all)
         own.busy_s[self.layout.place] = max(each.read_us + each.compute_us for each in dones) / 1e6
         reduce_us = max(0, round((self._completed_at - self._contributed_at) * 1e6))
         try:

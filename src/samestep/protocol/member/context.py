@@ -6,6 +6,7 @@ from samestep.core.entries import Machine, Policy, View
 from samestep.core.messages.agents import Action, Directive
 from samestep.protocol.member.assignments import Assignments
 from samestep.protocol.member.attempt import Attempt
+from samestep.protocol.member.delivery import RowRelay
 from samestep.protocol.member.evaluations import EvaluationRelay
 from samestep.protocol.member.gathering import Gathering
 from samestep.protocol.member.local_workers import LocalWorkers
@@ -21,6 +22,7 @@ class Context:
         self.assignments = Assignments(port, self.local_workers)
         self.meetings = Meetings(port, self.local_workers)
         self.evaluations = EvaluationRelay(port, self.local_workers, me.id)
+        self.rows = RowRelay(port, self.local_workers)
 
         # Only `directives.py` changes these, when it hears from the leader.
         self.view: View | None = None

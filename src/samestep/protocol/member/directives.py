@@ -17,6 +17,7 @@ from samestep.core.messages.agents import (
     ListAgain,
 )
 from samestep.core.messages.evaluation import Answer, Grant
+from samestep.core.messages.metrics import MetricRows
 from samestep.core.reduce.spec import spell
 from samestep.protocol.layout import contributors, ranks_by_place, vote_team
 from samestep.protocol.member.context import Context
@@ -52,6 +53,10 @@ class Directives:
                 self._steps.follower.note(message)
             case Grant() | Answer():
                 context.evaluations.hear(message)
+            case MetricRows(rows=()):
+                context.note_progress()
+            case MetricRows():
+                context.rows.hear(message, context.directive.view)
             case ExitOrder():
                 self._port.leave(message)
 

@@ -141,6 +141,7 @@ class Heartbeats:
             enlisted=self.enlisted,
             trust=tuple(worker.trust for worker in workers),
             step=context.step,
+            delivered=local_workers.delivered,
             activity=self._activity(idle=idle),
             loop=self._loop_progress(),
             follower=Following(local_workers.needs_parts, self.followed, context.caught_up),

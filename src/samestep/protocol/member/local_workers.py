@@ -34,12 +34,15 @@ class LocalWorkers:
         self.rewind = False  # The program failed in a pass, so all workers must go back before it.
         self.needs_parts = False  # The program's body has failed on a follower, for lack of a part.
         self.late_metrics: LateMetrics = {}  # They go with the next vote.
+        self.delivered = 0  # Likewise. See `Vote`.
         self.admits_absent = False  # Whether a new worker may follow alone.
         self.recording: Recording | None = None
         self._processes = processes
         self._started = False
         self._world_size = 0
         self._deaths: Counter[tuple[int | None, int, bool]] = Counter()
+        # Steps go on between these, so they are counted by the row that the callback was given.
+        self._callback_deaths: Counter[tuple[int | None, int, bool]] = Counter()
 
     @property
     def start(self) -> Start | None:
@@ -149,6 +152,7 @@ class LocalWorkers:
             self._processes.kill(worker.local_rank)
         self.all, self.recording = [], None
         self.cut_short.clear()
+        self.late_metrics = {}  # The leader no longer waits for them.
         self.rewind = False
 
     def replace(self, worker: Worker, *, show_stack: bool = False) -> None:
@@ -180,7 +184,7 @@ class LocalWorkers:
         story = f"rank {worker.rank} {how} {where}"
         words = worker.last_words or Crashing("")
         run = worker.run or worker.late_run
-        if worker.last_words and run and run.follows and not worker.in_pass:
+        if worker.last_words and run and run.follows and not (worker.in_pass or worker.in_callback):
             # An older worker may have failed on the slots that it had before, so it shows nothing.
             self.needs_parts |= not worker.trusted
             self.replace(worker)
@@ -188,8 +192,11 @@ class LocalWorkers:
         worker.exit()
         if words.code is not None:
             raise MustHalt(words.code, f"rank {worker.rank}, {where}: {words.detail}")
-        self._deaths[worker.step, worker.local_rank, killed] += 1
-        count = self._deaths[worker.step, worker.local_rank, killed]
+        deaths, step = self._deaths, worker.step
+        if worker.in_callback:
+            deaths, step = self._callback_deaths, worker.delivering
+        deaths[step, worker.local_rank, killed] += 1
+        count = deaths[step, worker.local_rank, killed]
         if count >= (MAX_KILLS if killed else MAX_CRASHES):
             hint = "The machine may have too little memory." if killed else words.detail
             reason = f"{story}, {count} times.\n{hint}".strip()
@@ -243,6 +250,8 @@ def _where(worker: Worker) -> str:
     """Where a worker died, by the `step.number` that its program had."""
     if worker.step is None:
         return "before its first step"
+    if worker.in_callback:
+        return f"in the callback for the metrics of step {worker.delivering}"
     if not worker.in_pass:
         return f"at step {worker.step}"
     # Without last words, it may have ended the pass and died before it could say so.

@@ -160,6 +160,7 @@ class Steps:
         self._begin_step(step + 1)
         for worker in workers:
             self._port.workers.send(worker.local_rank, Committed(context.directive.held))
+        context.rows.offer(context.directive.view)
 
     def _begin_step(self, step: int) -> None:
         context = self._context

@@ -106,6 +106,7 @@ class Worker:
         self.ask: Ask | None = None  # Set while it takes part in an evaluation.
         # The last step at which it evaluated outside the loop, and the view in which it began to.
         self.evaluates_since: tuple[int, int] | None = None
+        self.delivering: int | None = None  # The first step of the rows that it has yet to take.
         self.last_words: Crashing | None = None
         self.failed = False  # Whether an exception has ended its pass.
         self.trust = Trust.NO_STATE
@@ -241,6 +242,9 @@ class Worker:
     def set_unhurried(self, unhurried: bool) -> None:
         self._unhurried += 1 if unhurried else -1
 
+    def set_delivering(self, step: int | None) -> None:
+        self.delivering = step
+
     def set_ask(self, ask: Ask | None) -> None:
         self.ask = ask
 
@@ -276,6 +280,11 @@ class Worker:
     def in_pass(self) -> bool:
         """Whether it has begun a pass that, as far as the agent knows, may yet fail."""
         return self.phase is Phase.IN_PASS
+
+    @property
+    def in_callback(self) -> bool:
+        """Whether it runs the callback of `job.on_metrics`."""
+        return self.delivering is not None and not self.in_pass
 
     @property
     def looping(self) -> bool:
@@ -349,6 +358,8 @@ class Worker:
         if self.meeting is not None:
             return True
         if self.phase is Phase.STARTING or self.donating or self._owes_carried or self.exited:
+            return False
+        if self.delivering is not None:
             return False
         if self.left and not self.finished and not (self.run and self.run.assignment.last):
             return True

@@ -4,6 +4,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages.agents import Action
 from samestep.core.messages.evaluation import Evaluated, Wanted
 from samestep.core.messages.meeting import Meet
+from samestep.core.messages.metrics import RowsTaken
 from samestep.core.messages.workers import (
     Began,
     CarriedBytes,
@@ -114,6 +115,9 @@ class WorkerRouter:
                 self._steps.advance()
             case Unhurried():
                 worker.set_unhurried(message.on)
+            case RowsTaken():
+                if context.rows.taken(worker, message):
+                    self._heartbeats.send()
             case PassFailed():
                 worker.fail_pass()
             case Wanted():
