@@ -35,7 +35,7 @@ made the stronger statement true, or one page left out a case that the other nam
 | W4 | What `index` cannot see | A limit |
 | W5 | Side effects | A limit: a killed process's own are lost, and the log says so |
 | W6 | A resize without `slots` | A request. The unasked changes of size are fixed |
-| W7 | Threads and the hash seed | Fixed for plain `python`, but for `plain-python-keeps-hash-seed`, a known issue. Libraries and CPUs are a limit |
+| W7 | Threads and the hash seed | Fixed for plain `python`, but for `plain-python-keeps-hash-seed`, a limit. Libraries and CPUs are a limit |
 | W8 | Searches are no proof | A known issue |
 | W9 | Unchecked states | Fixed for followers and `--until`, and gone. The lone survivor is a known issue. A last checkpoint with no step after it has nothing to be checked by |
 | W10 | Guards under `--recover origin` | As K10 |

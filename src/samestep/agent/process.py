@@ -19,9 +19,9 @@ from importlib.resources import files
 from samestep.agent.output import Relay
 from samestep.device import visible
 from samestep.storage import sources
-from samestep.system.cores import THREAD_VARIABLES
 from samestep.system.linux import adopt_orphans, pidfd_open, tie_group
 from samestep.system.log_files import LogFiles
+from samestep.system.pools import with_threads
 
 _BOOT = str(files("samestep") / "worker" / "start" / "boot.py")
 
@@ -103,8 +103,7 @@ class Template(Process):
             "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
             "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
             **visible.DEFAULTS,
-            **os.environ,
-            **dict.fromkeys(THREAD_VARIABLES, str(threads)),
+            **with_threads(os.environ, threads),
             sources.VARIABLE: str(source_log),
         }
         stdin, stdout, stderr = self._streams

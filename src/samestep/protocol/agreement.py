@@ -49,6 +49,7 @@ class Agreement:
             raise MustHalt(Exit.USAGE, objection)
         if self._history.start is not None and self._history.begun:
             job = self._history.start
+            require_one_hash_seed(job, start)
             require_unaltered(start, job.code | job.inputs, self._history.written, machine)
         self._unheard.remove(machine.id)
         self._starts[machine.id] = replace(start, altered={})
@@ -68,6 +69,7 @@ def require_same(first: Start, one: str, second: Start, other: str) -> None:
         ("the phases", plan_of(first)[0], plan_of(second)[0]),
         ("the limit in steps", first.limit, second.limit),
         ("balance", first.balance, second.balance),
+        ("PYTHONHASHSEED", _hash_seed(first), _hash_seed(second)),
     ):
         if ours != theirs:
             raise MustHalt(
@@ -80,6 +82,23 @@ def require_same(first: Start, one: str, second: Start, other: str) -> None:
             f"{one} and {other} run different versions of the program's file {files[0]}. Give "
             "every machine the same files, and run the same command again.",
         )
+
+
+def require_one_hash_seed(job: Start, own: Start) -> None:
+    """Raises `MustHalt` if a set of strings would change its order in the middle of the job."""
+    was, now = _hash_seed(job), _hash_seed(own)
+    if was != now and "random" not in (was, now):
+        remedy = f"Set PYTHONHASHSEED={was}" if was.isdecimal() else "No process can have it again"
+        raise MustHalt(
+            Exit.USAGE,
+            f"this worker's hash seed is {now}, so its sets of strings would not have the job's "
+            f"order. The job's was {was}. {remedy}. If training depends on no such order, say so "
+            "with PYTHONHASHSEED=random",
+        )
+
+
+def _hash_seed(start: Start) -> str:
+    return start.environment.get("hash seed", "random")  # Up to 0.4, none was recorded.
 
 
 def require_unaltered(

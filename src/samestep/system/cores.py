@@ -10,7 +10,6 @@ from contextlib import suppress
 
 from samestep.core.reduce.tree import cut
 
-THREAD_VARIABLES = "OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS"
 CORES = sorted(os.sched_getaffinity(0))
 
 

@@ -1,18 +1,15 @@
 """Random numbers depend only on the seed, step and slot, so any rerun draws the same ones."""
 
 import random
-import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import contextmanager
-from importlib.machinery import ModuleSpec
-from types import ModuleType
-from typing import Any
 
 import numpy as np
 import xxhash
 
 from samestep.device import cuda
 from samestep.state.tensors import imported_torch
+from samestep.system.late_imports import around_import
 
 _latest: int | None = None  # The seed from which the global generators have come to their state.
 
@@ -73,40 +70,22 @@ def generators_kept() -> Iterator[None]:
 
 def _seed_torch() -> None:
     if (torch := imported_torch()) is None:
-        if _LateTorch not in sys.meta_path:
-            sys.meta_path.insert(0, _LateTorch)
+        around_import("torch", _importing_torch)
     elif _latest is not None:
         # torch.manual_seed also visits every kind of accelerator, at 100 times the cost.
         torch.default_generator.manual_seed(_latest)
         cuda.seed(_latest)
 
 
-class _LateTorch:
+@contextmanager
+def _importing_torch() -> Iterator[None]:
     """Leaves the generators, after an import of torch, as if that had come before `join`."""
-
-    @classmethod
-    def find_spec(
-        cls, name: str, path: Sequence[str] | None, target: ModuleType | None = None
-    ) -> ModuleSpec | None:
-        if name != "torch":
-            return None
-        specs = (each.find_spec(name, path, target) for each in sys.meta_path if each is not cls)
-        if (spec := next(filter(None, specs), None)) is None or spec.loader is None:
-            return spec
-        loader: Any = spec.loader
-        run = loader.exec_module
-
-        def exec_module(module: ModuleType) -> None:
-            del loader.exec_module
-            python, numpy = random.getstate(), np.random.get_state()
-            run(module)
-            random.setstate(python)
-            np.random.set_state(numpy)
-            cuda.make_deterministic()
-            _seed_torch()
-
-        loader.exec_module = exec_module
-        return spec
+    python, numpy = random.getstate(), np.random.get_state()
+    yield
+    random.setstate(python)
+    np.random.set_state(numpy)
+    cuda.make_deterministic()
+    _seed_torch()
 
 
 def _hash(label: bytes) -> int:

@@ -18,6 +18,7 @@ import time
 
 from samestep.storage import sources
 from samestep.system.linux import die_with
+from samestep.system.pools import overcommit
 from samestep.worker.leaving.signals import leave_sigterm_to_the_agent, listen
 from samestep.worker.start import imports
 from samestep.worker.start.program import Program
@@ -34,6 +35,7 @@ def main() -> None:
     faulthandler.register(signal.SIGUSR2)
     log = int(os.environ[sources.VARIABLE])
     program = Program(sys.argv, sources.Sources(log))
+    overcommit(int(os.environ["OMP_NUM_THREADS"]))
     if not os.environ.pop(_NEW_INTERPRETER, None):
         _run_template(program, int(agent), log)
     del os.environ[sources.VARIABLE]  # A process that the program starts is not part of this job.

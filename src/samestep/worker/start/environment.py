@@ -57,6 +57,7 @@ def describe() -> dict[str, str]:
         "python": platform.python_version(),
         "numpy": np.__version__,
         "threads": str(restart.threads()),
+        "hash seed": restart.hash_seed(),
         "cpu": f"{platform.machine()} {levels[-1]}",
     }
     if (torch := imported_torch()) is not None:

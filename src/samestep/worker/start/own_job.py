@@ -18,8 +18,8 @@ from pathlib import Path
 from samestep.core.errors import JobFailed, UsageError
 from samestep.device import visible
 from samestep.state.tensors import imported_torch
-from samestep.system.cores import THREAD_VARIABLES
 from samestep.system.own_code import name_script
+from samestep.system.pools import POOLS, overcommit, with_threads
 from samestep.transport.memory import raise_descriptor_limit
 from samestep.worker.start import restart
 
@@ -75,14 +75,15 @@ def _new_folder(name: str) -> str:
 def _compute_as_a_worker_does() -> None:
     """The number of threads can change a result's bits, so it must be that of `samestep run`."""
     os.environ.update(RANK="0", LOCAL_RANK="0", WORLD_SIZE="1")
-    for name, value in visible.DEFAULTS.items():
+    threads = restart.threads()
+    for name, value in (visible.DEFAULTS | dict.fromkeys(POOLS, str(threads))).items():
         os.environ.setdefault(name, value)
+    overcommit(threads)
     if restart.started_as_worker():
         return
     from threadpoolctl import threadpool_limits  # Only here, since it changes the environment.
 
-    threads = restart.threads()
-    os.environ.update(dict.fromkeys(THREAD_VARIABLES, str(threads)))
+    os.environ.update(with_threads(os.environ, threads))
     threadpool_limits(threads)
     if torch := imported_torch():
         torch.init_num_threads()  # A number that the program has set itself comes back.

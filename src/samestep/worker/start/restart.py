@@ -14,7 +14,7 @@ from functools import cache
 from pathlib import Path
 from traceback import walk_stack
 
-from samestep.system.cores import THREAD_VARIABLES
+from samestep.system.pools import POOLS, with_threads
 from samestep.worker.leaving import signals
 
 _INSTALLED = os.path.dirname(os.__file__), f"{Path(__file__).parents[2]}/"
@@ -50,7 +50,29 @@ def threads_in(variables: dict[str, str]) -> int:
 
 
 def started_as_worker() -> bool:
-    return _with_workers_settings(first := first_variables()) == first
+    return not _missed()
+
+
+def hash_seed() -> str:
+    """A number, or "random" if the user says that any will do, or else this process's own mark."""
+    given = first_variables().get("PYTHONHASHSEED", "")
+    if os.environ.get("PYTHONHASHSEED") == "random":  # A notebook can still say that.
+        return "random"
+    if not sys.flags.hash_randomization:
+        return "0"
+    if given.isdecimal() and int(given) and not sys.flags.ignore_environment:
+        return str(int(given))
+    return f"one that Python drew ({hash('samestep') & 0xFFFF_FFFF:08x})"
+
+
+def _missed() -> dict[str, str]:
+    """The variables of a worker that this process began without, and has had a use for."""
+    first = first_variables()
+    return {
+        name: value
+        for name, value in _with_workers_settings(first).items()
+        if first.get(name) != value and (name not in POOLS or POOLS[name] in sys.modules)
+    }
 
 
 def threads() -> int:
@@ -74,22 +96,22 @@ def begin_script() -> None:
     if "SAMESTEP_AGENT_FD" in os.environ:
         return  # It is a worker, which has replaced itself with variables of its own choice.
     with suppress(OSError, SyntaxError, ValueError):
-        if not started_as_worker():
-            is_untouched = _has_only_imported(tree := ast.parse(Path(script).read_bytes()))
-            _began_in_directory = is_untouched or _knows_first_directory(script)
-            if _calls_join(tree) and (is_untouched or _is_harmless()):
-                _restart()
+        is_untouched = _has_only_imported(tree := ast.parse(Path(script).read_bytes()))
+        _began_in_directory = is_untouched or _knows_first_directory(script)
+        if _missed() and _calls_join(tree) and (is_untouched or _is_harmless()):
+            _restart()
 
 
 def restart_at_join() -> None:
     """It returns only if there is no need, or no way, to run the script's start again."""
-    if not _script() or started_as_worker():
+    if not (missed := _missed()):
         return
-    is_harmless = _is_harmless()
+    is_harmless = _script() is not None and _is_harmless()
     what = "starts again, with" if is_harmless else "cannot start again, so it began without"
+    settings = " ".join(f"{name}={value}" for name, value in missed.items())
     print(
-        f"samestep: the script {what} a worker's threads and hash seed. Set "
-        f"PYTHONHASHSEED=0 and {'=1 '.join(THREAD_VARIABLES)}=1 to avoid that",
+        f"samestep: the script {what} a worker's threads and hash seed, on which its bits may "
+        f"depend. Start Python with {settings} to avoid that",
         file=sys.stderr,
     )
     if is_harmless:
@@ -195,8 +217,7 @@ def _calls_join(script: ast.AST) -> bool:
 
 
 def _with_workers_settings(variables: dict[str, str]) -> dict[str, str]:
-    threads = dict.fromkeys(THREAD_VARIABLES, str(threads_in(variables)))
-    return {"PYTHONHASHSEED": "0"} | variables | threads
+    return {"PYTHONHASHSEED": "0"} | with_threads(variables, threads_in(variables))
 
 
 def _restart() -> None:
