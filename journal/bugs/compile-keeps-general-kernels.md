@@ -18,3 +18,5 @@ makes each compilation static, and `torch._dynamo.mark_dynamic` does nothing.
 
 **Cost.** A warm-up before the loop is traced again. A program with `dynamic=True` compiles once for
 each shape, and its bits may differ from those of 0.3.0.
+
+`compile-options-depend-on-workers.md` has the mechanism that replaced this one.

@@ -1,5 +1,9 @@
 """What `torch.compile` runs for a slot does not depend on the slots that its worker ran before."""
 
+import json
+import sys
+from pathlib import Path
+
 import pytest
 
 pytestmark = pytest.mark.slow
@@ -47,6 +51,13 @@ def test_every_shape_gets_a_kernel_of_its_own(shell, first):
     """There are more shapes than torch compiles by default."""
     (shell.folder / "train.py").write_text(PROGRAM)
     shell.run("run", "--dir", "run", "train.py", first)
+
+
+def test_no_option_makes_a_call_depend_on_those_before_it(shell):
+    script = Path(__file__).with_name("compiled_calls.py")
+    ways = json.loads(shell.run(script, program=[sys.executable]).out.splitlines()[-1])
+    assert len(ways) >= 16
+    assert {way: differs for way, differs in ways.items() if differs} == {}
 
 
 @pytest.mark.skipif(not hasattr(torch.export.Dim, "DYNAMIC"), reason="it needs a later torch")
