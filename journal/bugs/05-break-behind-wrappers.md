@@ -40,5 +40,39 @@ the state is digested there, and a later change with no further step exits 2.
 
 **Tests.** `test_a_held_loop_with_no_source_ends_where_it_is_left` and the test after it, and `tests/worker/test_cycles.py`.
 
-**What is left (open).** The `while` loops that reach too far, such as a `while True` that is followed by `if not (x == 1 and y):`. The expected failure in
-`tests/open/test_remainders.py` shows the lines that are found. No job was run with such a loop.
+## A `while` that reached too far
+
+A `while True` that was followed by `if not (x == 1 and y):` took that line for its own, since the line's first instruction lies
+further right than the body. In a real job under `exec`, a change in that statement reached the last checkpoint.
+
+Columns were a guess, and are gone. The control-flow graph alone cannot replace them: in a `while True` with one `break`, the code
+before the `break` and the code after the loop are one straight run. So `cycles.py` now finds two bounds, each from facts.
+
+| Fact | Shows |
+| --- | --- |
+| A line is in the cycle, or before one that is, or within a statement that begins there | It is in the loop |
+| It can be reached round the loop's head, or from the failed test or the spent iterator | It is not. If the loop can end in that way, the next statement is always among these, and the bound is exact |
+| Python 3.11 gives the header the span of the whole statement | Both |
+| Code lies in the source's order, and the jump that closes the loop lies after the whole body. Handlers, and copies of exits of up to four instructions, are out of order | Both |
+
+If lines are left between the bounds, the state is digested when the first is reached. If it has changed by the time that the loop is surely
+left, the job exits 2 and saves nothing.
+
+Against the syntax tree, for the loops that can repeat in the standard library's top folder, and in 5,000 random functions:
+
+| Loops | 3.11, library | 3.11, random | 3.13, library | 3.13, random |
+| --- | --- | --- | --- | --- |
+| Exact | 1,760 | 6,638 | 1,616 | 6,421 |
+| With lines in doubt | 0 | 0 | 28 | 217 |
+| Short of a handler that cannot run, as after `try: pass` | 0 | 18 | 0 | 18 |
+
+None reaches too far, and no other ends early by more than a bare `break`. Wrong guesses on the way: that all after the closing jump
+is outside, though the compiler's own jumps there have the line of the `break`; and that every backward jump closes a loop, though a dead handler has one too.
+
+A `while` whose body always breaks has no cycle. Its code is that of an `if`, so its pass ends as one after a bare `next` does.
+
+**Cost.** From Python 3.12 on, a `while True` with no source whose body ends in a bare `break` has no closing jump. A change to the state
+between its last `continue` and that `break` used to be saved, rightly, and is now refused.
+
+**Tests.** `test_a_change_just_after_a_while_with_no_source_is_never_saved`, which fails on 0.4.0, and the random programs of
+`tests/worker/test_cycles.py`, on Python 3.11 and 3.13.

@@ -163,6 +163,8 @@ UNREAD = {
     "for": "for step, _ in held:\n        if update(step) == 6: state['v'] += 1; break",
     "while": "while True:\n        if update(next(held)[0]) < 6: continue\n"
     "        state['v'] += 1\n        break",
+    "while, with a last block": "while True:\n        if update(next(held)[0]) == 6:\n"
+    "            state['v'] += 1\n            break",
 }
 
 
@@ -172,8 +174,24 @@ def test_a_held_loop_with_no_source_ends_where_it_is_left(shell, loop):
     text = "with join() as job:\n    held = (each for each in job.map_reduce(gradient))\n"
     text += f"    {UNREAD[loop]}\n    state['w'] *= 10"
     write(shell, f"exec({text!r})")
+    if loop == "while" and sys.version_info >= (3, 12):  # No jump marks the body's end.
+        assert "cannot tell where the program left its loop" in run(shell, code=2).err
+    else:
+        run(shell)
+        assert saved(shell) == (7, 8)
+
+
+@slow
+@pytest.mark.parametrize("leave", ["== 6:\n            break", "< 6: continue\n        break"])
+def test_a_change_just_after_a_while_with_no_source_is_never_saved(shell, leave):
+    text = "with join() as job:\n    held = (each for each in job.map_reduce(gradient))\n"
+    text += f"    while True:\n        if update(next(held)[0]) {leave}\n"
+    write(shell, "exec(%r)" % (text + "    if not (job.rank == 9 and held): state['w'] *= 10"))
+    if "continue" in leave and sys.version_info >= (3, 12):  # No jump marks the body's end.
+        assert "cannot tell where the program left its loop" in run(shell, code=2).err
+        write(shell, f"exec({text!r})")
     run(shell)
-    assert saved(shell) == (7, 8)
+    assert saved(shell) == (7, 7)
 
 
 @slow

@@ -5,7 +5,6 @@ from pathlib import Path
 import pytest
 
 from samestep.core.errors import Exit
-from samestep.worker.leaving.cycles import loop_lines
 from tests.interface.small_jobs import result, write
 from tests.simulation.runner import run_seed
 from tests.simulation.test_request_stories import job_at_step_three, leader_of
@@ -66,12 +65,6 @@ def test_the_shared_folder_of_a_job_that_is_resuming_does_not_read_as_stopped(sh
     (shell.folder / "go").touch()
     job.process.wait(120)
     assert state != "stopped"
-
-
-@pytest.mark.xfail(reason="05-break-behind-wrappers", strict=True, raises=AssertionError)
-def test_a_while_with_no_source_ends_at_its_last_line():
-    text = "while True:\n    if a():\n        break\n    b()\nif not (x == 1 and y):\n    change()"
-    assert max(lines.stop for lines, _ in loop_lines(compile(text, "", "exec"))) == 5
 
 
 @pytest.mark.xfail(reason="resume-after-shrink-grows-late", strict=False, raises=Violation)

@@ -12,8 +12,8 @@ from traceback import walk_stack
 from types import FrameType
 from typing import Any
 
+from samestep.worker.leaving.cycles import LoopLines
 from samestep.worker.leaving.statements import (
-    LoopLines,
     calls_next,
     enters_handler,
     instruction,
@@ -30,16 +30,18 @@ class Departure:
     """Make it inside `join`. It calls `on_left` with the exception, or else with None.
 
     A call such as `any` may drive the loop. When that returns, the program may be done with the
-    loop or may yet ask for a step, so `on_return` is called.
+    loop or may yet ask for a step, so `on_doubt` is called. So it is at a line that may lie either
+    in the loop or after it.
     """
 
     def __init__(
-        self, on_left: Callable[[BaseException | None], None], on_return: Callable[[], None]
+        self, on_left: Callable[[BaseException | None], None], on_doubt: Callable[[], None]
     ) -> None:
-        self._on_left, self._on_return = on_left, on_return
+        self._on_left, self._on_doubt = on_left, on_doubt
         self._joined_at = [(frame.f_code, line) for frame, line in walk_stack(sys._getframe())]
         self._tracing = Tracing(self._event)
         self._lines = range(0)  # The traced frame is in the loop while it is on one of these.
+        self._doubtful = range(0)  # Those of them that may come after it.
         self._handled: BaseException | None = None  # The loop may lie in an `except` block.
         self._raised: BaseException | None = None
         self._unwinding: FrameType | None = None
@@ -61,11 +63,13 @@ class Departure:
         holder = loops[0][0] if any(loop.body for _, loop in loops) else None
         if holder is not None and is_a_prompts(holder.f_code) and not self._has_joined(holder):
             # The next statement that is typed may ask for more steps.
-            self._calls, self._driver = {holder: holder.f_lasti}, (holder, loops[0][1].whole)
+            whole, _, doubtful = loops[0][1]
+            sure = whole[: len(whole) - len(doubtful)]
+            self._calls, self._driver = {holder: holder.f_lasti}, (holder, sure)
             self._tracing.add(holder, opcodes=False)
             return
         if holder is not None:
-            self._lines = loops[0][1].whole
+            self._lines, _, self._doubtful = loops[0][1]
             self._tracing.add(holder, opcodes=False)
             if not is_lazy(holder):
                 return
@@ -90,7 +94,7 @@ class Departure:
     def stop(self) -> None:
         self._tracing.stop()
         self._raised, self._unwinding, self._driver = None, None, None
-        self._lines, self._calls = range(0), {}
+        self._lines, self._doubtful, self._calls = range(0), range(0), {}
 
     def _frames_since_join(self, caller: FrameType) -> Iterator[FrameType]:
         """The outermost first. They end at a library's loop, whose end cannot be seen."""
@@ -120,7 +124,7 @@ class Departure:
                 if is_past:
                     self._driver = None
                     self._tracing.add(frame, opcodes=False)
-                    self._on_return()
+                    self._on_doubt()
         elif event == "exception":
             self._raised = None if isinstance(argument[1], GeneratorExit) else argument[1]
         elif event == "return":
@@ -129,6 +133,9 @@ class Departure:
                 self._left(frame, None)
             elif self._raised is not None and last not in ("YIELD_VALUE", "RESUME"):
                 self._left(frame, self._raised)
+        elif frame.f_lineno in self._doubtful:
+            self._doubtful = range(0)
+            self._on_doubt()
         elif frame.f_lineno in self._lines or (self._lines and frame.f_lineno is None):
             pass
         elif enters_handler(frame):  # The exception can be read only after this instruction.

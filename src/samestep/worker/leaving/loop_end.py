@@ -29,16 +29,16 @@ class LoopEnd:
     def __init__(self, session: Session, loop: Loop) -> None:
         self.in_with = False  # Whether the job's `with` will pass on a `SystemExit`.
         self._session, self._loop = session, loop
-        self._departure, self._signals = Departure(self.leave, self._call_returned), Signals()
+        self._departure, self._signals = Departure(self.leave, self._may_have_left), Signals()
         self._steps: Generator[Any, None, None] | None = None
         self._left_early = False
-        self._after_call: dict[str, int] | None = None  # The state as a driving call has left it.
+        self._at_doubt: dict[str, int] | None = None  # The state where the loop may have ended.
         LoopEnd.current, session.on_end = self, self.end
 
     def next(self, steps: Generator[Item, None, None], *, will_drop: bool) -> Item:
         """The program asks for a step. `will_drop` means that `dropped` follows a `break`."""
         self._departure.stop()
-        self._after_call = None
+        self._at_doubt = None
         if self._left_early or self._steps not in (None, steps):
             if self._loop.failure is not None and self._session.launched:
                 end_program(self._loop.failure)  # A program that tries again might never give up.
@@ -100,18 +100,19 @@ class LoopEnd:
         assert self._session.state is not None
         return digests(self._session.state.values)
 
-    def _call_returned(self) -> None:
+    def _may_have_left(self) -> None:
         if not self._session.forked:
-            self._after_call = self._digests()
+            self._at_doubt = self._digests()
 
     def _doubt(self, was_blind: bool) -> UsageError | None:
         """The refusal, if the state may hold changes from after the loop."""
         if was_blind:
             why = "a debugger took over the tracing of its last pass. Run the same command again"
-        elif self._after_call is not None and self._after_call != self._digests():
+        elif self._at_doubt is not None and self._at_doubt != self._digests():
             why = (
-                "`state` changed after the call that took the last step had returned. Drive the "
-                "loop by a `for` statement, or make that change after the job's `with`"
+                "`state` changed after the call that took the last step had returned, or at the "
+                "end of a `while True` whose source is not at hand. Drive the loop by a `for` "
+                "statement, or make that change after the job's `with`"
             )
         else:
             return None

@@ -8,20 +8,12 @@ from collections.abc import Iterator
 from enum import Enum, auto
 from functools import cache
 from types import CodeType, FrameType
-from typing import NamedTuple
 
 from samestep.system.own_code import is_own
-from samestep.worker.leaving.cycles import loop_lines
+from samestep.worker.leaving.cycles import LoopLines, loop_lines
 
 _SCOPES = ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef
 _COMPREHENSIONS = ast.ListComp | ast.SetComp | ast.DictComp | ast.GeneratorExp
-
-
-class LoopLines(NamedTuple):
-    """The lines of a `for` or `while` statement, without its `else`, or of a comprehension."""
-
-    whole: range
-    body: range  # Empty for a comprehension.
 
 
 def loops_around(frame: FrameType) -> list[LoopLines]:
@@ -100,7 +92,7 @@ def _loops_of(code: CodeType) -> list[LoopLines]:
         return []
     if (loops := _loops_in_source(code)) is not None:
         return loops
-    found = (LoopLines(*each) for each in loop_lines(code))
+    found = loop_lines(code)
     return sorted(found, key=lambda loop: (loop.whole.start, -loop.whole.stop, not loop.body))
 
 
