@@ -1,7 +1,8 @@
 """Correct programs with the habits of real scripts are neither changed nor stopped.
 
 Without faults, each prints, writes and calls what its plain twin does. Through a kill and a resume,
-it ends in the same bits, and so it does on another number of workers.
+it ends in the same bits, and so it does on another number of workers. It resumes from a checkpoint,
+as a long job must, and then has the data that it carries outside its state.
 """
 
 import json
@@ -40,8 +41,8 @@ CARRIED = {  # What the job names. No other program is warned at.
     "torch_by_hand": "running",
     "trainer_class": "the count in enumerate()",
 }
-# They resume without it, since it is only shown or is a layer's cache.
-HARMLESS = {"epochs_by_groupby", "progress_bar", "recurrent", "trainer_class"}
+# They print what a library keeps for them: a `DataLoader`'s place, and the counts of `lru_cache`.
+PRINT_A_LIBRARYS = {"activation_hooks", "caches"}
 
 
 def words_and_numbers(text):
@@ -67,6 +68,9 @@ class Run:
         assert np.isfinite(result).all()
         return result
 
+    def first_step(self):
+        return int((self.top / "first-step").read_text())
+
     def files(self):
         return sorted(path.relative_to(self.folder) for path in self.folder.rglob("*"))
 
@@ -75,6 +79,10 @@ class Run:
         ranks = [json.loads((self.top / f"calls-{rank}").read_text()) for rank in (0, 1)]
         total = sum(map(Counter, ranks), Counter())
         return {name: count for name, count in total.items() if "state_dict" not in name}
+
+
+def printed_by(command, rank):
+    return "".join(f"\n{x}" for x in re.findall(rf"^\[rank {rank}\] (.*)", command.out, re.M))
 
 
 def assert_same_text(ours, theirs):
@@ -98,19 +106,32 @@ def test_a_program_is_its_plain_twin_and_faults_change_no_bit(shell, name):
     assert unbroken.files() == twin.files()
     np.testing.assert_allclose(unbroken.result(), twin.result(), rtol=1e-5, atol=1e-5)
     for rank in 0, 1:
-        printed = "\n".join(re.findall(rf"^\[rank {rank}\] (.*)", done.out, re.M))
-        assert_same_text(printed, (twin.top / f"printed-{rank}").read_text())
+        assert_same_text(printed_by(done, rank), (twin.top / f"printed-{rank}").read_text())
     for path in twin.files() if name not in TIMED else ():
         if path.suffix in TEXTS:
             assert_same_text(*((run.folder / path).read_text() for run in (unbroken, twin)))
     lists = ", ".join(re.findall(r"the program carries (.*) from one pass", done.err))
     assert ", ".join(sorted(lists.replace("`", "").split(", "))) == CARRIED.get(name, "")
-    assert ("it will not resume without" in done.err) == (name in CARRIED.keys() - HARMLESS)
+    assert "No checkpoint can hold" not in done.err
 
     broken.run("--until", 11, env={"DIE_AT": "6"}, code=75)
     assert (broken.folder / "died").exists()
     broken.run()
+    assert broken.first_step() == 10
     np.testing.assert_array_equal(broken.result(), unbroken.result())
+
+    if name in CARRIED:
+        stopped = Run(shell, name, "stopped")
+        stopped.run("--until", 11, code=75)
+        resumed = stopped.run()
+        assert stopped.first_step() == 10
+        np.testing.assert_array_equal(stopped.result(), unbroken.result())
+        for rank in (0, 1) if name not in PRINT_A_LIBRARYS else ():
+            assert printed_by(done, rank).endswith(printed_by(resumed, rank))
+        assert stopped.files() == unbroken.files()
+        for path in stopped.files() if name not in TIMED else ():
+            if path.suffix in TEXTS:
+                assert (stopped.folder / path).read_text() == (unbroken.folder / path).read_text()
 
     if name not in BY_WORLD_SIZE:
         alone = Run(shell, name, "alone")

@@ -70,4 +70,5 @@ def report(job, *results):
         values += result.state_dict().values() if hasattr(result, "state_dict") else [result]
     values = [value.detach().double() if hasattr(value, "detach") else value for value in values]
     if job.rank == 0:
+        Path("../first-step").write_text(str(getattr(job, "first_step", 0)))
         np.save("result.npy", np.concatenate([np.ravel(np.asarray(value)) for value in values]))

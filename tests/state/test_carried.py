@@ -3,10 +3,13 @@
 import os
 import runpy
 import textwrap
+from contextlib import nullcontext
 
 import pytest
 
+from samestep.core.errors import UsageError
 from samestep.state.outside.carried import Carried
+from samestep.state.outside.guard import Guard
 
 HEAD = """
 import argparse, collections, copy, dataclasses, functools, itertools, logging, pathlib, random
@@ -481,3 +484,23 @@ def test_the_hooks_that_transformers_adds_on_demand_are_not_named(tmp_path):
     """
     inside = "model(torch.ones(1, 4).long(), output_hidden_states=True)"
     assert names(tmp_path, before, inside, in_function=True) == []
+
+
+@pytest.mark.parametrize("own", [{}, {"calls": 1}])
+def test_the_guard_passes_a_wrapper_only_if_it_adds_nothing_to_what_is_saved(own):
+    class Counter:
+        def state_dict(self):
+            return dict(vars(self))
+
+        load_state_dict = None
+
+    class Wrapper(Counter):
+        def state_dict(self):
+            return self.inner.state_dict() | self.own
+
+    wrapper = Wrapper()
+    wrapper.inner, wrapper.own = Counter(), {}
+    guard = Guard({"counter": wrapper.inner})
+    wrapper.inner.count, wrapper.own = 1, own
+    with pytest.raises(UsageError, match="the Wrapper is not") if own else nullcontext():
+        guard.check()

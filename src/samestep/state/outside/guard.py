@@ -18,7 +18,13 @@ import numpy as np
 from samestep.core.errors import UsageError
 from samestep.state.digest import array_digest
 from samestep.state.outside.frames import running_frames, variables_of
-from samestep.state.outside.kinds import has_state_dict, is_own_code, is_scratch, living
+from samestep.state.outside.kinds import (
+    attributes_of,
+    has_state_dict,
+    is_own_code,
+    is_scratch,
+    living,
+)
 from samestep.state.outside.saved import Saved
 from samestep.state.tensors import is_module, is_optimizer, is_tensor, parameters_of
 from samestep.state.tree import CONTAINERS, array_of, is_array, is_stream, items_of
@@ -51,7 +57,7 @@ class Guard:
             if id(each) not in self._first:
                 with suppress(TypeError):  # Without a weak reference, its id could mislead.
                     self._first[id(each)] = weakref.ref(each), leaves
-            elif leaves - self._first[id(each)][1]:
+            elif leaves - self._first[id(each)][1] and not _forwards(each, leaves, saved):
                 changed.append(each)
         if changed:
             raise _refusal(changed)
@@ -113,6 +119,12 @@ def _is_part(inner: Any, outer: Any) -> bool:
     """Whether saving the optimizer `outer` also saves `inner`, whose groups and state it shares."""
     no_state_apart = inner.state is outer.state or not any(inner.state.values())
     return inner.param_groups is outer.param_groups and no_state_apart
+
+
+def _forwards(wrapper: Any, leaves: set[Leaf], saved: Saved) -> bool:
+    """Whether its `state_dict` is just that of an object which it has, and the state has too."""
+    held = (x for x in attributes_of(wrapper).values() if has_state_dict(type(x)) and saved.has(x))
+    return any(set(_leaves(each, (), saved)) == leaves for each in held)
 
 
 def _leaves(value: Any, path: tuple[Any, ...], saved: Saved) -> Iterator[Leaf]:
