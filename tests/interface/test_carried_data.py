@@ -108,6 +108,21 @@ def test_a_fork_gets_its_parents_data(shell):
         assert result(run(shell, folder=f"at-{step}")) == 112
 
 
+def test_a_fork_goes_on_from_a_break_with_its_parents_data(shell):
+    before = "count = 0\ndef behind(steps): yield from steps"
+    write(shell, before=before, loop=COUNT + "if n == 5 and not os.path.exists('fork'): break")
+    edit(shell, "job.map_reduce(gradient)", "behind(job.map_reduce(gradient))")
+    edit(
+        shell,
+        "    for step, total in",
+        "    def train():\n      global count\n      for step, total in",
+    )
+    edit(shell, ": break", ": return\n    train()")
+    assert "the place in" not in run(shell).err
+    shell.run("fork", "run", "--at", 6, "--dir", "fork")
+    assert result(run(shell, folder="fork")) == 112
+
+
 def test_a_fork_begins_without_its_parents_unsaved_data_only_if_allowed(shell):
     write(shell, before=SUM, loop=UNSAVED_COUNT)
     run(shell)

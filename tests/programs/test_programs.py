@@ -37,7 +37,7 @@ CARRIED = {  # What the job names. No other program is warned at.
     "own_checkpoints": "args.best",
     "progress_bar": "the count in enumerate()",
     "recurrent": "model.last, model.mask",
-    "timers": "last, timers.seconds",
+    "timers": "timers.seconds",
     "torch_by_hand": "running",
     "trainer_class": "the count in enumerate()",
 }

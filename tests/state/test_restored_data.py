@@ -40,7 +40,7 @@ class Job:
         self.restarted = run.first > 0
         if run.snapshot is not None:
             self.state.restore(run.snapshot)
-        self.joined = AfterJoin()
+        self.joined = AfterJoin(values)
 
     def steps(self):
         values = self.state.values
@@ -348,6 +348,12 @@ class Schedule:
     def __init__(self, values, rank): self.base, self.rank = values["lr"], rank
     def begin(self): self.base = state["lr"]
 def rate(values): return values["lr"] * 2
+def made(values): return Schedule(values, 0)
+def closure(values):
+    base = values["lr"]
+    return lambda: base
+@dataclasses.dataclass
+class Plan: base: float
 """
 FIRST_VALUES = {
     "a number": ("x = state['w'][0] + 100", "x"),
@@ -359,6 +365,14 @@ FIRST_VALUES = {
     "a constructor": ("x = Schedule(state, job.rank)", "x.base"),
     "a method": ("x = Schedule({'lr': 0}, 0); x.begin()", "x.base"),
     "a key": ("x = {}; x['lr'] = state.get('lr')", "x"),
+    "beside the rank": ("x = state['w'][job.rank]", "x"),
+    "a walrus": ("if (x := state['lr']) < 0: pass", "x"),
+    "a factory": ("x = made(state)", "x.base"),
+    "a closure": ("x = closure(state)", "x()"),
+    "a dataclass": ("x = Plan(state['lr'])", "x"),
+    "a namespace": ("x = types.SimpleNamespace(base=state['lr'])", "x"),
+    "a partial": ("x = functools.partial(dict, base=state['lr'])", "x()"),
+    "a tuple": ("x = collections.namedtuple('X', 'a')(state['w'] * 2)", "x"),
 }
 
 
@@ -374,7 +388,8 @@ def test_what_is_read_from_the_state_after_join_has_its_first_value(program, cas
 
 def test_what_belongs_to_a_process_is_left_to_it(program):
     joined = """
-        first, mode, mine = job.first_step, "a" if job.restarted else "w", state["w"][job.rank]
+        first, mode = job.first_step, "a" if job.restarted else "w"
+        mine = state["w"][0] * job.restarted
         every, size, w = EVERY, state["w"].shape[0], state["w"]
     """
     program.write("", "see(first, mode, float(mine), every, size, w is state['w'])", joined=joined)
@@ -434,6 +449,61 @@ def test_tensors_and_layers_are_restored(program, case):
     pytest.importorskip("torch")
     before, inside, *rest = TORCH[case]
     program.write(LAYER + before, f"model.weight.data += 1\n{inside}", *rest).assert_resumes()
+
+
+PAIRS = "for p, q in zip(ref.parameters(), model.parameters()):"
+COPIES = {
+    "loaded": ("", "ref = Layer(); ref.load_state_dict(model.state_dict())"),
+    "loaded into an earlier one": ("ref = Layer()", "ref.load_state_dict(model.state_dict())"),
+    "loaded into its like": (
+        "ref = copy.deepcopy(model)",
+        "ref.load_state_dict(model.state_dict())",
+    ),
+    "one by one": ("ref = Layer()", f"{PAIRS} p.data.copy_(q.data)"),
+    "in part the same before": (
+        "ref = copy.deepcopy(model); ref.bias.data += 1",
+        f"{PAIRS} p.data = q.data.clone()",
+    ),
+    "on the rank's device": ("", "ref = copy.deepcopy(model).to(['cpu'][job.rank]).eval()"),
+    "in fewer bits": ("ref = Layer().bfloat16()", f"{PAIRS} p.data.copy_(q.data)"),
+    "by a library": ("", "ref = torch.optim.swa_utils.AveragedModel(model).module"),
+    "with no source": ("", "ref = eval('copy.deepcopy(x)', {'x': model, 'copy': copy})"),
+    "by NumPy": (
+        "ref = types.SimpleNamespace(weight=np.ones((1, 1)))",
+        "np.copyto(ref.weight, model.weight.detach().numpy())",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", COPIES)
+def test_a_copy_of_the_model_after_join_has_the_first_weights(program, case):
+    pytest.importorskip("torch")
+    before, joined = COPIES[case]
+    program.write(LAYER + before, "model.weight.data += 1; see(n, ref.weight)", joined=joined)
+    program.assert_resumes()
+
+
+def test_a_copy_from_before_join_and_a_teacher_are_not_saved(program):
+    pytest.importorskip("torch")
+    before, inside = LAYER + "ref = copy.deepcopy(model)", "see(ref.weight, teacher.weight)"
+    assert program.write(before, inside, joined="teacher = Layer()").run().data[3] == b""
+
+
+def test_a_copy_that_shows_only_at_the_resume_is_lost(program):
+    program.write("x = np.zeros(3)", "see(x)", joined="np.copyto(x, state['w'])")
+    assert program.run(program.run(), 3).carried.lost == {"x": ALL_STEPS}
+
+
+def test_a_trainer_that_no_variable_names_has_its_first_values(program):
+    before = SCHEDULE + "class T(Schedule):\n  def fit(self):\n"
+    before += "    for n in job.steps(): see(n, self.base)"
+    program.write(before, "pass", "_ in ()", "T(state, 0).fit()").assert_resumes()
+
+
+@pytest.mark.xfail(strict=True, reason="copy-after-join-is-restored-state")
+def test_a_number_that_is_read_by_code_with_no_source_has_its_first_value(program):
+    before = "rate = eval('lambda: values[\"lr\"]', {'values': state})"
+    program.write(before, "see(n, x)", joined="x = rate()").assert_resumes()
 
 
 UNSAVED = {

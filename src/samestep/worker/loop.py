@@ -112,6 +112,7 @@ class Loop:
     def finish(self) -> None:
         """The program has left its loop on purpose, or has begun none. Waits for the job's end."""
         self.over = True
+        self.self_check.leave_loop()
         try:
             if self.in_pass:
                 self._end_pass()

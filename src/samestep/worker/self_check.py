@@ -32,7 +32,7 @@ class SelfCheck:
         # that call. It is None if this worker did not run the pass.
         self._names: dict[str, StateDigests] | None = None
         self._carried: Carried | None = None
-        self._joined = AfterJoin()
+        self._joined = AfterJoin(state.values)
         self._lost: dict[str, int] = {}  # See `Findings`. It is reported until a step is committed.
         self.has_callback = False  # See `Findings`.
         self._searched = True  # Whether that has looked since the loop's last pass.
@@ -45,6 +45,10 @@ class SelfCheck:
         self._lost = self._carried.lost
         if any(saved):
             self.require_unchanged("restoring the program's own data", "It runs generators again")
+
+    def leave_loop(self) -> None:
+        if self._carried:
+            self._carried.leave_loop()
 
     def carried_bytes(self) -> bytes:
         """This rank's carried data. Call it while the loop waits for a step."""

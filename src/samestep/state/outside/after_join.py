@@ -1,37 +1,41 @@
 """Finds, from the source, what the program has computed from its state between `join` and its loop.
 
 `join` returns with the restored state, so in a resumed worker such a value is not the one that the
-unbroken run has. It never changes, and is saved all the same. What comes from the rank, the first
-step, the environment or the clock belongs to its process, and is left alone.
+unbroken run has. It never changes, and is saved all the same. What also comes from the first step
+or the clock belongs to its process, and is left alone.
 
 The statements are followed into the program's own functions, with the values that names have now.
+`copies.py` finds arrays by their values, and needs no source.
 """
 
 import ast
 import linecache
-import os
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from enum import Flag, auto
-from functools import cache
+from functools import cache, partial
 from inspect import getattr_static
 from types import CodeType, FrameType, FunctionType
 from typing import Any
 
+from samestep.state.outside.copies import Copies
 from samestep.state.outside.frames import running_frames
 from samestep.state.outside.interpreter import ABSENT
 from samestep.state.outside.kinds import attributes_of, is_a
 from samestep.state.outside.parts import is_ours
 from samestep.state.outside.parts.running import variables
 from samestep.state.outside.plain import NOT_PLAIN, plain_node
+from samestep.state.outside.samples import Sampler
 from samestep.state.outside.saved import Saved
 from samestep.system.own_code import is_own
 
-_OF_THE_PROCESS = {"rank", "world_size", "first_step", "restarted"}
+_OF_THE_PROCESS = {"first_step", "restarted"}
 _FORMS = {"shape", "ndim", "dtype", "device", "numel", "zeros_like", "ones_like", "empty_like"}
+_WRITES = {"append", "extend", "update", "copy_", "load_state_dict"}
 _DEFINITIONS = ast.FunctionDef, ast.AsyncFunctionDef, ast.ClassDef
+_RESULT = ast.Name("(result)")  # Stands for what a call has returned.
 _DEEPEST, _MOST_CALLS = 4, 200
 
 
@@ -57,7 +61,8 @@ class _Scope:
 class AfterJoin:
     """Make it in `join`, and call `read` when the loop begins."""
 
-    def __init__(self) -> None:
+    def __init__(self, values: dict[Any, Any]) -> None:
+        self.copies = Copies(Sampler(Saved(values)))
         self._calls = [
             (x.f_code, x.f_lineno, _first_argument(x), x.f_globals) for x in _own_frames()
         ]
@@ -128,7 +133,7 @@ class Reader:
                     source = self._of_place(name, scope) | self._source(value, scope)
                     self.assign(name, source, scope)
                 case ast.Return(ast.expr() as value):
-                    scope.returned |= self._source(value, scope)
+                    scope.returned |= self._source(value, scope, _RESULT)
                 case ast.Expr(value) | ast.If(value):
                     self._source(value, scope)
 
@@ -177,10 +182,13 @@ class Reader:
                 return Source.NONE
             case ast.Lambda():
                 return Source.NONE
+            case ast.NamedExpr(variable, given):
+                self.assign(variable, found := self._source(given, scope, variable), scope)
+                return found
             case ast.Name() | ast.Attribute() | ast.Subscript():
                 value = self._value(node, scope)
                 found = self._of_place(node, scope) | self._at(value, "")
-                if value is time or value is os.environ:
+                if value is time:
                     return Source.PROCESS
                 if plain_node(value) is NOT_PLAIN and not is_a(value, tuple):  # It has an identity.
                     return found | (Source.STATE if self._saved.holds(value) else Source.NONE)
@@ -205,9 +213,11 @@ class Reader:
     def _call(self, call: ast.Call, scope: _Scope, target: ast.AST | None) -> Source:
         function = self._value(call.func, scope)
         bound = self._value(call.func.value, scope) if type(call.func) is ast.Attribute else ABSENT
+        result = self._value(target, scope) if target else ABSENT
         if is_a(function, type):
+            selves = (x for frame in _own_frames() for x in _first_argument(frame).values())
+            first = [next((x for x in (result, *selves) if type(x) is function), ABSENT)]
             function = getattr_static(function, "__init__", None)
-            first = [self._value(target, scope) if target else ABSENT]
         else:
             name = getattr(call.func, "attr", "")
             first = [bound] * (getattr_static(type(bound), name, None) is function)
@@ -216,16 +226,17 @@ class Reader:
         is_followed = scope.depth < _DEEPEST and self._calls < _MOST_CALLS
         if not (is_followed and type(function) is FunctionType and _body(function.__code__)):
             given = self._of_all((*call.args, *call.keywords), scope) & ~Source.FIRST_STEP
-            if getattr(call.func, "attr", "") in ("append", "extend", "update", "copy_"):
+            if getattr(call.func, "attr", "") in _WRITES:
                 self._note(bound, "", given)
+            if target:
+                self._note_fields(call, function, self._value(target, scope), scope)
             owner = call.func.value if type(call.func) is ast.Attribute else call.func
             return given | self._source(owner, scope) | self._of_place(call.func, scope)
         self._calls += 1
         code = function.__code__
         names = code.co_varnames[: code.co_argcount]
         inner = _Scope(None, dict(zip(names, first, strict=False)), function.__globals__)
-        cells = zip(code.co_freevars, function.__closure__ or (), strict=True)
-        for name, cell in cells:
+        for name, cell in _cells(function):
             with suppress(ValueError):  # It is empty.
                 inner.values[name] = cell.cell_contents
         pairs = [*zip(names[len(first) :], call.args, strict=False)]
@@ -233,9 +244,23 @@ class Reader:
             inner.values[name] = self._value(node, scope)
             inner.sources[name] = self._source(node, scope)
         self.arguments[code], inner.depth = dict(inner.sources), scope.depth + 1
+        inner.values[_RESULT.id] = result
         if code not in self.running:
             self.run(_statements(code), inner)
+        if type(result) is FunctionType and result.__code__ in code.co_consts:
+            for name, cell in _cells(result):
+                self._note(cell, "(value)", inner.sources.get(name, Source.NONE))
         return inner.returned
+
+    def _note_fields(self, call: ast.Call, function: Any, made: Any, scope: _Scope) -> None:
+        """A dataclass, a namespace or a partial keeps each argument under that argument's name."""
+        names = function.__code__.co_varnames[1:] if type(function) is FunctionType else ()
+        pairs = *zip(names, call.args, strict=False), *((x.arg, x.value) for x in call.keywords)
+        for name, node in pairs:
+            if type(made) is partial and name in made.keywords:
+                self._note(made.keywords, f"[{name}", self._source(node, scope))
+            elif name and name in attributes_of(made):
+                self._note(made, name, self._source(node, scope))
 
     def _value(self, node: ast.AST, scope: _Scope) -> Any:
         """What it stands for now, or `ABSENT` if finding out would run the program's code."""
@@ -253,6 +278,10 @@ class Reader:
                     with suppress(LookupError, TypeError):
                         return owner[key]
         return ABSENT
+
+
+def _cells(function: FunctionType) -> Iterator[tuple[str, Any]]:
+    return zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
 
 
 def _own_frames() -> list[FrameType]:

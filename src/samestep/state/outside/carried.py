@@ -24,7 +24,7 @@ from samestep.state.outside.changes import Change, Search
 from samestep.state.outside.encoding import Encoder
 from samestep.state.outside.interpreter import CannotSave
 from samestep.state.outside.kinds import is_a
-from samestep.state.outside.parts import containers, objects
+from samestep.state.outside.parts import containers, objects, running
 from samestep.state.outside.parts.base import CANNOT_BE_SET
 from samestep.state.outside.restoring import VERSION, Load, Restore, share_of
 from samestep.state.outside.roots import Relative, Root, find_roots
@@ -63,9 +63,11 @@ class Carried:
         self._relative: Relative = reader.relative if reader else {}
         roots, covered = find_roots(self._relative)
         self._census.roots = known = {key: Known((key,), root.kind) for key, root in roots.items()}
-        self._census.take([(roots[key].value, known[key]) for key in roots], sampler, covered)
-        first = self._carry_first_values(reader.places(), roots, sampler.saved) if reader else []
-        self._restore(saved, rank, roots, sampler.saved)
+        reached = self._census.take([(roots[x].value, known[x]) for x in roots], sampler, covered)
+        copies, sure = joined.copies.find(reached, sampler) if joined else ([], [])
+        places = [*(reader.places() if reader else ()), *((value, "") for value, _ in copies)]
+        first = self._carry_first_values(places, roots, sampler.saved)
+        self._restore(saved, rank, roots, sampler.saved, [each for _, each in sure])
         self._digest_first_values(first, sampler)
 
     def look(self, *, surely: bool) -> bool:
@@ -77,6 +79,12 @@ class Carried:
         if looks := surely or self._chances % (1 << (self._chances // 8).bit_length()) == 0:
             self._search(whole=False)
         return looks
+
+    def leave_loop(self) -> None:
+        """The last checkpoint is then taken while the program runs other code."""
+        for known in self._census.roots.values():
+            if isinstance(known.kind, running.Frame):
+                known.kind.has_left = True
 
     def save(self) -> bytes:
         """Compares all of the program's data, and returns what has changed."""
@@ -109,8 +117,14 @@ class Carried:
         return search, set(roots)
 
     def _restore(
-        self, data: Sequence[bytes | None], rank: int, roots: dict[str, Root], saved: Saved
+        self,
+        data: Sequence[bytes | None],
+        rank: int,
+        roots: dict[str, Root],
+        saved: Saved,
+        copies: list[Known],
     ) -> None:
+        """`copies` are of the restored state, so they are lost unless the checkpoint has them."""
         if (share := share_of(data, rank)) is None:
             return
         self._since = 0  # The job goes on only if nothing is lost, or the user accepts the loss.
@@ -118,7 +132,9 @@ class Carried:
         restore.prepare(share.common, are_own=False)
         restore.prepare(share.own, are_own=True)
         restore.apply()
-        lost = dict.fromkeys(sorted({*restore.failed, *share.unsaved}), ALL_STEPS)
+        given = {(*x.path, x.key)[:2] for x in (*share.own, *share.common)}
+        stale = {str(x.path[1]) for x in copies if x.path[:2] not in given and not share.afresh}
+        lost = dict.fromkeys(sorted({*restore.failed, *share.unsaved, *stale}), ALL_STEPS)
         if share.since:
             lost |= dict.fromkeys(sorted(restore.restored) or ["the program's data"], share.since)
         self.lost = dict(list(lost.items())[:MOST_NAMED])

@@ -8,7 +8,6 @@ does no harm, since the marks then differ wherever the two lists do.
 """
 
 import weakref
-from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -63,6 +62,10 @@ class Known:
     was_held: bool = False  # Whether it lay in the state.
     may_leave: bool = False  # Whether a restore spares it, once the state has let go of it.
     is_late: bool = False  # Whether it was first seen after the loop had begun.
+
+
+Reached = list[tuple[Any, Known]]
+Part = tuple[Known, str, Any, Leaves | None]  # Its owner, its key and what it holds.
 
 
 def leaves_of(value: Any) -> Leaves | None:
@@ -149,12 +152,11 @@ class Census:
         known.may_leave = containers.is_container(kind) and id(value) not in saved.in_objects
         return known
 
-    def take(self, first: list[tuple[Any, Known]], sampler: Sampler, covered: set[int]) -> None:
-        """Marks the parts of these objects, and of each new one that they lead to."""
-        saved, todo, count = sampler.saved, deque(first), 0
-        pending = []
-        while todo:
-            value, known = todo.popleft()
+    def walk(self, first: Reached, saved: Saved, covered: set[int]) -> tuple[Reached, list[Part]]:
+        """Registers the new objects that these lead to. Returns them all, and their parts."""
+        todo, count = list(first), 0
+        pending: list[Part] = []
+        for value, known in todo:
             is_full = count > _MOST_VALUES and type(known.kind) is containers.Container
             known.kind = _WHOLE if is_full else known.kind
             parts = parts_of(value, known.kind, saved)
@@ -169,6 +171,12 @@ class Census:
                         inner.kind = None if id(leaf) in covered else inner.kind
                         inner.is_late = known.is_late
                         todo.append((leaf, inner))
+        return todo, pending
+
+    def take(self, first: Reached, sampler: Sampler, covered: set[int]) -> Reached:
+        """Marks the parts of these objects, and of each new one that they lead to."""
+        saved = sampler.saved
+        reached, pending = self.walk(first, saved, covered)
 
         def path_of(value: Any) -> Path | None:
             return known.path if (known := self.find(value, saved)) else None
@@ -182,6 +190,7 @@ class Census:
                 with suppress(Exception):  # With no mark, it counts as changed.
                     digest = patiently(partial(sampler.digest, item, path_of))
                     known.marks[key] = Bulk(patiently(partial(sampler.sample, item)), digest)
+        return reached
 
 
 def has_identity(leaf: Any) -> bool:

@@ -56,16 +56,23 @@ class Frame(Kind):
 
     def __init__(self, relative: Collection[str] = ()) -> None:
         self._relative = frozenset(relative)
+        self.has_left = False  # Whether the program has left its loop, as by a `break`.
+        self._waited: tuple[frozenset[str], list[OpenLoop]] = frozenset(), []
 
     def read(self, value: Any, saved: Saved) -> Parts:
         found = variables(value)
         flags = frozenset(name for name, item in found.items() if type(item) is bool)
         skipped = temporaries(value.f_code, value.f_lasti, flags) | self._relative
+        skipped = self._waited[0] if self.has_left else skipped
         found = {name: item for name, item in found.items() if name not in skipped}
         try:
             loops = self._loops(value)
         except CannotSave:
             return Parts(found | {LOOPS + FIXED: UNREADABLE}, skipped=skipped)
+        if self.has_left:  # A fork goes on from where the program last waited for a step.
+            loops = [loop for loop in loops if loop in self._waited[1]]
+        else:
+            self._waited = skipped, loops
         found[LOOPS] = tuple(loop.number for loop in loops)
         found |= {_key(loop): iterator_of(value, loop).held for loop in loops}
         return Parts(found, skipped=skipped, depend_on={_key(x): x.targets for x in loops})
