@@ -8,6 +8,8 @@
 #SBATCH --nodes=8
 #SBATCH --ntasks-per-node=1
 #SBATCH --exclusive
+# All of each node's memory, which --exclusive alone does not give.
+#SBATCH --mem=0
 #SBATCH --time=24:00:00
 # Checkpoint and stop three minutes before the time limit, then join the queue again.
 #SBATCH --signal=B:USR1@180

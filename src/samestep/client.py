@@ -1,4 +1,4 @@
-"""Asks a job for its status, or to stop or resize, from the command line or from Python.
+"""Asks a job for its status, or to stop, resume or resize, from the command line or from Python.
 
     from samestep.client import Target
 
@@ -11,7 +11,7 @@ import asyncio
 import errno
 import os
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -21,12 +21,12 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from samestep.coordinator.status import recorded
-from samestep.core.errors import Unavailable, UsageError
-from samestep.core.messages.agents import Accepted, ResizeRequest, StopRequest
+from samestep.core.entries import Run
+from samestep.core.errors import JobFailed, Unavailable, UsageError
+from samestep.core.messages.agents import Accepted, ResizeRequest, RunRequest, StopRequest
 from samestep.core.messages.status import (
     AT_THE_END,
     CoordinatorStatus,
-    HaltInfo,
     Presence,
     Report,
     Status,
@@ -36,6 +36,7 @@ from samestep.core.os_text import as_given
 from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
 from samestep.storage.tenancy import tenants
+from samestep.storage.tokens import latest_run
 from samestep.system.lock import is_locked
 from samestep.system.trusted_files import require_own
 from samestep.transport.access import read_secret, split_addresses
@@ -44,6 +45,7 @@ from samestep.transport.tcp import RedialingLink
 T = TypeVar("T")
 TIMEOUT_S = 10.0
 _REPEAT_S = 0.2
+_TOKEN_S = 40.0  # A leader gives up on writing a run's token before this.
 _CROWDS_REPEATS = 100  # In a second, from all who wait for an answer at once.
 
 
@@ -78,7 +80,7 @@ class Client:
         self._serial = 0
         self._present: dict[str | None, CoordinatorStatus] = {}
         self._their_peers: dict[str | None, tuple[str, ...]] = {}
-        self._sees_history: dict[str | None, bool] = {}
+        self.has_leader = False  # Whether one has answered the last question, if only as busy.
         self._report: Report | None = None
         self._accepted: Accepted | None = None
 
@@ -101,18 +103,13 @@ class Client:
         leader = self._report.leader
         return leader if self._their_peers.get(leader, ours) != ours else None
 
-    @property
-    def leader_sees_history(self) -> bool:
-        """Whether the last `status` came from a leader that knew of a shared history."""
-        return bool(self._report and self._sees_history.get(self._report.leader))
-
     async def status(self, timeout_s: float, *, full: bool = True) -> Status:
         """The job as it was at some moment during this call. `full` adds the lists of processes.
 
         Once the job has halted while this client was connected, it is the job as it was then.
         """
         self._serial += 1
-        self._present, self._sees_history, self._report = {}, {}, self._end
+        self._present, self.has_leader, self._report = {}, False, self._end
         await self._ask(StatusRequest(self._serial, full), lambda: self._report, timeout_s)
         assert self._report is not None
         # Wait briefly for the other coordinators. Only a paused one uses up this time, since a dead
@@ -122,19 +119,28 @@ class Client:
         self._report.status.coordinators = self._coordinators()
         return self._report.status
 
-    async def request(self, request: StopRequest | ResizeRequest, timeout_s: float) -> bool:
+    async def is_led(self, timeout_s: float) -> bool:
+        """Whether a leader answers, and has told of no halt. That costs it no status."""
+        self._serial, self.has_leader = self._serial + 1, False
+        self.send(StatusRequest(self._serial, with_report=False))
+        await self._until(lambda: self.has_leader or self._end, timeout_s)
+        return self.has_leader and not self._end
+
+    async def request(
+        self, request: RunRequest | StopRequest | ResizeRequest, timeout_s: float
+    ) -> bool:
         """False if the job has halted without accepting it."""
         self._accepted = None
         await self._ask(request, lambda: self._accepted or self._end, timeout_s)
         return self._accepted is not None
 
-    def forget_end(self, halt: HaltInfo | None) -> None:
-        """Goes on to follow the run that resumes the job from this halt."""
-        if self._end is not None and self._end.status.last_halt == halt:
+    def follow(self, run: int) -> None:
+        """Forgets the end of any run before this one."""
+        if self._end is not None and self._end.status.run < run:
             self._end = None
 
-    def send(self, request: object) -> None:
-        for peer in self._peers:
+    def send(self, request: object, only: Collection[str] | None = None) -> None:
+        for peer in (x for x in self._peers if only is None or x.address in only):
             peer.link.drain()  # A send that fails would discard a coordinator's last words.
             if peer.link.queued_bytes < 1024:  # Requests must not pile up for a paused coordinator.
                 peer.send(request)
@@ -171,7 +177,7 @@ class Client:
         else:
             self._present[message.coordinator.address] = message.coordinator
             self._their_peers[message.coordinator.address] = message.peers
-            self._sees_history[message.coordinator.address] = message.sees_history
+            self.has_leader |= message.leads
         self._news.set()
 
     def _all_present(self) -> bool:
@@ -234,17 +240,17 @@ class Target:
             alone = self.folder.ledgers() == [self.folder.path]
             files = None if alone else self.folder.checkpoints().paths()
             status = recorded(self.folder.history(), files)
+            if not self.folder.ledgers():  # The history gets a run only once that has got further.
+                number = latest_run(self.folder.shared() or self.folder.location)
+                if number > status.run:
+                    status.state, status.run, status.run_is_open = "interrupted", number, True
             status.coordinators = [
                 CoordinatorStatus(None, dir=str(d)) for d in self.folder.ledgers()
             ]
         return status
 
     def ended(self, status: Status) -> bool:
-        """Whether the job is over, and not merely being resumed.
-
-        A resumed job goes on reporting its last halt until its agents arrive, so the folder is
-        checked too.
-        """
+        """Whether the job is over, and its folder, if it was named by one, is free again."""
         is_read = not any(each.address for each in status.coordinators)
         return status.over and (is_read or not (self.folder and self.folder.live))
 
@@ -255,9 +261,31 @@ class Target:
         async def ask(client: Client, left_s: float) -> bool:
             if (status := await self._own_status(client, left_s)) is None:
                 return False
-            return await client.request(replace(request, job=status.job), left_s)
+            named = replace(request, job=status.job)
+            if isinstance(named, StopRequest):
+                named = replace(named, run=named.run or status.run)
+            return await client.request(named, left_s)
 
         return bool(self._run(ask, timeout_s))
+
+    def resume(self, machines: int = 0, timeout_s: float = TIMEOUT_S) -> int:
+        """Opens the next run, unless one is open, for agents that are started by hand.
+
+        Returns its number. With `machines`, it begins only with agents of that `--machines`.
+        """
+
+        async def ask(client: Client, left_s: float) -> int:
+            before = await client.status(left_s, full=False)
+            client.follow(number := before.next_run)
+            await client.request(RunRequest(Run(number, machines), before.job), left_s + _TOKEN_S)
+            now = await client.status(left_s, full=False)
+            if now.next_run > number and now.last_halt:
+                raise JobFailed(f"run {number} has ended at once: {now.last_halt.reason}")
+            return number
+
+        if self.folder is not None:
+            raise UsageError("a job that has a --dir is resumed by its `run` or `launch`")
+        return self._run(ask, timeout_s) or 0
 
     def stop(self, timeout_s: float = TIMEOUT_S) -> Status:
         """Asks the job to save a checkpoint and stop, and returns its status once it has."""
@@ -267,25 +295,16 @@ class Target:
             return target._stop(timeout_s)
 
     def _stop(self, timeout_s: float) -> Status:
-        if self.folder is None:  # The job may read as halted while a resume's agents are starting.
-            self.request(StopRequest(), timeout_s)
-        agents_seen_at = time.monotonic()
         while not self.ended(status := self.status(timeout_s)):
-            if status.agents or status.over:
-                agents_seen_at = time.monotonic()
-            elif time.monotonic() - agents_seen_at > timeout_s:
-                raise Unavailable(
-                    f"no agent has run for {timeout_s:g} s, so there is nothing to stop"
-                )
-            # The request is repeated, because a newly elected leader would not know of it.
+            # The request is repeated, because a launcher may only now be opening its run.
             self.request(StopRequest(), timeout_s)
             time.sleep(0.1)
+        self._refuse_if_elsewhere()
         if status.state == "interrupted" and self.folder and not self.folder.ledgers():
             raise UsageError(
                 f"{self.folder.given} is a shared folder, through which a job cannot be reached. "
                 "If it is running, give its --dir or its --coordinators"
             )
-        self._refuse_if_elsewhere()
         return status
 
     def _refuse_if_sitting_out(self, timeout_s: float) -> None:
@@ -299,7 +318,7 @@ class Target:
             time.sleep(_REPEAT_S)
 
     def _refuse_if_elsewhere(self) -> None:
-        """A resumed job's shared history ends in its last halt, until the job has got further."""
+        """The job may have been resumed from its shared folder, by other coordinators."""
         found = self._tenants()
         if self.folder and found and found != sorted(self.folder.note().coordinators):
             raise self._unreachable(found)

@@ -60,7 +60,7 @@ class Cluster:
         self.program = dict(program or {})
         self.script = HERE / "program.py"
         self.processes = {}
-        self._crashed, self._last_halt = [], None
+        self._crashed, self._last_halt, self._has_ended = [], None, False
         self.cleanup = ExitStack()
         self.coordinators = [f"coordinator-{place}" for place in range(coordinators)]
         self.addresses = [self.address_for(name) for name in self.coordinators]
@@ -79,7 +79,10 @@ class Cluster:
     # Starting.
 
     def start(self, *names):
-        """These processes, or else every coordinator and machine that is not running."""
+        """These processes, or else every coordinator and machine that is not running.
+
+        The first agent after `ends` is preceded by `samestep resume`.
+        """
         wanted = self.coordinators + [f"agent-{number}" for number in range(self.machines)]
         for name in names or [each for each in wanted if not self.alive(each)]:
             common = ["--dir", str(self.folder / name), "--coordinators", ",".join(self.addresses)]
@@ -89,9 +92,16 @@ class Cluster:
                     name, [*SAMESTEP, "coordinator", *common, "--verbose", "--listen", listen]
                 )
             else:
+                if self._has_ended:
+                    self.open_run()
                 agent = sys.executable, HERE / "trapped_agent.py", "agent"
                 self.spawn(name, [*agent, *common, *self.job_arguments()])
         return self
+
+    def open_run(self):
+        self._has_ended = False
+        with self.reach():
+            return self._target.resume(timeout_s=PATIENCE_S)
 
     def job_arguments(self):
         options = flags(self.options | {"machines": self.machines})
@@ -273,6 +283,7 @@ class Cluster:
         running = self.agents
         status = self.status(lambda status: status.last_halt not in (None, self._last_halt))
         self._last_halt = halt = status.last_halt
+        self._has_ended = True
         assert halt.code == code and words in halt.reason, halt
         self.until(lambda: not self.agents, "the agents to exit")
         assert {self.processes[name].returncode for name in running} <= {code, Exit.FINISHED}

@@ -1,7 +1,5 @@
 """An agent that is started by hand, and turns up late or wiped, changes nothing."""
 
-import time
-
 import pytest
 
 from samestep.core.errors import Exit
@@ -64,10 +62,8 @@ class HeldWithAWrongClock(Cluster):
 
 
 def start_unheard(job):
-    """A leader takes an agent for younger than it is, by the time that its heartbeat took."""
     born = job.trap("born", 0, "late")
     job.start("agent-9").caught(born)
-    time.sleep(8)
     return born
 
 
@@ -86,13 +82,13 @@ def test_a_late_spare_does_not_resume_once_coordinators_restart_with_a_wrong_clo
 ):
     job = make(HeldWithAWrongClock, machines=1, coordinators=1)
     born, before = stop_before_a_spare_is_heard(job)
-    job.until((job.folder / "coordinator-0/last-halt").exists)
     (job.folder / "wrong-clock").write_text(str(clock_s))
     job.restart("coordinator-0")
     born.release()
     job.until(lambda: not job.agents, "the spare to exit")
     assert job.processes["agent-9"].returncode == Exit.STOPPED
     assert job.ends(Exit.STOPPED).view == before.view
+    job.open_run()
     job.kill("coordinator-0")
     born = job.trap("born", 0, "late")  # This one is meant, though it is older than its leader.
     job.start("agent-9").caught(born)
@@ -111,11 +107,10 @@ def test_a_stop_reaches_a_resume_whose_agent_has_yet_to_call(make, fault_free):
     born.release()
     job.until(lambda: not job.agents, "the agent to exit")
     assert job.processes["agent-9"].returncode == Exit.STOPPED
-    assert job.status().view == before.view
+    assert job.ends(Exit.STOPPED).view == before.view
     assert job.start().result() == fault_free(job)
 
 
-@pytest.mark.xfail(reason="stop-misses-resuming-job", strict=False)
 def test_such_a_stop_outlives_a_restart_of_the_coordinators(make):
     job = make(HeldWithAWrongClock, machines=1, coordinators=1)
     running = job.hold("computing", 5, 0)

@@ -216,8 +216,12 @@ def test_a_waiting_agent_follows_coordinators_that_took_up_the_history(shell):
     address = shell.address()
     common = "--coordinators", address, *SHARED
 
+    target = Target(None, (address,), shell.secret.encode())
+
     def coordinator(folder):
-        return shell.start("coordinator", "--listen", address, *common, "--dir", folder)
+        started = shell.start("coordinator", "--listen", address, *common, "--dir", folder)
+        target.resume(timeout_s=120)
+        return started
 
     def agent(folder, *options):
         options = "--dir", folder, "--machines", 2, *options
@@ -229,7 +233,6 @@ def test_a_waiting_agent_follows_coordinators_that_took_up_the_history(shell):
             each.ends_with(75)
         kill_all(shell, old)
     old, waiting = coordinator("old"), agent("a")
-    target = Target(None, (address,), shell.secret.encode())
     shell.status_when(lambda now: now.agents, target)
     old.signal(signal.SIGKILL)
     old.process.wait()

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import time
 from contextlib import closing
 
 import pytest
@@ -22,6 +23,11 @@ def with_hook(shell, text):
     (shell.folder / "hook").mkdir()
     (shell.folder / "hook/sitecustomize.py").write_text(text)
     return {"PYTHONPATH": str(shell.folder / "hook")}
+
+
+def cut_off_after(seconds):
+    """A hook that shortens the ten minutes for which a host waits for a leader."""
+    return f"from samestep.system import patience\npatience.CUT_OFF_S = {seconds}\n"
 
 
 def two_hosts(shell, *options):
@@ -55,47 +61,48 @@ if "launch" in sys.orig_argv:
 
 def test_a_launch_that_is_older_than_a_stop_does_not_resume_the_job(shell):
     launch, target = two_hosts(shell, "--spares", 1, "--deadline", 600)
-    late = launch(2, *shell.endless, env=with_hook(shell, LATE))
+    late = launch(2, *shell.endless, env=with_hook(shell, cut_off_after(3) + LATE))
     shell.until((shell.folder / "waiting").exists)
     first = launch(1, *shell.endless)
     shell.status_when(lambda now: now.committed_steps > 100, target)
     first.signal(signal.SIGSTOP)  # So its coordinator outlives the stop.
     stopped = target.stop(120)
     (shell.folder / "heard").touch()
-    shell.until(lambda: late.process.poll() or not target.status(120).over)
-    assert target.status(120).last_halt == stopped.last_halt
-    assert late.process.poll() == 75
+    shell.until(lambda: "waits for the next launch" in late.err)
+    shell.until((shell.folder / "2/agent-1/.lock").exists)
+    for _ in range(20):  # Its agent calls meanwhile.
+        time.sleep(0.1)
+        assert target.status(120).over
     first.signal(signal.SIGCONT)
     first.ends_with(75)
+    late.ends_with(69)
+    after = Target.of_run(shell.folder / "1").status()
+    assert (after.state, after.last_halt) == ("stopped", stopped.last_halt)
 
 
-IMPATIENT = """
-import sys
-if "launch" in sys.orig_argv:
-    from samestep.launcher import cluster
-    cluster._ALONE_S, leaderless = 60, cluster._OneMachine.leaderless
+def test_a_host_that_hears_no_leader_gives_up_though_it_reaches_its_own_coordinator(shell):
+    shell.environment |= with_hook(shell, cut_off_after(3))
+    said = Hosts(shell, "abc", shell.script, without="bc").ends_with(69)
+    assert "for 3 s, no leader answered" in said
 
-    def a_minute_later(self):
-        if self.client.connected:
-            self._connected_at -= 61
-            open("waited", "a").write(".")
-        leaderless(self)
 
-    cluster._OneMachine.leaderless = a_minute_later
+def test_an_agent_that_was_started_by_hand_gives_up_too(shell):
+    env = with_hook(shell, cut_off_after(1)) | {"SAMESTEP_SECRET": shell.secret}
+    line = "agent", "--coordinators", shell.address(), "--dir", "a", "--machine-timeout", 1
+    assert "no leader has answered" in shell.run(*line, shell.script, env=env, code=69).err
+
+
+BUSY = """
+import asyncio, sys
+if "coordinator" in sys.orig_argv:
+    from samestep.coordinator.shared_history import SharedHistory
+    SharedHistory._bring_checkpoints = lambda self: asyncio.sleep(16)
 """
 
 
-def test_a_host_that_reaches_a_coordinator_waits_for_a_leader_without_limit(shell):
-    shell.environment["SAMESTEP_SECRET"] = shell.secret
-    network, waited = (
-        f"127.{1 + os.getpid() // 250 % 250}.{os.getpid() % 250}",
-        shell.folder / "waited",
-    )
-    place = "--hosts", f"{network}.[1-3]", "--host", f"{network}.1", "--dir", "a"
-    alone = shell.start("launch", *place, shell.script, env=with_hook(shell, IMPATIENT))
-    shell.until(lambda: alone.process.poll() or (waited.exists() and len(waited.read_text()) > 1))
-    assert alone.process.poll() is None
-    kill_all(shell, alone)
+def test_a_leader_that_is_busy_with_the_shared_folder_is_waited_for(shell):
+    shell.environment |= with_hook(shell, cut_off_after(9) + BUSY)
+    Hosts(shell, "ab", "--coordinators", 1, "--checkpoint-dir", "shared", shell.script).ends_with(0)
 
 
 def test_a_host_whose_ledger_lagged_to_the_end_gives_no_older_state(shell):
@@ -281,7 +288,6 @@ def test_a_host_that_is_cut_off_reads_the_end_in_the_shared_folder(shell, networ
         samestep.load_state(shell.folder / "c")
 
 
-@pytest.mark.xfail(reason="cut-off-worker-host-stays", strict=False)
 def test_a_cut_off_host_with_no_coordinator_reads_the_end_in_the_shared_folder(shell, network):
     options = "--min-machines", 1, "--machine-timeout", 3, "--deadline", 600
     hosts = Cabled(
@@ -298,8 +304,9 @@ def test_a_cut_off_host_with_no_coordinator_reads_the_end_in_the_shared_folder(s
         kill_all(shell, *hosts.launchers.values())
 
 
-@pytest.mark.xfail(reason="one-cut-link-strands-launch", strict=False)
 def test_a_coordinators_host_that_was_cut_off_at_a_stop_exits_with_no_shared_folder(shell, network):
+    """It sees just what it would see had the others crashed, so it cannot exit 75."""
+    shell.environment |= with_hook(shell, cut_off_after(15))
     options = "--min-machines", 2, "--machine-timeout", 2
     hosts = Cabled(shell, network, "abc", *options, *shell.endless)
     hosts.launch("abc")
@@ -308,4 +315,6 @@ def test_a_coordinators_host_that_was_cut_off_at_a_stop_exits_with_no_shared_fol
     hosts.launchers["a"].signal(signal.SIGTERM)
     hosts.launchers["a"].ends_with(75)
     network.heal()
-    assert hosts.launchers["c"].process.wait(10) == 75
+    assert "no leader answered" in hosts.launchers["c"].ends_with(69).err
+    with pytest.raises(UsageError, match="may have gone on"):
+        samestep.load_state(shell.folder / "c")

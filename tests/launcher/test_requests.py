@@ -110,14 +110,19 @@ def bare_job(shell, env=None):
     return Target(None, (address,), shell.secret.encode()), agent
 
 
-def test_a_stop_lapses_with_the_last_agent(shell):
+def test_a_stop_ends_its_own_run_and_no_later_one(shell):
     target, agent = bare_job(shell)
     first = agent()
     shell.status_when(lambda now: now.committed_steps >= 3, target)
     first.signal(signal.SIGSTOP)
     assert target.request(StopRequest(), 120)
     first.signal(signal.SIGKILL)
-    reached = shell.status_when(lambda now: not now.agents, target).committed_steps
+    shell.until(lambda: target.status(120).state == "stopped")
+    reached = target.status(120).committed_steps
+    assert "give `samestep resume`" in agent().ends_with(75).err
+    for _ in range(2):
+        assert "run 2 is open" in shell.run("resume", "--coordinators", *target.addresses).out
+    assert target.request(StopRequest(run=1), 120)
     second = agent()
     shell.until(lambda: second.process.poll() or target.status(120).committed_steps >= reached + 10)
     assert second.process.poll() is None

@@ -1,6 +1,5 @@
 """The shared folder is part of the job: it is known, kept up to date, and held by one run."""
 
-import asyncio
 import errno
 import json
 import os
@@ -16,7 +15,6 @@ import pytest
 from samestep import load_state
 from samestep.client import Target
 from samestep.core.errors import DataError, UsageError
-from samestep.launcher import mounts
 from samestep.launcher.run_folder import RunFolder
 from samestep.storage import claims, tenancy
 from samestep.storage.archive import Archive
@@ -493,6 +491,7 @@ def test_a_host_whose_share_is_not_mounted_takes_no_part(shell, blind):
     (unmounted := shell.folder / "unmounted").mkdir()
     hosts = [address.partition(":")[0] for address in first.target.addresses[:2]]
     common = "launch", "--hosts", ",".join(hosts), "--secret-file", shell.folder / "secret"
+    shell.environment |= with_hook(shell, IMPATIENT)
     folders = [shell.folder, unmounted] if blind else [unmounted, shell.folder]
     launches = [
         shell.start(
@@ -568,8 +567,10 @@ def test_a_backup_in_a_former_place_does_not_follow_its_original(shell, shared):
 
 
 IMPATIENT = """
-from samestep.launcher import mounts
-mounts._CACHED_S = 1.0
+import sys
+if "agent" in sys.orig_argv:
+    from samestep.agent import read_back
+    read_back._CACHED_S = 1.0
 """
 
 
@@ -589,11 +590,11 @@ def launch_without_the_leaders_share(shell):
 
 
 @slow
-def test_a_new_job_does_not_stop_well_if_the_leaders_share_is_not_mounted(shell):
+def test_a_new_job_commits_nothing_if_the_leaders_share_is_not_mounted(shell):
     blind, other, launch = launch_without_the_leaders_share(shell)
-    assert "Mount it on every host" in other.ends_with(1).err
-    shell.until(lambda: blind.process.poll() is not None)
-    (shell.folder / "shared/history").mkdir(parents=True, exist_ok=True)
+    for each in blind, other:
+        assert "Mount it on every host" in each.ends_with(2).err
+    assert steps_in(shell.folder / "A") == 0 and not contents(shell.folder / "unmounted")
     for each in [launch(place, shell.folder) for place in (0, 1)]:
         each.ends_with(75)
     assert steps_in(shell.folder / "shared") == 5
@@ -610,10 +611,25 @@ def test_stop_on_a_host_that_sits_out_a_resume_does_not_say_that_the_job_has_sto
     shell.run("stop", "--dir", "C")
 
 
-@pytest.mark.parametrize("owner", [0, 8], ids=["moved away", "given to another job"])
-def test_a_folder_that_is_no_longer_the_jobs_shows_no_missing_mount(tmp_path, monkeypatch, owner):
-    monkeypatch.setattr(mounts, "_CACHED_S", 0.0)
-    if owner:
-        FolderClaim(tmp_path).make(owner)
-    assert not asyncio.run(mounts.lacks_history(tmp_path, job=7, entries=9))
-    assert not asyncio.run(mounts.lacks_history(tmp_path, job=0, entries=9))
+@slow
+def test_a_share_that_is_unmounted_under_the_leader_is_not_written_again(shell):
+    job, shared = held_at_the_gate(shell, *run("run", *SHARED)), shell.folder / "shared"
+    shared.rename(shell.folder / "away")
+    (shell.folder / "open").touch()
+    assert "It may not be mounted" in job.ends_with(1).err
+    assert not Archive(shared).length()
+
+
+@slow
+def test_the_shared_folder_of_a_job_that_is_resuming_does_not_read_as_stopped(shell):
+    line = run("run", "--coordinators", 1, *SHARED, "--deadline", 600)
+    shell.run(*line, "--until", 5, shell.script, code=75)
+    held = "import os, time\nopen('began', 'w')\nwhile not os.path.exists('go'): time.sleep(0.02)\n"
+    (shell.folder / "held.py").write_text(held + Path(shell.script).read_text())
+    job, target = shell.start(*line, "held.py"), Target.of_run(shell.folder / "shared")
+    shell.until((shell.folder / "began").exists)
+    during = target.status()
+    (shell.folder / "go").touch()
+    job.ends_with(0)
+    assert (during.state, during.run, target.status().state) == ("interrupted", 2, "finished")
+    assert not list(shell.folder.glob("shared/samestep.run-*"))

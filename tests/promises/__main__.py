@@ -69,6 +69,7 @@ def end_by_break(cluster, nemesis, rng, pace):
     nemesis.set_trap("Breaking", victim, signal.SIGKILL)
     nemesis.note(cluster.program[-1], f"after {cluster.steps} steps, killing one {victim} there")
     for _ in range(2):
+        cluster.resume()
         cluster.revive(cluster.nodes)
         nemesis.storm()
         nemesis.settle()

@@ -124,6 +124,10 @@ class Cluster:
             command = [*SAMESTEP, *map(str, arguments), *self.target]
             return subprocess.Popen(command, stdout=log, stderr=log)
 
+    def resume(self):
+        """A fault may defeat it, and then the next status shows that."""
+        self.command("resume").wait(PATIENCE_S + 30)
+
     def verify(self):
         command = [*SAMESTEP, "verify", *self.target, *self._shared]
         done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
@@ -170,6 +174,8 @@ class Cluster:
             if condition(status):
                 return status
             if revive and not self.finished(status):
+                if not status["run_is_open"]:
+                    self.resume()
                 self.revive(down)
             if (moving or status["state"] == "replaying") and status["step"] not in steps_seen:
                 steps_seen.add(status["step"])

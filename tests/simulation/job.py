@@ -42,6 +42,7 @@ class Home:
     files: dict = field(default_factory=dict)
     full_until: float = 0.0
     reads_hang: bool = False
+    is_mounted: bool = True
 
 
 class Job:
@@ -71,8 +72,8 @@ class Job:
         self.large = set()  # The view, step and spec of each reduction on the data path.
         self.unseeded = False  # If so, each process draws another initial state.
         self.splits_grad = False  # If so, `grad` travels as two keys, which may be packed.
-        self.by_hand = False  # If so, agents say only how old they are.
-        self.halts = []  # When each came. It also ends an older agent that it does not name.
+        self.by_hand = False  # If so, agents learn their run's number from a leader.
+        self.run, self.tokens = 1, count(1)  # The run that the operator has last asked for.
         self.habits, self.carried = program.Habits(), Carried(self)
         self.referee, self.keeper = Referee(self), Keeper(self)
         self.ledger = Ledger(world, coordinators, partial(self.COORDINATOR, self))
@@ -88,6 +89,7 @@ class Job:
         for address in addresses or self.homes:
             process = self.world.processes.get(address)
             if not (process and process.alive) and not self.ended():
+                self.run = self.referee.history.runs.next
                 self.AGENT(self, self.homes[address])
 
     def extend(self, steps, machines):
@@ -109,7 +111,7 @@ class Job:
 
     def left(self, agent, exit_order):
         told = self.referee.history.exit_orders.get(agent.machine.id) == exit_order
-        told |= any(agent.began_at < at and exit_order == order for at, order in self.halts)
+        told |= self.referee.ends.get(agent.member.heartbeats.run.number) == exit_order
         require(
             told or exit_order.code is Exit.STOPPED, f"{agent.address} left: {exit_order.reason}"
         )

@@ -9,7 +9,7 @@ from itertools import combinations, product
 from msgspec.structs import replace
 
 from samestep.core.entries import Policy, Recover
-from samestep.core.messages.agents import Heartbeat, HeartbeatReply
+from samestep.core.messages.agents import Enrol, Heartbeat, HeartbeatReply
 from samestep.protocol.leader.takeover import Takeover
 
 from .job import Job, shrunk
@@ -33,7 +33,8 @@ class Caller(Agent):
 
     def receive(self, sender, message, recipient, *extras):
         is_reply = isinstance(message, HeartbeatReply)
-        if is_reply and message.directive.term >= self.member.context.directive.term:
+        is_current = is_reply and message.directive.term >= self.member.context.directive.term
+        if is_current or isinstance(message, Enrol):
             self.leader, self.unanswered = sender, 0
         super().receive(sender, message, recipient, *extras)
 

@@ -12,6 +12,7 @@ from samestep.protocol.consensus.log import Log, LogCopy
 from samestep.protocol.consensus.node import Node
 from samestep.protocol.consensus.replication import LogFollower, LogLeader
 from samestep.protocol.leader import closing, recovery
+from samestep.protocol.leader.arrivals import Arrivals
 from samestep.protocol.leader.bad_links import BadLinks
 from samestep.protocol.leader.checkpoint_schedule import CheckpointSchedule
 from samestep.protocol.leader.cover import Cover
@@ -120,6 +121,8 @@ JOB_BUGS = {
         "self._written and self._written.step",
         "None",
     ),
+    "a heartbeat of any run counts": (Arrivals.admits, "heartbeat.run.number", "runs.number"),
+    "a view before the token is read": (Arrivals.before, "self._has_token(each)", "True"),
     "any spare resumes the job": (Roster._asks_for_other_size, "or changed", "or True"),
     "a swap cuts a pass short": (Heartbeats._loop_progress, "each.in_pass and", "False and"),
     "the newest agent's options": (Roster.choose_policy, " if not heartbeat.enlisted", ""),

@@ -10,7 +10,8 @@
          restored worker gets wrong is ever committed or checkpointed.
 
 Also, the job ends where the program leaves its loop, a checkpoint that was asked for is neither
-skipped nor pruned, no pass is dropped in silence, and the ledger's options hold.
+skipped nor pruned, no pass is dropped in silence, and the ledger's options hold. A view has only
+agents that belong to the open run, and have found its token.
 """
 
 from itertools import accumulate
@@ -22,12 +23,13 @@ from samestep.core.entries import (
     Finish,
     Halt,
     Recover,
+    Run,
     StateSource,
     Trial,
     View,
 )
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import Action
+from samestep.core.messages.agents import Action, ExitOrder
 from samestep.core.reduce.arithmetic import checksum
 from samestep.protocol.history import History
 
@@ -54,6 +56,7 @@ class Referee:
         self.ending = None  # The halt after which the operator does not resume the job.
         self.excused = {Exit.FINISHED}  # Faults add the other ways in which the job may halt.
         self._job, self._world = job, job.world
+        self.ends, self._run = {}, None  # How each run has ended, and the entry of the open one.
         self._commits = []
         self._states = []  # As of entering each step, up to the cursor.
         self._results = []
@@ -80,7 +83,12 @@ class Referee:
             case Commit():
                 self._committed(entry)
                 self.passes.committed(entry.step, history.view, balance=self._job.start.balance)
+            case Run():
+                require(entry.number <= self._job.run, "a run was opened that nobody asked for")
+                require(entry.number not in self.ends, f"run {entry.number} was opened again")
+                self._run = entry
             case View():
+                self._require_enrolled(entry)
                 self.passes.viewed(entry)
                 if entry.source is not StateSource.LIVE:  # All run the passes from there again.
                     self._passless = {
@@ -131,6 +139,7 @@ class Referee:
             case Halt():
                 self._world.events[f"Halt with {entry.code.name}"] += 1
                 self._halted(entry)
+                self.ends[history.runs.next], self._run = ExitOrder(entry.code, entry.reason), None
                 if entry.code is Exit.FINISHED:
                     self.passes.require_none_dropped()
                     limit = self._job.end
@@ -139,6 +148,13 @@ class Referee:
                     left = {(limit, rank, size) for rank in range(size)}
                     require(left <= self._finishers, "a rank never reached the end of its program")
         history.apply(index, entry)
+
+    def _require_enrolled(self, view):
+        require(self._run, "a view began outside any run")
+        for agent in (each for each in self._job.agents() if each.machine in view.machines):
+            number = agent.member.heartbeats.run.number
+            require(number == self._run.number, f"{agent.address} belongs to run {number}")
+            require(self._run.token in agent.tokens, f"{agent.address} has not found the token")
 
     def _require_leave_to_resize(self, view):
         job, history = self._job, self.history

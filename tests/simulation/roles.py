@@ -4,14 +4,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from samestep.core import entries
-from samestep.core.entries import Halt, Machine
-from samestep.core.messages import agents
+from samestep.core.entries import Machine, Run
+from samestep.core.errors import Exit
 from samestep.core.messages.agents import ExitOrder, FromLeader, Heartbeat, ResultList, Vote
 from samestep.core.messages.following import Fetch
 from samestep.core.messages.peers import Chunk
 from samestep.core.reduce.arithmetic import checksum
 from samestep.protocol.history import History
-from samestep.protocol.leader.arrivals import HaltWatch
 from samestep.protocol.leader.leader import Leader
 from samestep.protocol.member.member import Member
 from samestep.protocol.member.reduction import Garbled, Reduction
@@ -28,9 +27,8 @@ class Agent(Process):
 
     def __init__(self, job, home):
         super().__init__(job.world, home.address)
-        self.job, self.home, self.began_at = job, home, job.world.now
-        halt = job.referee.history.last_halt  # The operator is a launcher, which has seen this.
-        self._after_halt = None if job.by_hand else halt.time if halt else 0.0
+        self.job, self.home = job, home
+        self.tokens = {0}  # Those that it has found in the shared folder.
         self.network, self.workers, self.disk = self, self, Disk(self)
         cores = 2 if home.workers > 2 and not job.start.limit % 2 else 0
         self.machine = Machine(
@@ -39,7 +37,7 @@ class Agent(Process):
         self.local_workers = {}
         self.written = {}  # By step, the shares of the update that its workers have written.
         self.data = DataPath(self)
-        self.member = Member(self, self.machine, job.policy)
+        self.member = Member(self, self.machine, job.policy, 0 if job.by_hand else job.run)
         job.addresses_by_id[self.machine.id] = self.address
         self.after(0, self.member.heartbeats.send)
         self.after(_TICK_S * self.world.random.random(), self._tick)
@@ -123,14 +121,10 @@ class Agent(Process):
         self._note_vote()
         if isinstance(message, Heartbeat) and not message.failure:
             self._check_workers()
-        if isinstance(message, Heartbeat):
-            process = agents.Process(self.world.now - self.began_at, after_halt=self._after_halt)
-            message = replace(message, process=process)
         self.call(message)
 
     def call(self, message):
         for coordinator in self.job.ledger.running():
-            coordinator.halts.heard(self.machine.id)  # A real agent greets each of them.
             if coordinator.leader:  # Deposed ones too, until they know it.
                 self.world.send(self.address, coordinator.address, message)
 
@@ -243,6 +237,7 @@ class Disk:
         self.home, self.world, self.after = agent.home, agent.world, agent.after
         self._referee, self._keeper = agent.job.referee, agent.job.keeper
         self._agent = agent
+        self._tokens = agent.tokens
 
     @property
     def job(self):
@@ -255,6 +250,13 @@ class Disk:
     def claim(self, job, *, spare):
         require(self.home.job in (0, job), f"{self.home.address} entered another job's view")
         self.home.job, self.home.spare = job, spare
+
+    def read_back(self, run, then):
+        def finish():
+            self._tokens.update([run.token] * self.home.is_mounted)
+            then(None if self.home.is_mounted else ExitOrder(Exit.USAGE, "it is not mounted"))
+
+        self.after(self.world.duration(0.3), finish)
 
     def share(self):
         pass
@@ -298,7 +300,6 @@ class JobCoordinator(Coordinator):
     def __init__(self, job, ledger, host):
         super().__init__(ledger, host)
         self.job, self.history, self.leader = job, History(), None
-        self.halts = HaltWatch(lambda: self.world.now)
         self.after(_TICK_S, self._tick_leader)
 
     def receive(self, sender, message):
@@ -311,19 +312,15 @@ class JobCoordinator(Coordinator):
         entry = entries.decode(payload)
         if index == len(self.ledger.reported):
             self.job.referee.reported(index, entry)
-            if isinstance(entry, Halt):
-                self.job.halts.append((self.world.now, ExitOrder(entry.code, entry.reason)))
             self.job.keeper.reported(entry)
         super().learned(index, payload)
         self.history.apply(index, entry)
-        if isinstance(entry, Halt):
-            self.halts.learned(entry, leading=bool(self.leader))
         if self.leader:
             self.leader.learned(entry)
 
     def lead(self, term):
         super().lead(term)
-        self.leader = Leader(_LeaderPort(self), self.history, term, self.halts)
+        self.leader = Leader(_LeaderPort(self), self.history, term, needs_token=not term % 4)
 
     def follow(self):
         super().follow()
@@ -331,6 +328,8 @@ class JobCoordinator(Coordinator):
 
     def _tick_leader(self):
         self.after(_TICK_S, self._tick_leader)
+        if self.leader:  # A launcher repeats its request for as long as it lives.
+            self.leader.request_run(Run(self.job.run, self.job.policy.machines))
         if self.leader:
             self.leader.tick()
 
@@ -353,7 +352,12 @@ class _LeaderPort:
     def warn(self, text):
         self._world.note("warning", text)
 
+    def confirm(self, then):
+        self._coordinator.node.confirm(then)
+
     def append(self, entry):
+        if isinstance(entry, Run):
+            entry = replace(entry, shared="shared", token=next(self._coordinator.job.tokens))
         self._coordinator.node.append([entries.encode(entry)])
 
     def entries_everywhere(self):

@@ -133,5 +133,7 @@ def test_a_spare_that_no_leader_had_heard_does_not_resume_a_stopped_job(clock_s,
     leader_of(job).leader.term.port._skew_s = clock_s
     assert world.run(15, lambda: not late.alive)
     assert history.halt and history.view.number == 1
+    job.run += 1  # As `samestep resume` or a launcher asks.
+    assert world.run(5, lambda: history.runs.is_open)
     start_agents("late")
     assert goes_on(job)

@@ -13,9 +13,11 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
+from samestep.agent.read_back import find_folder
 from samestep.agent.shelf import Shelf
-from samestep.core.entries import Policy
-from samestep.core.errors import DataError, UsageError
+from samestep.core.entries import Policy, Run
+from samestep.core.errors import DataError
+from samestep.core.messages.agents import ExitOrder
 from samestep.protocol.ports import Gathered
 from samestep.protocol.unsaved import write_limit_s
 from samestep.state.checkpoint_file import parts_of
@@ -25,7 +27,7 @@ from samestep.system.atomic import write_durably
 from samestep.system.effort import bytes_moved
 from samestep.system.event_loop import SerialThread
 from samestep.system.lock import is_locked
-from samestep.system.paths import Location, locate
+from samestep.system.paths import Location
 from samestep.transport.memory import Bytes, allocate
 
 log = logging.getLogger(__name__)
@@ -43,11 +45,10 @@ class BackgroundDisk:
         shared: Location | None,
         *,
         deadline_s: float = Policy(machines=1).deadline_s,
-        jobs_folder: Callable[[], str] = str,
     ) -> None:
-        """`jobs_folder` gives the shared folder that the ledger names, for an agent without one."""
         self._loop, self._shared, self._claim = loop, shared, FolderClaim(folder)
-        self._own, self._jobs_folder, self._is_given = folder / FOLDER, jobs_folder, bool(shared)
+        self._own, self._is_given = folder / FOLDER, bool(shared)
+        self._finding: asyncio.Task[None] | None = None
         checkpoints = Checkpoints([shared, self._own] if shared else [self._own])
         # One deadline makes the leader look for another machine's copy. This is for the last copy.
         self._shelf = Shelf(loop, checkpoints, 2 * deadline_s)
@@ -72,6 +73,24 @@ class BackgroundDisk:
         """Returns once the files are listed, or soon if their disk hangs."""
         await asyncio.wait([self._first_look], timeout=_FIRST_LOOK_S)
 
+    def read_back(self, run: Run, then: Callable[[ExitOrder | None], None]) -> None:
+        async def find() -> None:
+            found = await find_folder(run, self._shared)
+            if isinstance(found, ExitOrder):
+                return then(found)
+            if found != self._shared:
+                if self._shared:
+                    log.warning("the job's checkpoints are in %s, so this agent uses that", found)
+                self._shared, self._shelf.checkpoints = found, Checkpoints([found, self._own])
+                self._first_look = self._do(self._note_old_drafts, lambda _: None)
+                await self.open()
+            then(None)
+
+        if self._finding:
+            self._finding.cancel()
+        self._finding = self._loop.create_task(find())
+        self._finding.add_done_callback(lambda task: task.cancelled() or task.result())
+
     def claim(self, job: int, *, spare: bool) -> None:
         def work() -> None:
             with suppress(OSError):
@@ -79,17 +98,10 @@ class BackgroundDisk:
                     write_durably(self._spare_mark, b"")
                 else:
                     self._spare_mark.unlink(missing_ok=True)
-            if is_new and named:
-                self._follow_job(named)
             with suppress(DataError):  # The next save tries again, and reports what is wrong.
                 self._make_claims()
 
-        named, is_new = self._jobs_folder(), not self.admitted
-        adopts = self._shared is None and bool(named)
-        if adopts:
-            self._shared = locate(named)
-            self._shelf.checkpoints = Checkpoints([self._shared, self._own])
-        if adopts or not self.admitted or spare != self.spare:
+        if not self.admitted or spare != self.spare:
             self.job, self.spare, self.admitted = job, spare, True
             self._do(work, lambda _: None)
 
@@ -152,6 +164,8 @@ class BackgroundDisk:
     def close(self) -> asyncio.Future[None]:
         """The result comes when all is written. The process can exit without it."""
         self._timer.cancel()
+        if self._finding:
+            self._finding.cancel()
         self._is_closed = True
         return self._thread.do(self._share_at_exit)
 
@@ -172,15 +186,6 @@ class BackgroundDisk:
             if Checkpoints([self._own]).paths() and FolderClaim(self._shared).owner() == self.job:
                 self._shares = True
                 self._share_own()
-
-    def _follow_job(self, name: str) -> None:
-        """Prefers the job's shared folder to the given one, if it finds the job there."""
-        with suppress(DataError, UsageError, OSError):
-            if (named := locate(name)) == self._shared or FolderClaim(named).owner() != self.job:
-                return
-            if Checkpoints([named]).paths():
-                log.warning("the job's checkpoints are in %s, so this agent uses that", named)
-                self._shared, self._shelf.checkpoints = named, Checkpoints([named, self._own])
 
     def _make_claims(self) -> None:
         if isinstance(self._shared, Path) and not (self._is_given or os.path.isdir(self._shared)):

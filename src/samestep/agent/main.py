@@ -7,7 +7,6 @@ import logging
 import os
 import secrets
 import signal
-import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -23,11 +22,11 @@ from samestep.agent.home import take_home
 from samestep.agent.network import TcpNetwork
 from samestep.agent.workers import WorkerProcesses
 from samestep.core.entries import Machine, Policy
-from samestep.core.errors import DISMISSAL, DISMISSED, Exit, without_traceback
+from samestep.core.errors import DISMISSAL, DISMISSED, NO_OPEN_RUN, Exit, without_traceback
 from samestep.core.messages.agents import ExitOrder, Heartbeat, Process
-from samestep.core.os_text import as_given
 from samestep.protocol.member.member import Member
 from samestep.protocol.ports import Value
+from samestep.system import patience
 from samestep.system.cores import CORES
 from samestep.system.event_loop import SteadyClock, collect_between_steps, run
 from samestep.system.linux import too_many_files
@@ -60,16 +59,16 @@ def serve(
     listen: str | None,
     zone: str,
     host_number: int,
-    began_at: float,
-    origin: Process,
+    crew: int,
+    run_number: int,
     quiet_end: bool,
 ) -> int:
     """Runs until the leader sends an exit order, and returns that order's code.
 
-    `origin` has what its launcher says, if it has one.
+    `crew` and `run_number` are from its launcher, and zero if it has none.
     """
     lock_folder(folder, f"{folder} is in use by another agent; give each one a folder of its own")
-    if origin.after_halt is not None:  # Its launcher has reached the coordinators before.
+    if run_number:  # Its launcher has reached the coordinators before.
         await_route(coordinators)
     memory.raise_descriptor_limit()
     # Chunks come and go all the time. Keep their memory, rather than fault it in at every step.
@@ -90,13 +89,7 @@ def serve(
             WorkerProcesses(loop, command, count=workers, threads=threads, logs=logs, notice=notice)
             if caller is None
             else Caller(loop, caller, lambda order: agent.leave(order)),
-            BackgroundDisk(
-                loop,
-                folder,
-                checkpoint_dir,
-                deadline_s=policy.deadline_s,
-                jobs_folder=lambda: agent.jobs_folder,
-            ),
+            BackgroundDisk(loop, folder, checkpoint_dir, deadline_s=policy.deadline_s),
             notice,
         )
         await agent.disk.open()
@@ -105,7 +98,7 @@ def serve(
         cores = max(len(CORES) // threads, 1) if len(CORES) < workers * threads else 0
         me = Machine(secrets.randbits(63), address, workers, home, zone, host_number, cores)
         notice.give(me.id)
-        return await agent.serve(me, policy, began_at, origin, quiet_end=quiet_end)
+        return await agent.serve(me, policy, crew, run_number, quiet_end=quiet_end)
 
     try:
         return run(main())
@@ -137,29 +130,36 @@ class Agent:
         self._exit_order: asyncio.Future[ExitOrder] = loop.create_future()
 
     async def serve(
-        self, me: Machine, policy: Policy, began_at: float, origin: Process, *, quiet_end: bool
+        self, me: Machine, policy: Policy, crew: int, run_number: int, *, quiet_end: bool
     ) -> int:
-        self._member = member = Member(self, me, policy)
+        self._member = member = Member(self, me, policy, run_number)
         self.workers.connect(member)
         self.data.connect(member)
-        self.network.connect(member, me, partial(self._completed, began_at, origin))
+        self.network.connect(member, me, partial(self._completed, crew))
         self._loop.add_signal_handler(signal.SIGTERM, member.request_stop)
         self._loop.add_signal_handler(signal.SIGINT, self.leave, ExitOrder(Exit.INTERRUPTED, ""))
-        exit_order = ExitOrder(Exit.INTERRUPTED, "")
+        exit_order, led_at = ExitOrder(Exit.INTERRUPTED, ""), self.now()
         try:
             while not self._exit_order.done():
                 await asyncio.wait(
                     [self._exit_order], timeout=min(member.context.policy.heartbeat_s / 2, 0.1)
                 )
-                self.now()
+                now = self.now()
+                if self.network.has_leader or run_number:  # A launcher has this limit itself.
+                    led_at = now
+                elif now - led_at > patience.CUT_OFF_S:
+                    why = f"no leader has answered for {patience.CUT_OFF_S:g} s"
+                    self.leave(ExitOrder(Exit.UNAVAILABLE, why))
                 member.tick()
                 self.workers.tend()
             exit_order = self._exit_order.result()
             failed = exit_order.code not in (Exit.FINISHED, Exit.STOPPED, Exit.INTERRUPTED)
             # With `quiet_end`, the launcher prints the reason that the ledger gives. The ledger
             # knows nothing of an agent that was turned away, so that agent prints its own.
-            turned_away = exit_order.code is Exit.USAGE and self.disk.job and not self.disk.admitted
-            level = logging.ERROR if failed and (turned_away or not quiet_end) else logging.INFO
+            is_foreign = exit_order.code is Exit.USAGE and self.disk.job and not self.disk.admitted
+            turned_away = is_foreign or exit_order == member.heartbeats.run.failure
+            is_news = turned_away or exit_order.reason.startswith(NO_OPEN_RUN)
+            level = logging.ERROR if is_news or (failed and not quiet_end) else logging.INFO
             log.log(level, "%s", without_traceback(exit_order.reason))
         finally:
             self.network.close()
@@ -168,8 +168,7 @@ class Agent:
             await self._close_disk(exit_order)
         if self.disk.copying and exit_order.code in (Exit.FINISHED, Exit.STOPPED):
             return Exit.FAILED
-        is_launched = origin.after_halt is not None
-        return DISMISSED if is_launched and exit_order.reason == DISMISSAL else exit_order.code
+        return DISMISSED if run_number and exit_order.reason == DISMISSAL else exit_order.code
 
     async def _close_disk(self, exit_order: ExitOrder) -> None:
         """A disk that hangs must not keep the agent. Cutting a write leaves only a draft."""
@@ -187,11 +186,6 @@ class Agent:
     def _hurry(self) -> None:
         self._hurries = True
         self.workers.interrupt()
-
-    @property
-    def jobs_folder(self) -> str:
-        view = self._member.context.view
-        return as_given(view.shared) if view else ""
 
     def step_began(self) -> None:
         self._busy_poll.step_passed()
@@ -211,11 +205,9 @@ class Agent:
         if not self._exit_order.done():
             self._exit_order.set_result(exit_order)
 
-    def _completed(self, began_at: float, origin: Process, heartbeat: Heartbeat) -> Heartbeat:
-        age_s = time.monotonic() - began_at
-        process = replace(
-            origin,
-            age_s=age_s,
+    def _completed(self, crew: int, heartbeat: Heartbeat) -> Heartbeat:
+        process = Process(
+            crew=crew,
             pid=os.getpid(),
             worker_pids=self.workers.pids,
             disk_trouble=self.disk.trouble,

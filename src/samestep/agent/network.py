@@ -16,6 +16,7 @@ from samestep.core.entries import Machine, Policy, View
 from samestep.core.messages.agents import (
     Busy,
     Directive,
+    Enrol,
     FromLeader,
     Heartbeat,
     HeartbeatReply,
@@ -84,6 +85,10 @@ class TcpNetwork:
             for index, address in enumerate(self._coordinators)
         ]
 
+    @property
+    def has_leader(self) -> bool:
+        return self._unanswered <= _MISSED_REPLIES
+
     def close(self) -> None:
         self._loop.remove_reader(self._server.fileno())
         for redialing in self._coordinator_links:
@@ -96,9 +101,8 @@ class TcpNetwork:
             self._coordinator_links[self._leader].send(message)
             return
         self._unanswered += 1
-        lost = self._unanswered > _MISSED_REPLIES
         links = self._coordinator_links
-        for link in links if lost else [links[self._leader]]:
+        for link in [links[self._leader]] if self.has_leader else links:
             if link.connected:
                 link.send(self._complete(message))
 
@@ -122,7 +126,7 @@ class TcpNetwork:
 
     def _from_leader(self, index: int, message: FromLeader) -> None:
         directive = message.directive if isinstance(message, HeartbeatReply) else message
-        if isinstance(message, Busy) or (
+        if isinstance(message, Busy | Enrol) or (
             isinstance(directive, Directive)
             and directive.term >= self._member.context.directive.term
         ):

@@ -1,10 +1,6 @@
 """The `samestep` command. It parses arguments and prints, and the layers below do the work."""
 
 import os
-import time
-
-BEGAN_AT = time.monotonic()
-"""When the process began. It is read here, before any slow import."""
 
 # Coordinators and agents multiply no matrices, but importing NumPy would start a spinning thread
 # for every core. Workers get their own value of this variable, from --threads.

@@ -1,10 +1,10 @@
-"""`samestep stop` and `samestep resize`: requests to a running job's leader."""
+"""`samestep stop`, `resume` and `resize`: requests to a job's leader."""
 
 from typing import Annotated
 
 from typer import Option
 
-from samestep.cli.options import ByCoordinators, ByFolder, Json, SecretFile, Timeout
+from samestep.cli.options import ByCoordinators, ByFolder, Coordinators, Json, SecretFile, Timeout
 from samestep.cli.status import print_status
 from samestep.client import TIMEOUT_S, Target
 from samestep.core.errors import UsageError
@@ -22,6 +22,22 @@ def stop(
     """Checkpoint at the next step and stop. Returns when the job has."""
     target = Target.of_options(folder, coordinators, secret_file)
     print_status(target.stop(timeout), json=json)
+
+
+def resume(
+    coordinators: Coordinators,
+    machines: Annotated[
+        int | None,
+        Option(
+            min=1, max=MAX_MACHINES, help="Begin only at this size.", show_default="the agents'"
+        ),
+    ] = None,
+    secret_file: SecretFile = None,
+    timeout: Timeout = TIMEOUT_S,
+) -> None:
+    """Open a halted job's next run, for agents that you start yourself."""
+    number = Target.of_options(None, coordinators, secret_file).resume(machines or 0, timeout)
+    print(f"run {number} is open: start its agents")
 
 
 def resize(

@@ -29,6 +29,7 @@ COMMANDS = {
     "metrics": "metrics",
     "steps": "steps",
     "stop": "control",
+    "resume": "control",
     "resize": "control",
     "verify": "verify",
     "show": "show",

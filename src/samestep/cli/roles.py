@@ -10,7 +10,6 @@ from typing import Annotated
 import msgspec
 from typer import Exit, Option
 
-from samestep.cli import BEGAN_AT
 from samestep.cli.agent_options import takes_agent_options
 from samestep.cli.options import CheckpointDir, Coordinators, SecretFile, Verbose
 from samestep.core.errors import UsageError
@@ -34,7 +33,7 @@ def coordinator(
         bool, Option("--remembered", hidden=True, help="An earlier run gave --checkpoint-dir.")
     ] = False,
     launched: Annotated[
-        bool, Option("--launched", hidden=True, help="A launcher is about to start agents.")
+        bool, Option("--launched", hidden=True, help="A launcher is about to open a run.")
     ] = False,
     former: Annotated[
         Path | None,
@@ -96,9 +95,7 @@ def agent(
         bool, Option("--quiet-end", hidden=True, help="The parent prints why the job ended.")
     ] = False,
     crew: Annotated[int, Option(hidden=True, help="How many agents the launchers start.")] = 0,
-    after_halt: Annotated[
-        float | None, Option(hidden=True, help="The time of the halt that its launcher found.")
-    ] = None,
+    run: Annotated[int, Option(hidden=True, help="The number of its launcher's run.")] = 0,
 ) -> None:
     """Run one machine's workers. Agents beyond --machines wait as spares."""
     addresses, policy = split_addresses(coordinators), options.policy(machines)
@@ -109,7 +106,6 @@ def agent(
     files = LogFiles((logs or folder / "logs").absolute())
     log_as(_name("agent", folder), verbose=options.verbose, files=files)
     from samestep.agent.main import serve
-    from samestep.core.messages.agents import Process
 
     code = serve(
         coordinators=addresses,
@@ -125,8 +121,8 @@ def agent(
         listen=listen,
         zone=options.zone or "",
         host_number=host_number,
-        began_at=BEGAN_AT,
-        origin=Process(crew=crew, after_halt=after_halt),
+        crew=crew,
+        run_number=run,
         quiet_end=quiet_end,
     )
     raise Exit(code)

@@ -99,7 +99,7 @@ def _rows(status: Status) -> Iterator[tuple[str, str]]:
     if status.state == "interrupted" and not status.coordinators:
         yield "", "or still running: this is the shared folder's copy, as of the last checkpoint"
     yield "progress", headline(status)
-    yield "job", status.job
+    yield "job", status.job and f"{status.job}, run {status.run}"
     yield "digest", status.digest
     spares = sum(agent.spare for agent in status.agents)
     sizes = f"workers {status.world_size}, machines {status.machines}, spares {spares}"

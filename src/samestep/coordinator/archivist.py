@@ -36,9 +36,18 @@ class Archivist:
     """Its methods raise `UsageError` if the two have diverged, and `DataError` for a bad disk."""
 
     def __init__(
-        self, checkpoint_dir: Location, ledger: LearnedLog, *, job: Callable[[], int]
+        self,
+        checkpoint_dir: Location,
+        ledger: LearnedLog,
+        *,
+        job: Callable[[], int],
+        check: Callable[[Location], None] = lambda _: None,
     ) -> None:
-        """`job` gives the id of the ledger's job, which is 0 until it has a view."""
+        """`job` gives the id of the ledger's job, which is 0 until it has a view.
+
+        `check` may block, and raises `DataError` if the folder is not the one to save in.
+        """
+        self._check = check
         self.checkpoint_dir, self._ledger, self._job = checkpoint_dir, ledger, job
         self._archive = Archive(checkpoint_dir)
         self.saved = 0  # How many entries the copy is known to hold.
@@ -85,6 +94,7 @@ class Archivist:
         start, stop = _length(segments), max(_length(segments), count)
         if start > self._ledger.learned:
             raise self._diverged()  # If a later leader wrote it, this one can halt nothing.
+        await on_a_thread(partial(self._check, self.checkpoint_dir))
         is_audited = self._audit is not None and self._audit.done()
         if self._audit and is_audited and not self._is_sound and (damage := self._audit.result()):
             log.warning("%s; writing it again", damage)

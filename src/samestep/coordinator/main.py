@@ -5,19 +5,29 @@ import logging
 import os
 import signal
 import time
-from collections.abc import Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from functools import partial
+from math import inf
 from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
 
-from samestep.coordinator.halt_note import HaltNote
 from samestep.coordinator.replica import Replica
 from samestep.coordinator.shared_history import GOOD, SharedFolder, SharedHistory
 from samestep.coordinator.watchers import Watchers
 from samestep.core import entries
-from samestep.core.entries import Checkpoint, Commit, Entry, Evaluation, Finish, Halt, Resize, View
+from samestep.core.entries import (
+    Checkpoint,
+    Commit,
+    Entry,
+    Evaluation,
+    Finish,
+    Halt,
+    Resize,
+    Run,
+    View,
+)
 from samestep.core.errors import Exit, UsageError
 from samestep.core.messages.agents import (
     Accepted,
@@ -27,6 +37,7 @@ from samestep.core.messages.agents import (
     HeartbeatReply,
     ResizeRequest,
     ResultList,
+    RunRequest,
     StopRequest,
     ToLeader,
     Vote,
@@ -47,11 +58,10 @@ from samestep.protocol.consensus import Message
 from samestep.protocol.consensus.log import fill_block
 from samestep.protocol.consensus.messages import Heritage
 from samestep.protocol.history import History
-from samestep.protocol.leader.arrivals import HaltWatch
 from samestep.protocol.leader.evaluations import EvaluationScheduler
 from samestep.protocol.leader.leader import Leader
 from samestep.protocol.leader.takeover import Takeover
-from samestep.system.event_loop import SteadyClock, on_a_thread, run
+from samestep.system.event_loop import SteadyClock, run
 from samestep.system.paths import Location
 from samestep.transport.frames import encode_compactly
 from samestep.transport.link import Link
@@ -67,9 +77,8 @@ _EXIT_ORDER_S = 5.0
 _REFUSAL_S = 5.0  # How long it tells every launcher that asks why it refuses, before it exits.
 _PAGE_ENTRIES = 512  # Few enough that commits and heartbeats pass between two pages.
 _READ_ENTRIES = 32
-_Inbound = (
-    Message | ToLeader | StatusRequest | PageRequest | Knock | FarStop | StopRequest | ResizeRequest
-)
+_Request = RunRequest | StopRequest | FarStop | ResizeRequest
+_Inbound = Message | ToLeader | StatusRequest | PageRequest | Knock | _Request
 
 
 def serve(
@@ -147,15 +156,14 @@ class Coordinator:
         self._evaluations = EvaluationScheduler(self, self._history)
         self._callers: dict[Link, int | str] = {}  # An agent's id, or a coordinator's address.
         self._resizers: list[tuple[Link, int]] = []  # In the order of their entries, with sizes.
-        self._halt_watch = HaltWatch(time.monotonic)
-        self._halt_note = None if launched else HaltNote(folder)  # Launchers name their halts.
+        # The run that was last asked for. A launcher is about to say which that is.
+        self._launched_for = inf if launched else 0
         self._watchers = Watchers(
             loop,
             address,
             lambda: self._leader,
             lambda: self._shared_name,
-            launched=launched,
-            halt_age_s=lambda: self._halt_watch.age_s,
+            expects_run=lambda: self._history.runs.number < self._launched_for,
             entries=lambda: self._history.length,
         )
         self._last_sent: tuple[FromLeader | None, bytes] = None, b""
@@ -188,7 +196,8 @@ class Coordinator:
 
     @property
     def _has_agents_at_work(self) -> bool:
-        return bool(self.agents.keys() - self._history.exit_orders.keys())
+        history = self._history
+        return history.runs.is_open and bool(self.agents.keys() - history.exit_orders.keys())
 
     @property
     def rest_s(self) -> float:
@@ -227,7 +236,7 @@ class Coordinator:
         self._history.apply(index, entry)
         self._learned = index + 1
         if isinstance(entry, Halt):
-            self._note_halt(entry)
+            self._halted_at = self.now()
             self._resizers.clear()
         self._evaluations.learned(index, entry)
         self._shared.learned(index, entry, self._history)
@@ -267,18 +276,11 @@ class Coordinator:
     def _tell(self, leader: Leader, entry: Entry) -> None:
         leader.learned(entry)
         if isinstance(entry, Halt):
+            self._launched_for = 0
             self._watchers.tell_end()
 
-    def _note_halt(self, halt: Halt) -> None:
-        self._halted_at = self.now()
-        note, watch = self._halt_note, self._halt_watch
-        noted_s = note.age_s(halt) if note else None
-        watch.learned(halt, leading=self._leader is not None, age_s=noted_s)
-        if note and noted_s is None and watch.age_s is not None:
-            on_a_thread(partial(note.write, halt))
-
-    def _become_leader(self, term: int) -> None:
-        self._leader = Leader(self, self._history, term, self._halt_watch)
+    def _become_leader(self, term: int, *, needs_token: bool = False) -> None:
+        self._leader = Leader(self, self._history, term, needs_token=needs_token)
         for agent in self.agents:
             self.send(agent, HeartbeatReply(self._leader.term.directive))
 
@@ -304,8 +306,17 @@ class Coordinator:
             await copy.note_doubt(self.replica.append)
         if self._history.halt:
             await copy.share_halt(insist=False)  # The last leader may have died first.
-        self._become_leader(term)
+        # A folder may have been copied with its token while no process ran, so that is renewed.
+        run = self._history.runs.entry
+        copy.run = run if run and run.token and self._job_is_running() else None
+        self._become_leader(term, needs_token=copy.run is None)
         await copy.follow(lambda why: self._leader.request_halt(why) if self._leader else None)
+
+    async def _open_if_shared(self, copy: SharedHistory, run: Run) -> None:
+        if isinstance(outcome := await copy.give_token(run), Run):
+            self.replica.append([entries.encode(outcome)])
+        elif self._leader is not None:
+            self._leader.halt_instead(outcome)
 
     async def _halt_if_shared(self, copy: SharedHistory, halt: Halt) -> None:
         if objection := await copy.objection(halt):
@@ -353,6 +364,8 @@ class Coordinator:
             self.replica.confirm(partial(self._refuse_unrecorded, entry))
         elif isinstance(entry, Halt) and entry.code in GOOD and self._copy:
             self._begin(self._halt_if_shared(self._copy, entry))
+        elif isinstance(entry, Run) and self._copy:
+            self._begin(self._open_if_shared(self._copy, entry))
         elif isinstance(entry, Commit) and self._shared.must_catch_up and self._copy:
             self._begin(self._commit_if_shared(self._copy, entry))
         else:
@@ -361,9 +374,12 @@ class Coordinator:
     def _refuse_unrecorded(self, halt: Halt) -> None:
         """An empty ledger stays empty, so that it can still take up any history."""
         self._history.apply(0, halt)
-        self._note_halt(halt)
+        self._halted_at = self.now()
         if self._leader is not None:
             self._tell(self._leader, halt)
+
+    def confirm(self, then: Callable[[], None]) -> None:
+        self.replica.confirm(lambda: then() if self._leader else None)
 
     def record(self, entry: Evaluation) -> None:
         if self._leader is not None:
@@ -389,7 +405,6 @@ class Coordinator:
                     leader.vote(message)
             case Heartbeat():
                 self.agents[message.machine.id], self._callers[link] = link, message.machine.id
-                self._halt_watch.heard(message.machine.id)
                 if leader is not None:
                     self._hear(leader, message)
                 elif self._copy:
@@ -406,21 +421,20 @@ class Coordinator:
             case StatusRequest(serial) if serial == AT_THE_END:
                 self._watchers.listeners.add(link)
             case StatusRequest():
-                own = self._own_status()
-                has_history = bool(self._copy and self._copy.saved)
-                link.send(Presence(message.serial, own, self._peers, has_history))
-                self.replica.confirm(partial(self._watchers.add, link, message))
+                leads = bool(leader or self._copy)
+                link.send(Presence(message.serial, self._own_status(), self._peers, leads))
+                if message.with_report:
+                    self.replica.confirm(partial(self._watchers.add, link, message))
             case PageRequest(start):
                 link.send(Page(start, fill_block(self._payloads_from(start)), self._learned))
-            case StopRequest(job=job) | FarStop(job=job) | ResizeRequest(job=job) if (
-                self._is_other_job(job)
-            ):
+            case _ if isinstance(message, _Request) and self._is_other_job(message.job):
                 pass
+            case RunRequest(asked):
+                self._launched_for = asked.number
+                if leader is not None and leader.request_run(asked):
+                    link.send(Accepted())
             case StopRequest():
-                if self._history.halt and not message.is_signal and not self._has_agents_at_work:
-                    self._halt_watch.stopped_again()
-                if leader is not None:
-                    leader.request_stop(by_command=not message.is_signal)
+                if leader is not None and self._hear_stop(leader, message):
                     link.send(Accepted())
             case FarStop():
                 self._hear_far_stop(message)
@@ -445,12 +459,19 @@ class Coordinator:
             self._is_outbidding = True
             self.replica.confirm(partial(self.replica.outbid, heartbeat.heard[0]))
 
+    def _hear_stop(self, leader: Leader, stop: StopRequest) -> bool:
+        """Returns whether the ledger has the request, or the end of its run."""
+        runs = self._history.runs
+        if stop.run == runs.number:
+            leader.request_stop(by_command=not stop.is_signal)
+        return stop.run < runs.next or (stop.run == runs.number and runs.is_stopping)
+
     def _hear_far_stop(self, stop: FarStop) -> None:
-        halt, lead = self._history.last_halt, self.replica.lead
+        lead = self.replica.lead
         if self._leader is None:
             if lead and not stop.is_passed_on:
                 self.replica.send(lead.address, replace(stop, is_passed_on=True))
-        elif stop.after_halt == (halt.time if halt else 0.0):
+        elif stop.run == self._history.runs.number:
             self._leader.request_stop()
 
     def _is_other_job(self, job: str) -> bool:

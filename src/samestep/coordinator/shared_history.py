@@ -2,26 +2,31 @@
 
 It first takes up whatever only the folder has. From then on the folder follows the ledger within a
 second or two, and a stop or a finish is recorded as good only once the folder has every commit.
-Nothing is written there for a run that has taken the job no further.
+A run that takes the job no further leaves nothing there: its token goes at its halt.
 """
 
 import asyncio
 import logging
+import secrets
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from samestep.coordinator.archivist import Archivist, LearnedLog
 from samestep.core import entries
-from samestep.core.entries import Break, Checkpoint, Commit, Entry, Finish, Halt, TakeUp, View
+from samestep.core.entries import Break, Checkpoint, Commit, Entry, Finish, Halt, Run, TakeUp, View
 from samestep.core.errors import DataError, Exit, UsageError, trying_to
 from samestep.core.messages.agents import ExitOrder
+from samestep.core.os_text import storable
 from samestep.protocol import unsaved
 from samestep.protocol.history import History
+from samestep.storage import tokens
 from samestep.storage.checkpoints import Checkpoints, Unreadable
-from samestep.storage.claims import FolderClaim, claim_shared
+from samestep.storage.claims import FolderClaim, claim_shared, require_unclaimed
 from samestep.storage.tenancy import RENEW_S, Tenancy
 from samestep.system.event_loop import on_a_thread
 from samestep.system.paths import Location, is_url, locate
@@ -59,6 +64,7 @@ class SharedFolder:
         # Whether the folder must have every entry before the next commit. Without a halt's end or a
         # new world size, it would let other machines run that step again with other bits.
         self.must_catch_up = False
+        self.idle_tokens: set[int] = set()  # Those that no entry of the `wanted` names.
         self._world_size = 0
         self._given, self._remembered, self.own = given, remembered, own
         self._coordinators = tuple(coordinators)
@@ -69,6 +75,9 @@ class SharedFolder:
             self.tenancy(given).lock_soon()
 
     def learned(self, index: int, entry: Entry, history: History) -> None:
+        if isinstance(entry, Run):
+            self.idle_tokens.add(entry.token)
+            self._has_progressed = False
         if isinstance(entry, View):
             has_slots = history.start and history.start.settings.slots
             is_elastic = has_slots or (entry.policy and entry.policy.min_machines)
@@ -81,6 +90,7 @@ class SharedFolder:
         self._has_progressed |= isinstance(entry, PROGRESS)
         if self._has_progressed or (isinstance(entry, Halt) and entry.code in GOOD):
             self.wanted = index + 1
+            self.idle_tokens.clear()
         self._has_progressed &= not isinstance(entry, Halt)
         if isinstance(entry, Halt | Commit):
             self.must_catch_up = isinstance(entry, Halt)
@@ -116,6 +126,7 @@ class SharedFolder:
 class SharedHistory:
     def __init__(self, shared: SharedFolder, history: History, ledger: LearnedLog) -> None:
         self.trouble = ""  # Why the folder is behind, if it is.
+        self.run: Run | None = None  # Nothing is saved in a folder that lacks its token.
         self._shared, self._history, self._ledger = shared, history, ledger
         self._archivist: Archivist | None = None
         self._due = asyncio.Event()
@@ -300,6 +311,31 @@ class SharedHistory:
         what = f"its history to {self.name or 'the shared folder'}"
         return unsaved.cannot_save(what, self.trouble).exit_order
 
+    async def give_token(self, run: Run) -> Run | ExitOrder:
+        """The entry with a token that the folder now holds, or the halt to append in its place."""
+        token, job = secrets.randbits(63) + 1, self._history.job
+        self._shared.idle_tokens.add(token)
+
+        async def write() -> bool:
+            try:
+                folder = (await self._find()).checkpoint_dir
+                await on_a_thread(partial(require_unclaimed, folder, job))
+                await on_a_thread(partial(tokens.write_token, folder, replace(run, token=token)))
+            except DataError as error:
+                self.trouble = str(error)
+                return False
+            self.trouble = ""
+            return True
+
+        try:
+            if await self._keep_trying(write, _HALT_PATIENCE_S):
+                self.run = replace(run, shared=storable(self.name), token=token)
+                return self.run
+        except UsageError as error:
+            return ExitOrder(Exit.USAGE, storable(str(error)))
+        why = f"the run cannot begin without its shared folder: {storable(self.trouble)}"
+        return ExitOrder(Exit.FAILED, f"{why}. Mend the folder, and run the same command again")
+
     async def objection(self, halt: Halt) -> ExitOrder | None:
         """Saves every entry before a good halt. If that fails, returns the halt that is true."""
         try:
@@ -320,6 +356,29 @@ class SharedHistory:
             with suppress(UsageError):
                 patience_s = _HALT_PATIENCE_S if insist else _BRIEF_S
                 await self._insist(self._shared.wanted, patience_s, audited=False)
+        if self._archivist and not self._history.runs.is_open:
+            await self._remove_tokens(self._archivist.checkpoint_dir)
+
+    async def _remove_tokens(self, folder: Location) -> None:
+        """That of a run which got further stays until the folder has a halt after it."""
+        last, idle = self._history.runs.number, set(self._shared.idle_tokens)
+        has_halt = self.saved >= max(self._ledger.learned, 1)
+        if self.saved >= self._shared.wanted:  # Otherwise `follow` goes on trying.
+            self.run = None
+
+        def is_spent(number: int, token: int) -> bool:
+            return token in idle or (has_halt and number <= last)
+
+        with suppress(DataError, TimeoutError):  # The job then reads as interrupted there.
+            removing = on_a_thread(partial(tokens.remove_tokens, folder, is_spent))
+            await asyncio.wait_for(removing, _BRIEF_S)
+
+    def _require_token(self, folder: Location) -> None:
+        if (run := self.run) and not tokens.has_token(folder, run):
+            raise DataError(
+                f"{folder} lacks the file {tokens.file_name(run)}, so it is not the folder that "
+                "this run began with. It may not be mounted on the leader's host"
+            )
 
     async def share_resume(self) -> ExitOrder | None:
         """Call before the first commit after a resume or a resize: see `must_catch_up`.
@@ -363,15 +422,20 @@ class SharedHistory:
             history = self._history
             known = list(history.shared_folders), history.proven_folder, history.job
             folder = await on_a_thread(partial(self._shared.find, *known))
-            found = Archivist(folder, self._ledger, job=lambda: history.job)
+            found = Archivist(
+                folder, self._ledger, job=lambda: history.job, check=self._require_token
+            )
             self._archivist = self._archivist or found
         return self._archivist
 
     async def _insist(self, count: int, patience_s: float, *, audited: bool) -> bool:
+        return await self._keep_trying(partial(self._save, count, audited=audited), patience_s)
+
+    async def _keep_trying(self, save: Callable[[], Awaitable[bool]], patience_s: float) -> bool:
         """Gives up on a folder that has failed for so long, or hung. A slow one gets its time."""
         began_at = time.monotonic()
         while time.monotonic() < began_at + patience_s:
-            saving = asyncio.ensure_future(self._save(count, audited=audited))
+            saving = asyncio.ensure_future(save())
             try:
                 while not (await asyncio.wait([saving], timeout=_SAVE_EVERY_S))[0]:
                     moved_at = self._archivist.moved_at if self._archivist else began_at

@@ -39,8 +39,9 @@ def recorded(history: History, files: Collection[tuple[int, int]] | None = None)
             at for at, each in history.checkpoints.items() if any(x in files for x in each.files)
         }
     scalars = commits[-1].scalars if commits else {}
+    halt = None if history.runs.is_open else history.halt
     return Status(
-        state=_HALTED.get(history.halt.code, "failed") if history.halt else "interrupted",
+        state=_HALTED.get(halt.code, "failed") if halt else "interrupted",
         committed_steps=history.cursor,
         total_steps=history.limit,
         digest=_hex(history.chain),
@@ -62,6 +63,8 @@ def recorded(history: History, files: Collection[tuple[int, int]] | None = None)
         named={name: step for name, step in history.named.items() if step in saved},
         nans={nan.name: nan.step for nan in history.checks.nans},
         job=_hex(history.job) if history.job else "",
+        run=history.runs.number,
+        run_is_open=history.runs.is_open,
         faults=[
             Fault(view.number, view.start, view.reason, view.time)
             for view in history.recent_views
@@ -81,7 +84,7 @@ def live(leader: Leader, *, with_workers: bool) -> Status:
     )
     machines = history.view.machines if history.view and not history.halt else ()
     status.wanted_machines = leader.term.wanted_machines
-    if not history.halt or heartbeats.keys() - history.exit_orders.keys():
+    if history.runs.is_open:
         status.waiting_for = leader.waiting_for
         if history.halt or directive.action is Action.WAIT:
             status.state = "waiting"

@@ -26,7 +26,7 @@ _LONGEST_REST_S = 0.5
 class Watchers:
     """`leader()` gives the job's leader, if that is this coordinator, and `shared()` its folder.
 
-    If it was `launched`, agents are on their way, and a halt of no known age is an earlier run's.
+    While it `expects_run()`, the next is about to be opened, so the job does not read as over.
     """
 
     def __init__(
@@ -36,12 +36,11 @@ class Watchers:
         leader: Callable[[], Leader | None],
         shared: Callable[[], str] = str,
         *,
-        launched: bool = False,
-        halt_age_s: Callable[[], float | None] = lambda: None,
+        expects_run: Callable[[], bool] = bool,
         entries: Callable[[], int] = int,
     ) -> None:
         self._loop, self._address, self._leader, self._shared = loop, address, leader, shared
-        self._launched, self._halt_age_s, self._entries = launched, halt_age_s, entries
+        self._expects_run, self._entries = expects_run, entries
         self._waiting: dict[Link, StatusRequest] = {}
         self._rested_at = 0.0
         self.listeners: set[Link] = set()  # Those that have asked for a report `AT_THE_END`.
@@ -66,13 +65,12 @@ class Watchers:
     def _report(self, requests: dict[Link, StatusRequest]) -> None:
         if (leader := self._leader()) is None:
             return
-        age_s = self._halt_age_s()
 
         @cache
         def status(with_workers: bool) -> Status:
             made = live(leader, with_workers=with_workers)
             made.checkpoint_dir = storable(self._shared())
-            if made.over and self._launched and age_s is None:
+            if made.over and self._expects_run():
                 made.state, made.waiting_for = "waiting", "agents"
             encoded = msgspec.msgpack.encode(made)
             return cast(Status, msgspec.Raw(encoded))  # It goes into each report as it is.
@@ -80,9 +78,7 @@ class Watchers:
         @cache
         def frame(request: StatusRequest) -> bytes:
             made = status(request.with_workers)
-            return encode_compactly(
-                Report(request.serial, self._address, made, self._entries(), age_s)
-            )
+            return encode_compactly(Report(request.serial, self._address, made, self._entries()))
 
         for link, request in requests.items():
             if not link.closed:

@@ -257,7 +257,7 @@ class Finish(Record, frozen=True, tag=5):
 
 
 class Halt(Record, frozen=True, tag=6):
-    """These agents exit with this code. New agents may resume the job."""
+    """Ends the open run, whose agents exit with this code. These are the ones that were heard."""
 
     code: Exit
     reason: str
@@ -330,6 +330,22 @@ class Delivered(Record, frozen=True, tag=16):
     step: int
 
 
+class Run(Record, frozen=True, tag=13):
+    """Opens a run. It is written again, with the same number, for another size or token."""
+
+    number: int
+    machines: int = 0  # The `--machines` at which it begins. Zero leaves that to its agents.
+    workers: int = 0  # The `--workers` that it was asked for with. Some machines may have others.
+    shared: str = ""  # The shared folder, at the leader's path.
+    token: int = 0  # Random, and already in that folder. An agent must find it to get a place.
+
+
+class Stop(Record, frozen=True, tag=14):
+    """`samestep stop` has asked this run to stop. Whoever leads next goes on to halt it."""
+
+    run: int
+
+
 Entry = (
     Start
     | View
@@ -344,6 +360,8 @@ Entry = (
     | Trial
     | TakeUp
     | Delivered
+    | Run
+    | Stop
 )
 
 encode = msgspec.msgpack.Encoder().encode

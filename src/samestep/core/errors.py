@@ -38,6 +38,7 @@ class Exit(IntEnum):
     INTERRUPTED = 130
 
 
+NO_OPEN_RUN = "no run is open, so give `samestep resume` before starting agents. The last ended: "
 DISMISSAL = "the job was resized, and this machine left it"
 DISMISSED = 80
 """A launcher's agent then exits with this in place of 0, which would say that the job is over."""

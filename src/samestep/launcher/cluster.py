@@ -16,13 +16,12 @@ from pathlib import Path
 from samestep.core.entries import Halt
 from samestep.core.errors import DISMISSAL, DataError, Exit, UsageError, trying_to
 from samestep.core.messages.status import Status
-from samestep.core.os_text import as_given
 from samestep.launcher.commands import Commands
 from samestep.launcher.handover import hand_over, heritages, leave_former_coordinators, note_company
 from samestep.launcher.hosts import await_own_name
 from samestep.launcher.logs import log_as
 from samestep.launcher.missed_end import note_missed_end, shared_halt
-from samestep.launcher.mounts import lacks_history, require_leaders_folder, require_ledgers_folder
+from samestep.launcher.mounts import require_ledgers_folder
 from samestep.launcher.occupancy import occupy
 from samestep.launcher.options import AgentOptions, check_coordinator_count
 from samestep.launcher.outdated import retire_outdated_ledgers
@@ -42,8 +41,7 @@ log = logging.getLogger(__name__)
 _POLL_S = 0.5
 _SHARED_S = 10.0  # A shared folder that is silent for so long has hung.
 _LOOK_S = 5.0  # Between two looks at the shared history, while no leader answers.
-# A machine gives up when it has reached no coordinator for this long.
-_ALONE_S = 600.0
+_PING_S = 5.0  # Between two questions of a host with no coordinator, to see if there is a leader.
 
 
 def run_one_machine(
@@ -113,27 +111,9 @@ def run_one_machine(
         if commands.coordinators and end.status is not None:
             home.note_end(end.entries)
         elif commands.coordinators and supervisor.missed_end:
-            note_missed_end(home, supervisor.commands.after_halt)
-    if failure := _why_unshared(end, supervisor.commands.options.checkpoint_dir):
-        return RunResult(Exit.FAILED, failure, is_untold=True)
+            note_missed_end(home, supervisor.commands.run)
     is_told = any(agent.has_spoken for agent in supervisor.agents.values())
     return end._replace(is_untold=not is_told and end.code not in (Exit.FINISHED, Exit.STOPPED))
-
-
-def _why_unshared(end: RunResult, shared: Location | None) -> str | None:
-    """A good end promises that other machines can go on from the shared folder."""
-    if end.status is None or end.code not in (Exit.FINISHED, Exit.STOPPED):
-        return None
-    if not (isinstance(shared, Path) and str(shared) == as_given(end.status.checkpoint_dir)):
-        return None
-    job = int(end.status.job or "0", 16)
-    if not asyncio.run(lacks_history(shared, job=job, entries=end.entries)):
-        return None
-    return (
-        f"the job has {end.code.name.lower()}, but this host does not find all of its history in "
-        f"{shared}, so the leader's host has another folder at that path. Every commit is safe in "
-        "--dir, so keep that. Mount it on every host, and run the same command again"
-    )
 
 
 async def _answers(shared: Location | None, patience_s: float | None) -> bool:
@@ -157,18 +137,16 @@ class _OneMachine(Supervisor):
     def __init__(self, commands: Commands, place: int) -> None:
         super().__init__(commands, fresh=False)
         self._place = place
-        self._connected_at = time.monotonic()
         self.missed_end = False  # Whether it has learned of the job's end, but not from a leader.
         self._looking: asyncio.Future[Halt | None] | None = None
         self._looked_at, self._entries_at_first = 0.0, 0
         self._shared_halt: Halt | None = None
 
     async def first_status(self) -> Status:
-        first, shared = await super().first_status(), self.commands.options.checkpoint_dir
+        first = await super().first_status()
         self._entries_at_first = self.client.report.entries
-        is_leaders = isinstance(shared, Path) and str(shared) == as_given(first.checkpoint_dir)
-        if is_leaders and self.client.leader_sees_history:
-            await require_leaders_folder(Path(str(shared)))
+        if first.over:
+            log.warning("run %d has ended, so this host waits for the next launch", first.run)
         return first
 
     def meet_leader(self, first: Status | None) -> None:
@@ -186,15 +164,19 @@ class _OneMachine(Supervisor):
             self.finish(RunResult(Exit.FINISHED, DISMISSAL))
 
     async def pause(self) -> None:
+        ping_at = time.monotonic() + _PING_S
         while True:
             await asyncio.sleep(_POLL_S)
-            self._connected_at = time.monotonic() if self.client.connected else self._connected_at
             # A machine without a coordinator asks the leader only when it has a reason to: it is
             # stopping, it has lost its connections, or its agent is down or has yet to be seen.
             settled = all(agent.pid and agent.agent_id for agent in self.agents.values())
             quiet = settled and self.client.connected and not self.stopping
             if self.commands.coordinators or not quiet:
                 return
+            if time.monotonic() > ping_at:  # A link that has fallen silent still counts as up.
+                if not await self.client.is_led(_PING_S):
+                    return
+                ping_at = time.monotonic() + _PING_S
 
     def leaderless(self) -> None:
         for agent in self.agents.values():
@@ -210,11 +192,6 @@ class _OneMachine(Supervisor):
             if self.stopping and agent.has_stopped:  # The coordinators may have had SIGTERM too.
                 self.finish(RunResult(Exit.STOPPED, f"{agent} has stopped, and no leader answers"))
         self._look_for_halt()
-        if self.client.connected:
-            self._connected_at = time.monotonic()
-        elif time.monotonic() - self._connected_at > _ALONE_S:
-            reason = f"no coordinator has answered for {_ALONE_S:.0f} s"
-            self.finish(RunResult(Exit.UNAVAILABLE, reason))
 
     def _look_for_halt(self) -> None:
         """A halt counts at the second look, since its leader tells the agents just after saving."""
@@ -240,6 +217,7 @@ class _OneMachine(Supervisor):
             # job ended.
             await asyncio.sleep(3 * _POLL_S)
         # One that has missed the halt would wait for agents whose links have only fallen silent.
-        for service in self._coordinators if self.missed_end else ():
+        is_cut_off = self.missed_end or end.code is Exit.UNAVAILABLE
+        for service in self._coordinators if is_cut_off else ():
             service.signal(signal.SIGINT)
         await super().wind_down(end)

@@ -20,7 +20,7 @@ class Commands:
     coordinators: Sequence[int]  # The indexes in `addresses` of those on this machine.
     machines: int
     crew: int  # How many agents the launchers start on all machines together.
-    after_halt: float = 0.0  # The time of the ledger's last halt when this run began.
+    run: int = 0  # The run's number, once the launcher knows it.
     agent_listen: str | None = None
     host_number: int = 0  # This machine's index in `--hosts`.
     remembered: bool = False  # The --checkpoint-dir in `options` is from an earlier run.
@@ -41,7 +41,7 @@ class Commands:
 
     def agent(self, number: int) -> list[str]:
         own = [f"--machines={self.machines}", *self._common(f"agent-{number}")]
-        own += [f"--crew={self.crew}", f"--after-halt={self.after_halt!r}"]
+        own += [f"--crew={self.crew}", f"--run={self.run}"]
         own += [f"--logs={self.folder / 'logs'}"]
         own += [f"--listen={self.agent_listen}"] if self.agent_listen else []
         own += [f"--host-number={self.host_number}"] if self.host_number else []

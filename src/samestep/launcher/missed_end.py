@@ -1,6 +1,5 @@
 """For a host of `launch` whose job has ended while no leader was in its reach."""
 
-from collections import deque
 from contextlib import suppress
 
 from samestep.core import entries
@@ -9,6 +8,7 @@ from samestep.core.errors import DataError, UsageError
 from samestep.launcher.run_folder import RunFolder
 from samestep.storage.archive import Archive
 from samestep.storage.ledger import most_advanced_log
+from samestep.storage.run_files import RunFiles
 from samestep.system.paths import Location
 
 
@@ -21,10 +21,9 @@ def shared_halt(shared: Location, known: int) -> Halt | None:
     return None
 
 
-def note_missed_end(home: RunFolder, after_halt: float) -> None:
+def note_missed_end(home: RunFolder, run: int) -> None:
     """Keeps readers from taking the ledgers here for the whole history, unless they end with it."""
     with suppress(DataError, UsageError, OSError):  # Then no reader gets an answer either.
         log = most_advanced_log(home.ledgers())
-        last = next(map(entries.decode, deque(log.payloads, 1)), None)
-        is_whole = isinstance(last, Halt) and last.time != after_halt
+        is_whole = run in RunFiles(log.folder).history().runs.ends
         home.note_end(log.position.length + (0 if is_whole else 2))  # A halt and a commit.

@@ -1,9 +1,11 @@
 """Keeps a job's coordinators and agents running on this machine until the job ends.
 
 A job ends when its ledger records a halt. An agent's exit does not end it, since the agent may have
-crashed, or have been dismissed by a resize. A resumed job's ledger still holds the halt of its last
-run, so the supervisor asks for that halt before it starts any agent, and then ignores it. Its
-agents name that halt, so that one which it restarts after the next is not taken for a resume.
+crashed, or have been dismissed by a resize.
+
+A supervisor belongs to one run for life: the one that is open when it first hears a leader, or else
+the next. It asks only its own coordinators to open that. So a host that comes late for a run cannot
+have the next opened by coordinators that are about to leave.
 """
 
 import asyncio
@@ -21,15 +23,18 @@ from math import inf
 from typing import NamedTuple, NoReturn
 
 from samestep.client import Client, NoLeader
+from samestep.core.entries import Run
 from samestep.core.errors import DISMISSED, DataError, Exit, without_traceback
-from samestep.core.messages.agents import StopRequest
-from samestep.core.messages.status import FarStop, HaltInfo, Knock, Status
+from samestep.core.messages.agents import RunRequest, StopRequest
+from samestep.core.messages.status import FarStop, Knock, Status
 from samestep.core.os_text import as_given
 from samestep.launcher.commands import Commands
 from samestep.launcher.processes import Processes
 from samestep.launcher.progress import Progress
 from samestep.launcher.run_folder import RunFolder
+from samestep.protocol.leader.arrivals import lost_run
 from samestep.storage.claims import FolderClaim
+from samestep.system import patience
 from samestep.system.event_loop import SteadyClock
 from samestep.system.linux import too_many_files
 from samestep.system.paths import Location, locate
@@ -116,7 +121,6 @@ class Supervisor(ABC):
         self._steps_at_first = 0
         self._committed, self._job = 0, ""
         self._id = secrets.randbits(63)
-        self._began_at = self._asked_at = time.monotonic()
 
     def supervise(self) -> RunResult:
         """Returns when the job is over for this machine, and every process of it is gone."""
@@ -230,20 +234,25 @@ class Supervisor(ABC):
     async def _follow(self) -> None:
         """Polls the leader until the job halts. Meanwhile it replaces agents and shows progress."""
         first = None if self._fresh else await self.first_status()
-        earlier = first.last_halt if first else None
         self._steps_at_first = first.committed_steps if first else 0
-        if first and first.over and earlier and self._began_before_halt:
-            return self._finish_by(earlier, first)
-        self.commands = replace(self.commands, after_halt=earlier.time if earlier else 0.0)
+        own = [self.commands.addresses[place] for place in self.commands.coordinators]
+        if first and first.over and self.client.report.leader in own:
+            return self._finish_by(first)  # Its own coordinator has seen the run to its end.
+        number = first.next_run if first else 1
+        run = Run(number, self.commands.machines, self.commands.options.workers)
+        self.commands = replace(self.commands, run=number)
         self.meet_leader(first)
         self.ensure_agents(self.commands.machines)
         while True:
             exited = [agent for agent in self.agents.values() if agent.unexplained is not None]
-            self.client.forget_end(earlier)
+            self.client.follow(number)
+            self.client.send(RunRequest(run, self._job), only=own)
             status = await self._status()
             self._note(status)
-            if (halt := status.last_halt) is not None and halt != earlier:
-                return self._finish_by(halt, status)
+            if status.next_run > number:
+                return self._finish_by(status)
+            if status.next_run < number:
+                return self.finish(RunResult(Exit.UNAVAILABLE, lost_run(number).reason))
             for agent in exited:
                 code, agent.unexplained = agent.unexplained, None
                 if code:
@@ -251,19 +260,15 @@ class Supervisor(ABC):
                 else:
                     del self.agents[agent.number]  # A resize dismissed it.
             if self.stopping:
-                self.client.send(StopRequest(self._job, is_signal=True))
+                self.client.send(StopRequest(self._job, is_signal=True, run=number))
             elif status.agents:  # Until one is heard, the size is that of the run before.
                 self.ensure_agents(status.wanted_machines)
             self._progress.show(status)
             await self.pause()
 
-    @property
-    def _began_before_halt(self) -> bool:
-        """Then it belongs to the run that has ended, however late it has first heard a leader."""
-        age_s = self.client.report.halt_age_s
-        return age_s is not None and age_s < self._asked_at - self._began_at
-
-    def _finish_by(self, halt: HaltInfo, status: Status) -> None:
+    def _finish_by(self, status: Status) -> None:
+        halt = status.last_halt
+        assert halt is not None
         self.finish(RunResult(halt.code, halt.reason, status, entries=self.client.report.entries))
 
     def _settle_shared(self, leaders: str) -> None:
@@ -282,9 +287,8 @@ class Supervisor(ABC):
 
     async def _status(self) -> Status:
         patience_s = max(_PATIENCE_S, 3 * self.client.repeat_s)  # A later answer is dropped.
-        stopping_s = 0.0
+        stopping_s = unled_s = 0.0
         while True:
-            self._asked_at = time.monotonic()
             try:
                 status = await self.client.status(patience_s, full=False)
                 if not (why := self._other_job(status)):
@@ -300,10 +304,16 @@ class Supervisor(ABC):
                     timeout_s = self.commands.options.machine_timeout
                     self.client.send(Knock(self._id, timeout_s, 3 * patience_s))
                 if self.stopping:
-                    self.client.send(FarStop(self._job, self.commands.after_halt))
+                    self.client.send(FarStop(self._job, self.commands.run))
                 self.leaderless()
                 stopping_s += patience_s * self.stopping
                 self._stop_alone(stopping_s)
+                unled_s = 0.0 if self.client.has_leader else unled_s + patience_s
+                if unled_s > patience.CUT_OFF_S:
+                    why = (
+                        f"for {patience.CUT_OFF_S:g} s, {error}. The job may have ended or gone on"
+                    )
+                    self.finish(RunResult(Exit.UNAVAILABLE, f"{why} without this host"))
 
     def _stop_alone(self, waited_s: float) -> None:
         """A stop needs a leader, but SIGTERM must end this machine's processes even without one."""

@@ -29,6 +29,7 @@ from samestep.core.entries import (
     Finish,
     Halt,
     Start,
+    Stop,
     Trial,
     View,
 )
@@ -54,7 +55,9 @@ _NEVER_S = 1e12
 
 def shared_entries(ledger: Iterable[Entry]) -> Iterator[Entry]:
     """Leaves out checkpoints, and the entries that end the loop or hold back a step's results."""
-    return (each for each in ledger if not isinstance(each, Checkpoint | Finish | Break | Trial))
+    return (
+        each for each in ledger if not isinstance(each, Checkpoint | Finish | Break | Stop | Trial)
+    )
 
 
 def write_history(folder: Path, kept: Iterable[Entry], added: Iterable[Entry], why: str) -> None:

@@ -40,6 +40,7 @@ from samestep.protocol.commit_index import CommitIndex
 from samestep.protocol.data_plan import PLAN_SETTINGS, moves_the_past, plan_of, refusal
 from samestep.protocol.metric_rows import RowIndex
 from samestep.protocol.retention import Retention
+from samestep.protocol.runs import Runs
 from samestep.protocol.state_checks import StateChecks
 
 
@@ -111,7 +112,8 @@ class History:
         self.broke_at: int | None = None  # A run that does not finish the job takes this back.
         self.left_at: int | None = None  # The same, but it is kept until the next commit.
         self.finished = False
-        self.halt: Halt | None = None  # How the job stands. It is set until the job is resumed.
+        self.runs = Runs()
+        self.halt: Halt | None = None  # How the job stands. It is set until the next view.
         self.last_halt: Halt | None = None  # How the last run ended, even if it was refused.
         self.resize: Resize | None = None
         self.pacing = Pacing()
@@ -216,6 +218,7 @@ class History:
     def apply(self, index: int, entry: Entry) -> None:
         self.length = index + 1
         self.rows.add(index, entry, self.restored_at)
+        self.runs.apply(entry)
         match entry:
             case Commit():
                 self.commits.add(self.cursor, index, entry.keys)

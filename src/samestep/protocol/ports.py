@@ -8,7 +8,7 @@ returned.
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
-from samestep.core.entries import Entry, Machine, View
+from samestep.core.entries import Entry, Machine, Run, View
 from samestep.core.messages.agents import Directive, ExitOrder, FromLeader, ToLeader
 from samestep.core.messages.peers import FromPeer
 from samestep.core.messages.workers import ToWorker
@@ -33,6 +33,9 @@ class LeaderPort(Protocol):
 
         Once a majority of coordinators has it, the history applies it and `Leader.learned` runs.
         """
+
+    def confirm(self, then: Callable[[], None]) -> None:
+        """Calls back once a majority has confirmed the lead anew; never, if it is lost first."""
 
     def read(self, index: int) -> Entry: ...
 
@@ -137,6 +140,9 @@ class Disk(Protocol):
 
     def claim(self, job: int, *, spare: bool) -> None:
         """Makes a free folder this job's. It is called on hearing of a view."""
+
+    def read_back(self, run: Run, then: Callable[[ExitOrder | None], None]) -> None:
+        """Takes the folder with the run's token for the shared one. `then` is told if none has."""
 
     def share(self) -> None:
         """Copies this folder's checkpoints to the shared one, if any. Later saves wait."""

@@ -41,10 +41,19 @@ class FolderClaim:
 def claim_shared(folder: Location, job: int) -> None:
     """Call before writing or deleting there. Raises `UsageError` if it is another job's."""
     with trying_to(f"write to {folder}"):
-        owner = FolderClaim(folder).make(job)
+        _require_owner(folder, FolderClaim(folder).make(job), job)
+
+
+def require_unclaimed(folder: Location, job: int) -> None:
+    """The same, but a free folder stays free."""
+    with trying_to(f"read {folder}"):
+        _require_owner(folder, FolderClaim(folder).owner() or job, job)
+
+
+def _require_owner(folder: Location, owner: int, job: int) -> None:
     if owner != job:
         raise UsageError(
-            f"the shared folder {folder} belongs to another job ({owner:x}, and this is {job:x}). "
+            f"the shared folder {folder} belongs to another job ({owner:x}). "
             "Nothing in it was changed. Give each job a --checkpoint-dir of its own"
         )
 

@@ -31,7 +31,8 @@ _LEASE_S = 5 * RENEW_S  # A lease that stays unchanged for so long is a dead job
 _PATIENCE_S = 3.0  # A killed job takes a moment to release its lock.
 _LOCK, _LEASE = "samestep.lock", "samestep.lease"
 _FLOCK = struct.Struct("hhqqi0q")  # The kernel's `struct flock`.
-_NO_LOCKS = errno.ENOSYS, errno.ENOLCK, errno.ENOTSUP, errno.EINVAL
+_ENOTSUPP = 524  # The kernel's own, which some parallel file systems let through.
+_NO_LOCKS = errno.ENOSYS, errno.ENOLCK, errno.ENOTSUP, errno.EINVAL, _ENOTSUPP
 
 
 def require_own_shared(folder: Location | None) -> None:

@@ -1,4 +1,4 @@
-"""How long samestep keeps trying a file server or an object store that is away."""
+"""How long samestep keeps trying a file server, an object store or a leader that is away."""
 
 import time
 from collections.abc import Iterator
@@ -6,6 +6,8 @@ from collections.abc import Iterator
 PATIENCE_S = 15.0
 """Well below the job's default deadline, so that a rank reports the file before it seems hung."""
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 1.0
+CUT_OFF_S = 600.0
+"""A host gives up on its job when it has been cut off for so long."""
 
 
 def tries() -> Iterator[int]:

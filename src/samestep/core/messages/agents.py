@@ -11,7 +11,7 @@ from enum import IntEnum
 from msgspec import field
 from msgspec.structs import replace
 
-from samestep.core.entries import LateMetrics, Machine, Policy, Record, Start, Timing, View
+from samestep.core.entries import LateMetrics, Machine, Policy, Record, Run, Start, Timing, View
 from samestep.core.errors import Exit
 from samestep.core.messages.evaluation import Answer, Ask, Grant
 from samestep.core.messages.metrics import MetricRows
@@ -102,7 +102,13 @@ class HeartbeatReply(Record, frozen=True, tag=True):
 
 
 class Busy(Record, frozen=True, tag=True):
-    """A leader's answer to a heartbeat while it waits for the shared folder."""
+    """A leader's answer to a heartbeat while it waits for the shared folder, or for a run."""
+
+
+class Enrol(Record, frozen=True, tag=True):
+    """The leader's answer to an agent that lacks the open run's number, or its token."""
+
+    run: Run
 
 
 class KnownWork(Record, frozen=True, tag=True):
@@ -293,12 +299,18 @@ class Following(Record, frozen=True):
 class Process(Record, frozen=True):
     """What only the real agent knows, and not its state machine."""
 
-    age_s: float = 0.0  # How long ago its process began.
     pid: int = 0
     worker_pids: tuple[int, ...] = ()
     disk_trouble: str = ""  # Why the heartbeat's `files` may lack a sound checkpoint.
     crew: int = 0  # How many agents its launchers start in all, if a launcher started it.
-    after_halt: float | None = None  # The `time` of the last halt that the launcher found, or 0.
+
+
+class Enrolled(Record, frozen=True):
+    """The run that an agent belongs to."""
+
+    number: int = 0  # Zero until a leader has told an agent that was started by hand.
+    token: int = 0  # The last that it has looked for in the shared folder,
+    failure: ExitOrder | None = None  # and why it did not find it.
 
 
 class Heartbeat(Record, frozen=True, tag=True):
@@ -332,6 +344,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     follower: Following = Following()
     process: Process = Process()
     delivered: int = 0  # As in `Vote`.
+    run: Enrolled = Enrolled()
 
 
 class Packed(Record, frozen=True, tag=True):
@@ -353,11 +366,21 @@ class StateRequest(Record, frozen=True, tag=True):
     sender: Machine
 
 
-class StopRequest(Record, frozen=True, tag=True):
-    """From the command line. The leader answers with `Accepted`."""
+class RunRequest(Record, frozen=True, tag=True):
+    """Opens this run, if it is the next. The leader answers with `Accepted` once there is one."""
 
+    run: Run
     job: str = ""  # As in `Status`. The leader of another job ignores the request.
-    is_signal: bool = False  # Whether it is from a launcher that has had SIGTERM.
+
+
+class StopRequest(Record, frozen=True, tag=True):
+    """The leader answers with `Accepted` once the ledger has it, or the end of its run."""
+
+    job: str = ""
+    # From a launcher that has had SIGTERM, and repeats it for as long as it lives. It is neither
+    # recorded nor answered, or a job that is killed as it stops would not go on at its next launch.
+    is_signal: bool = False
+    run: int = 0
 
 
 class ResizeRequest(Record, frozen=True, tag=True):
@@ -383,4 +406,5 @@ FromLeader = (
     | Answer
     | Busy
     | MetricRows
+    | Enrol
 )

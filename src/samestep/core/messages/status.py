@@ -85,6 +85,8 @@ class Status(Struct, kw_only=True):
     named: dict[str, int] = {}  # The step of each checkpoint that the program has named.
     nans: dict[str, int] = {}  # Keys of the state that turned NaN, and when that was first seen.
     job: str = ""
+    run: int = 1  # The number of the open run, or else of the last.
+    run_is_open: bool = True
     checkpoint_dir: str = ""  # The shared folder.
     faults: list[Fault]
     last_halt: HaltInfo | None  # It may be an earlier run's. `state` says if the job is over.
@@ -96,6 +98,11 @@ class Status(Struct, kw_only=True):
     def over(self) -> bool:
         return self.state in ("finished", "stopped", "failed", "interrupted")
 
+    @property
+    def next_run(self) -> int:
+        """The run that a new start belongs to. All before it have ended."""
+        return self.run + (not self.run_is_open)
+
 
 AT_THE_END = 0
 """The serial of a request that only the leader answers, when it next halts the job."""
@@ -106,13 +113,14 @@ class StatusRequest(Record, frozen=True, tag=True):
 
     serial: int
     with_workers: bool = True
+    with_report: bool = True
 
 
 class Presence(Record, frozen=True, tag=True):
     serial: int
     coordinator: CoordinatorStatus
     peers: tuple[str, ...] = ()  # The addresses of all its job's coordinators, sorted.
-    sees_history: bool = False  # Whether it leads, and knows of a history in the shared folder.
+    leads: bool = False  # It may be too busy with the shared folder to report.
 
 
 class Report(Record, frozen=True, tag=True):
@@ -122,7 +130,6 @@ class Report(Record, frozen=True, tag=True):
     leader: str
     status: Status
     entries: int = 0  # The length of the ledger.
-    halt_age_s: float | None = None  # None unless this coordinator was there at the last halt.
 
 
 class Knock(Record, frozen=True, tag=True):
@@ -137,7 +144,7 @@ class FarStop(Record, frozen=True, tag=True):
     """From a launcher that has had SIGTERM and does not reach the leader. Followers pass it on."""
 
     job: str
-    after_halt: float  # It names the run, since a paused follower may pass it on in a later one.
+    run: int  # A paused follower may pass it on in a later one.
     is_passed_on: bool = False
 
 

@@ -1,63 +1,58 @@
-"""The leader turns an agent away if it belongs to another job, or to a run that is over."""
+"""Which run is open, and which agents may take part in it.
 
-from collections.abc import Callable
+    An agent whose number is        gets
+    that of a run that has ended    that run's end
+    the open run's                  a place, once it has read the run's token back
+    the next run's                  to wait, since no heartbeat opens a run
+    none yet                        the open run's number, or else the last run's end
+    any other                       sent away
 
-from samestep.core.entries import Halt
-from samestep.core.errors import Exit
-from samestep.core.messages.agents import ExitOrder, Heartbeat
-from samestep.protocol.history import History
-from samestep.protocol.ports import LeaderPort
+The last three answers would be wrong from a deposed leader, so a majority confirms the lead first.
+"""
 
+from functools import partial
 
-class HaltWatch:
-    """Knows the last halt's age with no date, if its coordinator was there when that was made.
+from samestep.core.entries import Run, View
+from samestep.core.errors import NO_OPEN_RUN, Exit, without_traceback
+from samestep.core.messages.agents import Busy, Enrol, ExitOrder, FromLeader, Heartbeat
+from samestep.protocol.halt import MustHalt
+from samestep.protocol.leader.term import Term
 
-    Agents call every coordinator. One that has heard an agent of a halt's run did not merely read
-    that halt from an old ledger.
-    """
-
-    def __init__(self, clock: Callable[[], float]) -> None:
-        """`clock` never jumps, and also counts the time for which this process is paused."""
-        self._clock = clock
-        self._heard: set[int] = set()
-        self._seen_at: float | None = None
-        self._stopped_at: float | None = None
-        self._last = 0.0
-        self.earlier: set[float] = set()  # The `time` of each halt before the last, and 0 for none.
-
-    def heard(self, agent: int) -> None:
-        self._heard.add(agent)
-
-    def learned(self, halt: Halt, *, leading: bool, age_s: float | None = None) -> None:
-        """`age_s` is known if this coordinator was there before it restarted."""
-        was_there = leading or not self._heard.isdisjoint(halt.agents) or age_s is not None
-        self._seen_at = self._clock() - (age_s or 0.0) if was_there else None
-        self._stopped_at = None
-        self.earlier.add(self._last)
-        self._last = halt.time
-
-    def stopped_again(self) -> None:
-        """A user has asked the halted job to stop, and may mean agents that have yet to call."""
-        self._stopped_at = self._clock()
-
-    def was_stopped_within(self, seconds: float) -> bool:
-        return self._stopped_at is not None and self._clock() - self._stopped_at < seconds
-
-    @property
-    def age_s(self) -> float | None:
-        return None if self._seen_at is None else self._clock() - self._seen_at
+_NAMED = 5
 
 
 class Arrivals:
-    def __init__(self, port: LeaderPort, history: History, halts: HaltWatch) -> None:
-        self._port, self._history, self._halts = port, history, halts
+    def __init__(self, term: Term, *, needs_token: bool) -> None:
+        """With `needs_token`, the open run's entry proves nothing of this leader's folder."""
+        self._term, self._port, self._history = term, term.port, term.history
+        self._runs = term.history.runs
+        self._outdated = self._runs.entry if needs_token else None
+        self._reading: dict[str, float] = {}  # By address, when it last called without the token.
+        self._awaited_size = ""
 
-    def refusal(self, heartbeat: Heartbeat) -> ExitOrder | None:
-        """The order to exit for this agent alone, if it may not take part."""
-        history = self._history
+    @property
+    def waiting_for(self) -> str:
+        since = self._port.now() - self._term.roster.policy.machine_timeout_s
+        who = ", ".join([each for each, at in self._reading.items() if at > since][:_NAMED])
+        return f"{who} to find the run's token in the shared folder" if who else self._awaited_size
+
+    def admits(self, heartbeat: Heartbeat) -> bool:
+        """Answers an agent that may not take part, or not yet. Raises `MustHalt`."""
+        history, runs = self._history, self._runs
+        agent, number = heartbeat.machine.id, heartbeat.run.number
         if history.job and heartbeat.job not in (0, history.job):
-            return _foreign_folder(heartbeat, f"is that of job {history.job:x}")
-        return history.exit_orders.get(heartbeat.machine.id) or self._missed_halt(heartbeat)
+            self._port.send(agent, _foreign_folder(heartbeat, f"is that of job {history.job:x}"))
+        elif end := history.exit_orders.get(agent) or runs.ends.get(number):
+            self._port.send(agent, end)
+        elif number != runs.number:
+            self._term.roster.expect(agent, self._port.now())
+            self._port.confirm(partial(self._tell_of_run, agent, number))
+        elif self._has_token(heartbeat):
+            self._reading.pop(heartbeat.machine.address, None)
+            return True
+        else:
+            return self._ask_for_token(heartbeat)
+        return False
 
     def reason_to_halt(self, heartbeat: Heartbeat) -> ExitOrder | None:
         """The reason to halt, if an agent with a used folder has come to an empty ledger.
@@ -66,32 +61,89 @@ class Arrivals:
         ledger may be empty for that reason alone. A halt needs a majority, which a deposed leader
         lacks.
         """
+        is_foreign = heartbeat.job and not self._history.view
+        return _foreign_folder(heartbeat, "is empty") if is_foreign else None
+
+    def is_news(self, asked: Run) -> bool:
+        """Whether this opens the next run, or gives another size to a resume that has not begun."""
+        runs = self._runs
+        if asked.number != runs.next:
+            return False
+        return not runs.is_open or bool(self._size and asked.machines not in (0, self._size))
+
+    def before(self, view: View) -> Run | View | None:
+        """The view, or an entry that must precede it, or None to wait. Raises `MustHalt`."""
+        roster, run = self._term.roster, self._run
+        self._awaited_size = ""
+        if self._size not in (0, roster.policy.machines):
+            self._awaited_size = f"agents with --machines {self._size}, as the run was opened with"
+        elif run is None or run.machines != roster.policy.machines:
+            return Run(self._runs.number, roster.policy.machines, view.machines[0].workers)
+        else:
+            heard = (roster.heartbeats.get(machine.id) for machine in view.machines)
+            if all(self._has_token(each) for each in heard if each):
+                return view
+        if self._term.stop_requested and not self._runs.has_begun:
+            raise MustHalt(
+                Exit.STOPPED, f"stopped while waiting for {self.waiting_for or 'agents'}"
+            )
+        return None
+
+    @property
+    def _run(self) -> Run | None:
+        return None if self._runs.entry is self._outdated else self._runs.entry
+
+    @property
+    def _size(self) -> int:
+        """The `--machines` that a resume has yet to begin with, if they were stated."""
+        runs = self._runs
         return (
-            _foreign_folder(heartbeat, "is empty")
-            if heartbeat.job and not self._history.view
-            else None
+            runs.entry.machines if runs.entry and self._history.view and not runs.has_begun else 0
         )
 
-    def _missed_halt(self, heartbeat: Heartbeat) -> ExitOrder | None:
-        """Turns away an agent of a run that has halted, even if it is first heard now.
+    def _has_token(self, heartbeat: Heartbeat) -> bool:
+        token = self._run.token if self._run else 0
+        return not token or (heartbeat.run.token == token and not heartbeat.run.failure)
 
-        A launcher names the halt from which it resumes, also for the agents that it restarts. An
-        agent that was started by hand asks to resume the job only if it is younger than the halt,
-        and than every later request to stop.
+    def _ask_for_token(self, heartbeat: Heartbeat) -> bool:
+        """Returns whether it is heard meanwhile, as it is if it came before the token did.
+
+        Nobody can tell which of two folders is the false one. So a run that has yet to begin ends.
         """
-        halt, process = self._history.last_halt, heartbeat.process
-        if halt is None:
-            return None
-        if process.after_halt is not None:
-            # One that this ledger lacks may be a later one, if this leader has been deposed.
-            missed = process.after_halt in self._halts.earlier
-        else:
-            since_s = self._halts.age_s
-            since_s = self._port.date() - halt.time if since_s is None else since_s
-            # A date before the halt's shows only that one of two clocks is wrong.
-            is_older = 0 <= since_s < process.age_s or self._halts.was_stopped_within(process.age_s)
-            missed = self._history.halt is not None and is_older
-        return ExitOrder(halt.code, halt.reason) if missed else None
+        run, machine, roster = self._run, heartbeat.machine, self._term.roster
+        assert run is not None
+        if heartbeat.run.token != run.token or (failure := heartbeat.run.failure) is None:
+            self._reading[machine.address] = self._port.now()
+            roster.expect(machine.id, self._port.now())
+            self._port.send(machine.id, Enrol(run))
+            return machine.id in roster.heartbeats
+        self._reading.pop(machine.address, None)
+        if not self._runs.has_begun:
+            code = Exit.USAGE if failure.code is Exit.USAGE else Exit.FAILED
+            raise MustHalt(code, f"{machine.address}: {failure.reason}")
+        self._port.send(machine.id, failure)
+        roster.forget(machine.id)
+        return False
+
+    def _tell_of_run(self, agent: int, number: int) -> None:
+        self._port.send(agent, self._news_for(number))
+
+    def _news_for(self, number: int) -> FromLeader:
+        runs = self._runs
+        if runs.is_open and number in (0, runs.number):
+            return Enrol(self._run or Run(runs.number))
+        if number == runs.next:
+            return Busy()
+        if number:
+            return runs.ends.get(number) or lost_run(number)
+        end = runs.ends[runs.number]
+        return ExitOrder(end.code, f"{NO_OPEN_RUN}{without_traceback(end.reason)}")
+
+
+def lost_run(number: int) -> ExitOrder:
+    """As when they have taken up a shared history, which has no run that got nowhere."""
+    why = f"the coordinators know nothing of run {number}, to which this machine belongs"
+    return ExitOrder(Exit.UNAVAILABLE, f"{why}. The same command resumes the job")
 
 
 def _foreign_folder(heartbeat: Heartbeat, ledger: str) -> ExitOrder:

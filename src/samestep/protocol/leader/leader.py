@@ -11,7 +11,7 @@ committed, which `consensus.lineage` relies on. The leader is always in one of t
     Running     a Start, Checkpoint or Finish           Running, at the same step
     Running     a Break or a Trial                      RollCall
     Running     a fault, lateness or a resize           RollCall
-    either      a Halt                                  RollCall, until agents resume the job
+    either      a Halt                                  RollCall, with nobody until the next Run
 
 So every recovery is the same: each member says which state it holds, and a new view follows.
 """
@@ -25,7 +25,9 @@ from samestep.core.entries import (
     Finish,
     Halt,
     Resize,
+    Run,
     Start,
+    Stop,
     Trial,
     View,
 )
@@ -34,7 +36,7 @@ from samestep.core.messages.agents import ExitOrder, Heartbeat, ResultList, Vote
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 from samestep.protocol.leader import proofs
-from samestep.protocol.leader.arrivals import Arrivals, HaltWatch
+from samestep.protocol.leader.arrivals import Arrivals
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.notices import Notices
 from samestep.protocol.leader.roll_call import EndOfView, RollCall
@@ -44,10 +46,13 @@ from samestep.protocol.ports import LeaderPort
 
 
 class Leader:
-    def __init__(self, port: LeaderPort, history: History, term: int, halts: HaltWatch) -> None:
+    def __init__(
+        self, port: LeaderPort, history: History, term: int, *, needs_token: bool = False
+    ) -> None:
+        """With `needs_token`, the open run gets a new entry before its next view."""
         self.term = Term(port, history, term)
         self._port, self._history = port, history
-        self._arrivals = Arrivals(port, history, halts)
+        self._arrivals = Arrivals(self.term, needs_token=needs_token)
         self._cover = Cover(history, self.term.roster)
         reason = "a new leader took over" if self.term.members else ""
         self._phase: RollCall | Running = RollCall(self.term, self._cover, EndOfView(reason))
@@ -55,11 +60,13 @@ class Leader:
         self._queued: list[Resize | Evaluation] = []
         self._must_halt: ExitOrder | None = None
         self._notices = Notices(history)
-        self.stops_by_command = False
+        self._asked: Run | None = None
+        self.stops_by_command = self.term.stop_requested = history.runs.is_stopping
 
     @property
     def waiting_for(self) -> str:
-        return self._phase.waiting_for
+        is_roll_call = isinstance(self._phase, RollCall)
+        return (is_roll_call and self._arrivals.waiting_for) or self._phase.waiting_for
 
     @property
     def lacks_machines(self) -> bool:
@@ -71,9 +78,11 @@ class Leader:
 
     def heartbeat(self, heartbeat: Heartbeat) -> None:
         term, agent = self.term, heartbeat.machine.id
-        if refusal := self._arrivals.refusal(heartbeat):
-            self._port.send(agent, refusal)
-            return
+        try:
+            if not self._arrivals.admits(heartbeat):
+                return
+        except MustHalt as halt:
+            return self.request_halt(halt.exit_order)
         is_new = agent not in term.roster.heartbeats
         if not term.roster.hear(heartbeat, self._port.now()):
             return
@@ -94,13 +103,24 @@ class Leader:
         """Call every few tens of milliseconds. All work that grows with the job is done here."""
         term, now = self.term, self._port.now()
         term.roster.expire(now)
-        term.stop_requested &= bool(term.roster.heartbeats)  # It was not meant for a later run.
-        self.stops_by_command &= term.stop_requested
+        # A signal lapses with the last agent, since it was not meant for the next launch.
+        term.stop_requested &= self.stops_by_command or bool(
+            term.roster.heartbeats or self._arrivals.waiting_for
+        )
         term.invitations.expire(term.members, term.roster.policy, now)
         self._decide(review=True)
 
+    def request_run(self, run: Run) -> bool:
+        """Returns whether the ledger has it. So any number of requests open one run."""
+        if self._arrivals.is_news(run):
+            self._asked = run
+            self._decide()
+            return False
+        return run.number <= self._history.runs.number
+
     def request_stop(self, *, by_command: bool = False) -> None:
-        self.term.stop_requested = bool(self.term.roster.heartbeats)
+        """Stops the open run, if there is one."""
+        self.term.stop_requested = self._history.runs.is_open
         self.stops_by_command |= by_command and self.term.stop_requested
 
     def request_halt(self, why: ExitOrder) -> None:
@@ -175,14 +195,26 @@ class Leader:
     def _next(self, review: bool) -> Entry | EndOfView | None:
         if self._must_halt is not None:
             return self._halt(self._must_halt)
+        runs, asked, self._asked = self._history.runs, self._asked, None
+        if asked and self._arrivals.is_news(asked):
+            return asked
+        if self.stops_by_command and not runs.is_stopping:
+            return Stop(runs.number)
+        if runs.is_stopping and self._has_nobody:
+            raise MustHalt(Exit.STOPPED, "stopped while waiting for agents")
         decision = self._queued.pop(0) if self._queued else self._phase.decide(review=review)
         if isinstance(decision, View) and (why := self._history.objection_to_size(decision)):
             raise MustHalt(Exit.USAGE, why)
-        return decision
+        return self._arrivals.before(decision) if isinstance(decision, View) else decision
+
+    @property
+    def _has_nobody(self) -> bool:
+        roster = self.term.roster
+        return not roster.heartbeats and all(map(roster.lost, self.term.members.values()))
 
     def _halt(self, why: ExitOrder) -> Halt:
         term, history = self.term, self._history
-        # The halt names silent spares too, so that one which wakes later does not resume the job.
+        # The halt names silent spares too, so that any coordinator can tell one that wakes.
         silent = term.roster.known - history.exit_orders.keys()
         agents = tuple(term.members.keys() | term.roster.heartbeats.keys() | silent)
         reason = proofs.explained(why, history)

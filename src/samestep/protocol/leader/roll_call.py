@@ -126,7 +126,7 @@ class RollCall:
         # The machines with checkpoints may be back in a moment, as after a reboot of them all.
         # An empty folder at a holder's old address proves nothing, since its disk may have moved.
         self._complete_at = now if complete_at is None else complete_at
-        patient = now - self._complete_at <= roster.policy.machine_timeout_s
+        patient = now - max(self._complete_at, roster.called_at) <= roster.policy.machine_timeout_s
         recovery, behind = self._plan_to_cover(machines) or (None, ())
         if recovery is None and not self._all_answered(set(self._members)):
             self._wait_for_answers(self._unanswered)

@@ -35,6 +35,8 @@ class Roster:
         self._silences: Counter[int] = Counter()  # By agent, since a step last passed.
         self._agent_by_home: dict[str, int] = {}
         self._began_at = self._arrival_at = self._now = now
+        self.called_at = -inf  # The latest first call of an agent that had yet to be enrolled.
+        self._callers: set[int] = set()
         self.links = BadLinks()
         self.needs_checkpoint = False  # Whether a start from the initial state has just failed.
         # True with `balance`, where the survivors take over a lost machine's slots.
@@ -62,6 +64,12 @@ class Roster:
             self._newcomers.clear()
         self.heartbeats[machine.id], self._heard_at[machine.id] = heartbeat, now
         return True
+
+    def expect(self, agent: int, now: float) -> None:
+        """It has called, and will be heard once it has the run's number and token."""
+        if agent not in self._callers:
+            self._callers.add(agent)
+            self.called_at = now
 
     def choose_policy(self, recorded: Policy | None, members: Iterable[int]) -> None:
         """Decides whose options are in force: the ledger's, or those that new agents ask for.
@@ -237,6 +245,7 @@ class Roster:
         spares = [each for each in self.spares(members) if each.id not in left_out]
         goal = len(members) if staying and not resize else wanted
         asked = not any(map(self._lives, members)) and self._asks_for_other_size
+        enough = len(members) if staying else self._enough_to_recover(members, wanted)
         if not (members or asked or self._any_size) and self._are_unequal(spares):
             members = self.last_machines
         vacant = [each for each in members if each.id not in staying]
@@ -245,7 +254,6 @@ class Roster:
         others = [each for each in spares if each not in heirs.values()]
         places = seating.seat(places, others, max(goal - len(members), 0), self._is_sound)
         least = self.policy.min_machines or (1 if self.may_shrink and staying else wanted)
-        enough = len(members) if staying else self._enough_to_recover(members, wanted)
         floor = min(wanted, least, enough)
         if len(places) < floor or (len(places) < goal and not staying and not self._quiet):
             sizes = spell({each.workers for each in vacant if each not in heirs})
@@ -277,7 +285,8 @@ class Roster:
     def _enough_to_recover(self, members: Sequence[Machine], wanted: int) -> int:
         """How many machines the job waits for when it has lost every member.
 
-        A request to grow can be met later, if only the same options have been given again.
+        A new run has none, and begins at its size. Within a run, a request to grow can be met
+        later, if only the same options have been given again.
         """
         if not members or self.policy.machines != self._last_asked:
             return wanted

@@ -9,6 +9,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages.agents import (
     Action,
     Activity,
+    Enrolled,
     ExitOrder,
     Following,
     Heartbeat,
@@ -25,7 +26,8 @@ IDLE_S = 0.5  # A machine is idle once all of its workers have waited this long 
 
 
 class Heartbeats:
-    def __init__(self, context: Context, own_policy: Policy) -> None:
+    def __init__(self, context: Context, own_policy: Policy, run: int) -> None:
+        self.run = Enrolled(run)
         self.own_policy = own_policy  # The options that this agent was started with.
         self.trouble = ""  # Why this view cannot go on.
         self.failure: ExitOrder | None = None  # Why the job cannot go on.
@@ -142,6 +144,7 @@ class Heartbeats:
             trust=tuple(worker.trust for worker in workers),
             step=context.step,
             delivered=local_workers.delivered,
+            run=self.run,
             activity=self._activity(idle=idle),
             loop=self._loop_progress(),
             follower=Following(local_workers.needs_parts, self.followed, context.caught_up),

@@ -1,5 +1,6 @@
 """An agent's state machine. Every event enters here, and is handed to the part that handles it.
 
+    Enrolment     learns the run's number, and reads its token back.
     Directives    takes directives and views from the leader.
     Steps         does what the directive allows at the current step.
     Follower      does so instead while the machine holds no slot, with what a `Supplier` sends.
@@ -14,12 +15,13 @@ the same code runs in a real agent and in the simulator.
 import numpy as np
 
 from samestep.core.entries import Machine, Policy
-from samestep.core.messages.agents import FromLeader
+from samestep.core.messages.agents import Enrol, FromLeader
 from samestep.core.messages.peers import FromPeer
 from samestep.core.messages.workers import FromWorker
 from samestep.core.reduce.combine import Bytes
 from samestep.protocol.member.context import Context
 from samestep.protocol.member.directives import Directives
+from samestep.protocol.member.enrolment import Enrolment
 from samestep.protocol.member.heartbeats import Heartbeats
 from samestep.protocol.member.steps import Steps
 from samestep.protocol.member.worker_router import WorkerRouter
@@ -29,9 +31,11 @@ NOTHING: Bytes = np.empty(0, np.uint8)
 
 
 class Member:
-    def __init__(self, port: MemberPort, me: Machine, policy: Policy) -> None:
+    def __init__(self, port: MemberPort, me: Machine, policy: Policy, run: int = 0) -> None:
+        """`run` is the number that its launcher has given it, if it has one."""
         self.context = Context(port, me, policy)
-        self.heartbeats = Heartbeats(self.context, policy)
+        self.heartbeats = Heartbeats(self.context, policy, run)
+        self._enrolment = Enrolment(port.disk, self.heartbeats)
         steps = Steps(self.context, self.heartbeats)
         self._directives = Directives(self.context, self.heartbeats, steps)
         self._workers = WorkerRouter(self.context, self.heartbeats, steps)
@@ -44,7 +48,10 @@ class Member:
         self.heartbeats.tick()
 
     def from_leader(self, message: FromLeader) -> None:
-        self._directives.receive(message)
+        if isinstance(message, Enrol):
+            self._enrolment.hear(message.run)
+        else:
+            self._directives.receive(message)
 
     def from_peer(self, message: FromPeer, payload: Bytes = NOTHING) -> None:
         self._peers.receive(message, payload)
