@@ -41,3 +41,9 @@ With no false alarm, one file of 1,024 tokens is enough to refuse. So every file
 need a tenth of a sample, as `token-headers.md` explains.
 
 What still passes: any width under `--header-bytes`, which is how a user overrules these checks, and labels whose name has none of the known words or that are named one by one.
+
+## Sound files that are not text
+
+Those trials had only text, and were run before the fixes below. `experiments/sound_tokens.py` writes 42 shapes, such as DNA, bytes, audio codes and padded rows, in each type that holds them: 218 files.
+Nine were refused for their width, and three of those are [mended](bugs/sound-tokens-refused.md). The other six have two kinds of token in turn, such as a state
+and one of four actions. Their bytes are also valid tokens of twice the width, so they need `--header-bytes 0`, which the message names.

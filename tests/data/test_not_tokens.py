@@ -34,7 +34,28 @@ def test_tokens_after_long_padding_are_no_mask(corpus, indexed):
     assert indexed().records == 480
 
 
-@pytest.mark.parametrize("name", ["labels.npy", "position_ids.npy", "targets/0.npy"])
+def test_a_chromosome_that_begins_with_17_million_unknown_bases_is_no_mask(corpus, indexed):
+    bases = (TOKENS.ravel() % 4 + 1).astype(np.uint8)
+    bases.tofile(corpus / "chr1.bin")
+    np.concatenate([np.zeros(17 << 20, np.uint8), bases]).tofile(corpus / "chr15.bin")
+    assert indexed(dtype="uint8", window=1024).records == 17 * 1024 + 20
+
+
+def test_bytes_in_long_rows_whose_padding_has_two_equal_halves(corpus, indexed):
+    row = np.where(np.arange(len(TEXT)) < 200, TEXT.astype(np.uint16) % 128, 257)
+    row.tofile(corpus / "a.bin")
+    assert indexed(dtype="uint16", window=len(row)).records == 1
+
+
+def test_the_name_of_a_language_is_no_column(corpus, indexed):
+    np.save(corpus / "Python.npy", TOKENS)
+    np.save(corpus / "TypeScript.npy", TOKENS + 1)
+    assert indexed().records == 80
+
+
+@pytest.mark.parametrize(
+    "name", ["labels.npy", "position_ids.npy", "targets/0.npy", "token_type_ids.npy"]
+)
 def test_another_column_beside_the_tokens_needs_a_choice(corpus, indexed, name):
     (corpus / name).parent.mkdir(exist_ok=True)
     np.save(corpus / "input_ids.npy", TOKENS)
@@ -86,8 +107,9 @@ def test_one_file_of_another_width_among_many(corpus, indexed, most, odd):
         (np.random.default_rng(0).integers(0, 262_144, 8000), "uint32"),
         (np.random.default_rng(0).integers(0, 100_000_000, 8000), "uint32"),
         (np.random.default_rng(0).integers(0, 256, 2000), "uint8"),
+        (np.random.default_rng(0).normal(0, 14_000, 16_000).clip(-32_000, 32_000), "int16"),
     ],
-    ids=range(7),
+    ids=range(8),
 )
 def test_unusual_tokens_of_the_right_type(corpus, indexed, tokens, dtype):
     tokens.ravel()[:16] = TOKENS[0, :16] % 256  # A start that is like no header.

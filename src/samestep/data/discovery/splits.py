@@ -16,7 +16,7 @@ WORDS = {
     **dict.fromkeys(("test", "testing", "eval", "evaluation", "heldout", "holdout"), "test"),
 }
 # What a tokenizer gives beside the tokens, in arrays of the same type and shape.
-COLUMNS = {"label", "target", "position", "segment", "type", "offset", "length"}
+COLUMN = re.compile(r"\b(label|target|position|segment|token type|type id|offset|length)s?\b")
 ANY_WORD = re.compile("|".join(WORDS), re.IGNORECASE)
 WORD_BREAK = re.compile(r"[\W_]+|(?<=[a-z])(?=[A-Z])")
 SHARD = re.compile(r"(.*?)[-_.]?\d+[-_]of[-_](\d+)")
@@ -39,8 +39,8 @@ def check_columns(selection: Selection) -> None:
     for choice in selection.choices:
         parts = defaultdict(set)
         for path in choice:
-            words = {word.removesuffix("s") for word in _parse(selection.relative(path))[1]}
-            parts[" ".join(f"{word}s" for word in sorted(words & COLUMNS)) or "ids"].add(path)
+            words = set(COLUMN.findall(" ".join(_parse(selection.relative(path))[1])))
+            parts[" ".join(f"{word}s" for word in sorted(words)) or "ids"].add(path)
         if len(parts) > 1:
             selection.ask_to_choose("arrays of several kinds, by their names", parts)
 

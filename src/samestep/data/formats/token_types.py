@@ -4,6 +4,7 @@ A token's upper half is far smaller than its lower half, and two neighbouring to
 Read at another width, one of the two stops being true. journal/token-types.md has the error rates.
 """
 
+import os
 from typing import Any
 
 import numpy as np
@@ -15,18 +16,20 @@ _MASK_BYTES = b"\0\1", b"\0\x80\x3f", b"\0\xf0\x3f"  # Those of 0 and 1, as inte
 
 
 def is_mask(path: str, start: int) -> bool:
-    """Whether the file holds only zeros and ones, of any width, from byte `start` on."""
-    seen, size = set[int](), 0
+    """Whether the file holds only zeros and ones, of any width, from byte `start` on.
+
+    Of a large file only a sample is read, which is spread over all of it.
+    """
+    seen = set[int]()
     with open(path, "rb") as stream:
-        stream.seek(start)
-        for _ in range(_MOST_BLOCKS):
-            if not (block := stream.read(_BLOCK_BYTES)):
-                break
+        end = os.fstat(stream.fileno()).st_size
+        blocks = range(start, end, _BLOCK_BYTES)
+        for offset in blocks[:: -(len(blocks) // _MOST_BLOCKS + 1)]:
+            block = os.pread(stream.fileno(), _BLOCK_BYTES, offset)
             seen.update(np.flatnonzero(np.bincount(np.frombuffer(block, np.uint8))).tolist())
-            size += len(block)
             if not any(map(seen.issubset, _MASK_BYTES)):
                 return False
-    return size >= _FEWEST_BYTES
+    return end - start >= _FEWEST_BYTES
 
 
 def doubt_about_type(sample: bytes, dtype: np.dtype[Any]) -> str | None:
@@ -69,8 +72,10 @@ def _are_pairs(tokens: NDArray[Any]) -> bool:
     if tokens.itemsize == 2 and not _is_text(tokens.tobytes()):
         return False  # Nearly any two bytes are one token of a large vocabulary.
     halves = tokens.view(f"<u{tokens.itemsize // 2}").reshape(-1, 2)
-    # Padding is 0 or a small negative number.
-    halves = halves[(tokens != 0) & (halves[:, 1] != np.iinfo(halves.dtype).max)]
+    # Padding is 0, a small negative number, or the commonest token.
+    values, counts = np.unique(tokens, return_counts=True)
+    is_padding = np.isin(tokens, (0, values[counts.argmax()]))
+    halves = halves[~is_padding & (halves[:, 1] != np.iinfo(halves.dtype).max)]
     if len(halves) < FEWEST_TOKENS:
         return False
     lower, upper = np.log2(halves + 1.0).mean(axis=0)
@@ -83,6 +88,9 @@ def _is_text(sample: bytes) -> bool:
 
 
 def _have_wrapped(tokens: NDArray[Any]) -> bool:
-    """Whether they look like ids of 32,768 and more, which 16 bits with a sign cannot hold."""
-    negative = np.unique(tokens[tokens < 0])
-    return len(negative) > FEWEST_TOKENS and bool(np.median(negative) < -(2**13))
+    """Whether they look like ids of 32,768 and more, which 16 bits with a sign cannot hold.
+
+    Those lie at least as thickly near -32,768 as near 0, where padding and a signal's values lie.
+    """
+    negative = tokens[tokens < -256]
+    return len(np.unique(negative)) > FEWEST_TOKENS and bool(np.median(negative) < -14_000)
