@@ -302,7 +302,7 @@ def shrunk(random):
     return stack
 
 
-def simulate(world, *, balance=False, alone=False, pair=False):
+def simulate(world, *, balance=False, alone=False, pair=False, has_callback=False):
     """With `balance` the job always balances, and is long and patient enough to be followed.
 
     With `alone` it has one machine, whose workers are killed one at a time. With `pair`
@@ -352,6 +352,7 @@ def simulate(world, *, balance=False, alone=False, pair=False):
             shares_update=random.random() < 0.3,
             knows_rank=random.random() < 0.1,
             forgets=random.choice([""] * 8 + ["compute", "update"]),
+            has_callback=has_callback,
         )
         job.keeper.lag_s = (0, 0, 0.3, 3.0)[job.start.limit * len(job.homes) % 4]
         if job.start.settings.stateless and job.habits.forgets == "update":
@@ -363,6 +364,11 @@ def simulate(world, *, balance=False, alone=False, pair=False):
             run_to_the_end(job, kind)
         elif job.referee.ending.code is Exit.FINISHED and random.random() < 0.3:
             look_back(job, kind)
+
+
+def simulate_with_callback(world):
+    kinds = {}, {}, {"balance": True}, {"balance": True, "alone": True}, {"pair": True}
+    simulate(world, has_callback=True, **world.random.choice(kinds))
 
 
 def run_to_the_end(job, kind):

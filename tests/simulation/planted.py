@@ -17,6 +17,7 @@ from samestep.protocol.leader.bad_links import BadLinks
 from samestep.protocol.leader.checkpoint_schedule import CheckpointSchedule
 from samestep.protocol.leader.cover import Cover
 from samestep.protocol.leader.cover_review import CoverReview
+from samestep.protocol.leader.delivery import Delivery
 from samestep.protocol.leader.pace import Pace
 from samestep.protocol.leader.roster import Roster
 from samestep.protocol.leader.running import Running
@@ -151,6 +152,21 @@ ALONE_BUGS = {
     "a checkpoint passes a lone follower by": (alone._stays, "directive.save or", ""),
     "a lone follower meets the others": (Meetings.arrive, "if worker.alone:", "if False:"),
     "a named checkpoint passes it by": (Attempt.try_vote, "if self._is_short and", "if False and"),
+}
+
+METRICS_BUGS = {
+    "rows count once sent": (
+        Delivery._send,
+        "self._sent_from = self.taken",
+        "self.taken = steps.stop",
+    ),
+    "a row is sent before its pass": (
+        Delivery.learned,
+        "(entry.step, self",
+        "(entry.step + 1, self",
+    ),
+    "a follower is not awaited": (Delivery._settle, "for agent in owing", "for agent in ()"),
+    "the end does not wait": (Delivery.close, "_settle(history.cursor, ())", "_owing = None"),
 }
 
 FORK_BUGS = {

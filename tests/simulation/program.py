@@ -47,6 +47,7 @@ class Habits:
     shares_update: bool = False  # A machine's workers each write a share of its one state.
     knows_rank: bool = False  # It computes other bits when it stands in for another rank.
     strays_at: int | None = None  # An edit has changed the update that leads to this step.
+    has_callback: bool = False  # It sets metrics in each pass, and calls `job.on_metrics`.
     forgets: str = ""  # A restored worker's "compute" or "update" gives other bits.
 
 

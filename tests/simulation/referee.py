@@ -34,6 +34,7 @@ from samestep.core.reduce.arithmetic import checksum
 from samestep.protocol.history import History
 
 from . import program
+from .deliveries import Deliveries
 from .passes import Passes
 from .world import require
 
@@ -51,7 +52,7 @@ def _same(first, second):
 class Referee:
     def __init__(self, job):
         self.history = History()
-        self.saved, self.passes = set(), Passes()
+        self.saved, self.passes, self.deliveries = set(), Passes(), Deliveries(job)
         self.restored = False  # Whether any worker was given the state of a step after the first.
         self.ending = None  # The halt after which the operator does not resume the job.
         self.excused = {Exit.FINISHED}  # Faults add the other ways in which the job may halt.
@@ -142,12 +143,14 @@ class Referee:
                 self.ends[history.runs.next], self._run = ExitOrder(entry.code, entry.reason), None
                 if entry.code is Exit.FINISHED:
                     self.passes.require_none_dropped()
+                    self.deliveries.require_all()
                     limit = self._job.end
                     require(history.finished and history.cursor == limit, "the job ended early")
                     size = history.view.world_size
                     left = {(limit, rank, size) for rank in range(size)}
                     require(left <= self._finishers, "a rank never reached the end of its program")
         history.apply(index, entry)
+        self.deliveries.recorded(history.delivered)
 
     def _require_enrolled(self, view):
         require(self._run, "a view began outside any run")

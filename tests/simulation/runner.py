@@ -12,6 +12,7 @@ SCENARIOS = {
     "followers": partial(job.simulate, balance=True),
     "alone": partial(job.simulate, balance=True, alone=True),
     "pairs": partial(job.simulate, pair=True),
+    "metrics": job.simulate_with_callback,
     "forks": forks.simulate,
     "links": links.simulate,
 }

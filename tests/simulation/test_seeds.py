@@ -19,6 +19,7 @@ from .planted import (
     JOB_BUGS,
     LEDGER_BUGS,
     LINK_BUGS,
+    METRICS_BUGS,
     MOVE_BUGS,
     plant,
 )
@@ -47,6 +48,7 @@ MUST_HAPPEN = {
     },
     "alone": {"proof by a follower", "update by a worker that follows alone", "failed proof"},
     "pairs": {"lone survivor ahead", "Break", "shared update", "new world size"},
+    "metrics": {"metrics delivered again", "followed by a worker", "Break", "new world size"},
     "forks": {"fork", "fork at the end", "commit without every rank", "Halt with STOPPED"},
     "links": {
         *("takeover", "damaged payload", "new world size", "View from CHECKPOINT"),
@@ -70,6 +72,7 @@ _QUICKLY_FOUND = {
             ("followers", 0, 900),
             ("alone", 0, 450),
             ("pairs", 0, 450),
+            ("metrics", 0, 300),
             ("forks", 0, 300),
             ("links", 0, 600),
         ]
@@ -133,6 +136,7 @@ def test_a_seed_replays_in_another_process():
             ("job", JOB_BUGS),
             ("followers", FOLLOWER_BUGS),
             ("alone", ALONE_BUGS),
+            ("metrics", METRICS_BUGS),
             ("forks", FORK_BUGS),
             ("links", LINK_BUGS),
         ]

@@ -7,6 +7,7 @@ import numpy as np
 from samestep.core.messages.agents import Action, Findings, LayerSettings
 from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet, Met
+from samestep.core.messages.metrics import MetricRows, RowsTaken
 from samestep.core.messages.workers import (
     Admit,
     Began,
@@ -42,7 +43,7 @@ class Worker(Process):
         self.step = self.go = self._body = None
         self.noise = 0  # Set by a fault, to make it compute other bits.
         self.dies_when_done = self.fails_in_pass = False
-        self._names = None
+        self._names, self._metrics = None, {}
         self.left = self._forgot = False
         self._results = {}
         self._inbox = deque()
@@ -99,6 +100,8 @@ class Worker(Process):
                     require(message.step == self.step, f"{self.address} is not at the step to save")
                     self.job.carried.gave(self, blob := self.job.carried.of(self))
                     self._say(CarriedBytes(self.step, BlobId(len(blob), checksum(blob))), blob)
+                case MetricRows():
+                    self._deliver(message)
                 case Go():
                     self._begin(message)
                 case Slots() if self.go and message.run == self.go.run:
@@ -119,6 +122,13 @@ class Worker(Process):
                     self.step, self.go = self.step + 1, None
                     self.job.referee.passes.began(self, self._rank)
                     self._begin_pass(fresh)
+
+    def _deliver(self, batch):
+        require(not self._body, f"{self.address} got metrics in the middle of a step")
+        rows = batch.rows[: self.world.random.choice([2, len(batch.rows)])]
+        for step, row in enumerate(rows, batch.first):
+            self.job.referee.deliveries.took(self, step, row)
+        self._work(self.world.duration(0.05), self._say, RowsTaken(batch.first + len(rows)))
 
     def _begin_pass(self, fresh):
         self._fresh, self._busy = fresh, True
@@ -154,6 +164,8 @@ class Worker(Process):
             self.crash("exited with code 1")
             return
         self.job.referee.passes.end(self, self._rank)
+        if habits.has_callback:
+            self._metrics = {"step": self.step - 1.0, f"rank {self._rank}": 1.0}
         if fresh and self.step == habits.breaks_at:
             self.left = True
             self._work(self.world.duration(0.3), self._say, Left())
@@ -233,7 +245,9 @@ class Worker(Process):
             self._say(Compared(go.run), self.state)
         work = self._work_digests(task, held)
         layers = {} if self._names is None else {"the loop": LayerSettings(frozenset(), {})}
-        self._say(Done(go.run, Findings(state, (), self._names, work, layers=layers), 0, busy_us))
+        logs = {"metrics": self._metrics, "has_callback": self.job.habits.has_callback}
+        findings = Findings(state, (), self._names, work, layers=layers, **logs)
+        self._say(Done(go.run, findings, 0, busy_us))
 
     def _claims(self, go):
         """Yields its slots as it gets them, and None while it waits for more."""
