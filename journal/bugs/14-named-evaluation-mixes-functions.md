@@ -1,13 +1,13 @@
-# Two functions under one name give a mixture of their sums (open)
+# Two functions under one name give a mixture of their sums
 
 **Found by.** An independent test of the bugs that the journal and the manual had listed.
 
 **How it showed.** Two ranks passed one name, and functions that sum to 640 and 64,000. Both got
 32,320, with exit 0. The program breaks the rule for a name.
 
-**Cause.** Parts are shared out by name alone, and none is computed twice.
+**Cause.** Parts were shared out by name alone, and none was computed twice.
 
-**Three fixes were built, and none is kept.** Each makes the case's check pass. Two of them use a function's *look*: a digest of its code and of
+**Three fixes were built for 0.4, and none was kept.** Each makes the case's check pass. Two of them use a function's *look*: a digest of its code and of
 the functions that it calls, of the plain values in its closure, defaults and globals, and of the rank if it reads one.
 Each ran 61 tests of evaluations. The times are for 400 parts of 20 ms on 8 workers, with a correct function that prints on rank 0. Sharing takes 1.1 s.
 
@@ -26,5 +26,6 @@ give the same results, call for call. The manual promises the correct one 32,320
 call, and then a rounded timing differs just as a wrong setting does. Reading the code in place of its results is a guess, since the rank may
 come from a file or from C. A fix needs the program to say which keys may differ, and to allow a repeated call. That is a change of the interface.
 
-**Test.** `test_ranks_that_give_one_name_to_two_functions_get_their_own_sums_or_a_stop` in
-`tests/promises/test_evaluations.py`, which is expected to fail.
+**Fix.** A rank whose function reads other values computes one part again, and `varying=` names the keys that may differ. See `../named-evaluations.md`.
+
+**Test.** `test_ranks_that_give_one_name_to_two_functions_are_stopped` in `tests/promises/test_evaluations.py`.

@@ -50,7 +50,7 @@ def test_ranks_share_the_work_and_training_cannot_tell(shell):
     run = start(shell, "run", "--workers", 2, "--machines", 2, args=["--part-s", 0.05])
     digest, _ = outcome(shell, "run", run)
     parts = [(rank, ids) for when, rank, ids in notes(shell, "run", "parts") if when == "5"]
-    common = parts[0][1]
+    common = max((ids for _, ids in parts), key=[ids for _, ids in parts].count)
     assert sorted(rank for rank, ids in parts if ids == common) == [0, 1, 2, 3]
     assert sorted(each for _, ids in parts for each in ids) == sorted([*range(103), *common * 3])
     assert len({rank for rank, ids in parts if ids != common}) > 1

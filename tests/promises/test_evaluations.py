@@ -75,6 +75,13 @@ def logged(part):
     print("part", part.slot, "by", job.rank)
     return count(part)
 
+def collecting(part):
+    seen.append(part.slot)
+    print("part", part.slot)
+    return count(part) | {"clock": time.time()}
+
+seen = []
+
 def values(rank):
     loop, closed, gone = [rank], io.StringIO(), Measure
     loop.append(loop)
@@ -112,6 +119,7 @@ with samestep.join(data, seed=1, global_batch=8, steps=1, state=None) as job:
         "timing": [timed(9)],
         "rounded timing": [timed(1)],
         "logged": [logged],
+        "collecting": [collecting],
     }[sys.argv[1]]
     for function in [count, *functions]:
         varying = ["seconds"] * ("timing" in sys.argv[1] and function is not count)
@@ -138,6 +146,11 @@ def test_whatever_a_correct_function_holds_it_gives_the_plain_sums(shell, functi
     if functions == "tensors":
         pytest.importorskip("torch")
     evaluate(shell, functions, name)
+
+
+def test_a_named_function_that_is_alike_on_all_ranks_repeats_no_part(shell):
+    lines = evaluate(shell, "collecting", "held out")
+    assert sorted(int(line.split()[-1]) for line in lines if "part" in line) == list(range(20))
 
 
 def test_a_named_function_that_logs_its_rank_repeats_one_part_on_each_rank(shell):
@@ -219,13 +232,11 @@ def test_a_rank_that_comes_too_late_to_take_part_is_stopped_too_and_so_is_the_re
 
 
 RARE_JOB = """
-import itertools, time, samestep
-
-calls = itertools.count()
+import time, samestep
 
 def scaled(part, scale):
     time.sleep(0.02)
-    return {{"score": len(part.ids) * (scale if next(calls) else 1)}}
+    return {{"score": len(part.ids) * (scale if part.slot >= 20 else 1)}}
 
 data = samestep.Manifest.from_counts([1280])
 with samestep.join(data, seed=1, global_batch=640, state=None) as job:
@@ -247,7 +258,7 @@ with samestep.join(data, seed=1, global_batch=640, state=None) as job:
 )
 def test_two_functions_that_agree_on_the_common_part_are_not_mixed(shell, function):
     lines = run_misnamed(shell, RARE_JOB.format(function), 0).out.splitlines()
-    assert {"[rank 0] score 1280", f"[rank 1] score {32 + 39 * 3200}"} <= {*lines}
+    assert {"[rank 0] score 1280", f"[rank 1] score {20 * 32 + 20 * 3200}"} <= {*lines}
 
 
 @pytest.mark.parametrize(

@@ -9,10 +9,11 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from samestep.core import entries
 from samestep.core.entries import Commit, Evaluation, Fork, Machine, StateSource, Timing, View
-from samestep.core.messages.evaluation import SAMPLE_TASK, Answer, Ask, Call, Wanted
+from samestep.core.messages.evaluation import SAMPLE_TASK, Answer, Ask, Call, Sample, Wanted
 from samestep.core.reduce.tree_sum import Value
 from samestep.protocol.history import History
 from samestep.protocol.leader.evaluations import EvaluationScheduler
@@ -132,9 +133,10 @@ class Cluster:
         key=lambda rank: 7,
         code=lambda rank: 1,
         sample=lambda rank: 1,
+        reads=lambda rank: rank % 2,
     ):
         """Each rank's answer. With `tasks` the call has a name. A rank that dies calls again."""
-        step, answers, calls = self.history.cursor, {}, {}
+        step, answers, calls, last = self.history.cursor, {}, {}, {}
         self.all_are_stored = bool(tasks) or self.world_size <= MAX_RESULTS
         evaluations = {
             worker.rank: (each, worker)
@@ -144,7 +146,7 @@ class Cluster:
         for rank in evaluations if ranks is None else ranks:
             alone = None if tasks else rank
             calls[rank] = Call(
-                step, key(rank), in_pass, 1, self.world_size, alone, rank, code(rank)
+                step, key(rank), in_pass, 1, self.world_size, alone, rank, code(rank), reads(rank)
             )
         late = list(calls)
         self.random.shuffle(late)
@@ -170,13 +172,19 @@ class Cluster:
                 elif self.chance(0.05):
                     worker.set_ask(None)
                     late.append(worker.rank)
+                    last.pop(worker.rank, None)
                 else:
                     is_sample = reply.task == SAMPLE_TASK
                     self.computed += not is_sample
                     self.sampled += is_sample
-                    sums = None if is_sample else function(worker.rank, reply.task)
-                    own = {"x": sample(worker.rank)} if tasks else None
-                    wanted = Wanted(calls[worker.rank], tasks or 1, reply.task, sums, sample=own)
+                    rank, part = worker.rank, reply.part if is_sample else reply.task
+                    wanted = last.get(rank, Wanted(calls[rank], tasks or 1))
+                    if tasks and (is_sample or not wanted.sample):
+                        own = Sample(part, rank, reads(rank), {"x": sample(rank)})
+                        wanted = replace(wanted, sample=own)
+                    if not is_sample:
+                        wanted = replace(wanted, done=part, sums=function(rank, part))
+                    last[rank] = wanted
                     evaluations[worker.rank][0].want(worker, wanted)
             if len(answers) == len(calls):
                 return answers
@@ -253,11 +261,18 @@ def test_functions_with_one_name_and_other_code_are_summed_apart(seed):
     assert cluster.replay(**options) == answers
 
 
+@pytest.mark.parametrize("seed", range(20))
+def test_ranks_whose_functions_read_the_same_are_never_tested(seed):
+    cluster = small_cluster(seed)
+    answers = cluster.evaluate(lambda rank, task: {"x": value(1)}, tasks=9, reads=lambda rank: 1)
+    assert not cluster.sampled and all(each == {"x": value(9)} for each in answers.values())
+
+
 def test_a_replay_repeats_no_sample_that_has_matched():
     cluster = Cluster(0, machines=8, workers=8, faults=0)
     answers = cluster.evaluate(lambda rank, task: {"x": value(1)}, tasks=3)
     cluster.commit()
-    assert cluster.sampled == 64 and len(cluster.committed()) == 2
+    assert 0 < cluster.sampled <= 32 and len(cluster.committed()) == 2
     cluster.history.cursor -= 1
     cluster.sampled = 0
     cluster.launch()

@@ -150,10 +150,7 @@ def test_ranks_that_import_different_modules_share_a_named_evaluation(shell):
     put(shell.folder / "rates.py", 1)
     before = "if os.environ['RANK'] == '0': import rates; __import__('ot' + 'her')"
     put(shell.folder / "other.py", 1)
-    loop = """
-        sums = job.evaluate(data, lambda _: {"x": time.time()}, name="clock", varying=["x"])
-        state["w"] += sums["x"]
-    """
+    loop = "state['w'] += job.evaluate(data, lambda _: {'x': time.time()}, name='clock')['x']"
     write(shell, before=before, loop=loop, steps=2)
     run(shell)
 

@@ -5,21 +5,21 @@ that it ran: the state, its layers' modes and the random generators are left as 
 
 Two ranks' functions may differ, and only running both on every part would show it. So ranks share
 the work only if the program says that they evaluate the same thing, by giving the call a name. The
-functions' code, and their results on one part, test that word. See journal/named-evaluations.md.
+functions' digests test that word, and if they differ, one part does.
+See journal/named-evaluations.md.
 """
 
-import inspect
 import sys
 import time
 import traceback
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import closing
-from functools import cached_property, partial
-from types import CodeType
+from functools import cached_property
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from samestep.core.entries import digest_of
@@ -37,6 +37,7 @@ from samestep.state.torch.kept_settings import KeptSettings
 from samestep.system.own_code import is_own
 from samestep.worker.body.run import dtype_name
 from samestep.worker.compilers import forget_history
+from samestep.worker.function_digests import code_digest, reads_digest
 from samestep.worker.map_reduce import names_in
 from samestep.worker.seeding import generators_kept, part_seed, seed_generators
 from samestep.worker.session import Session
@@ -115,9 +116,10 @@ class Evaluator:
         # Without a name, what a rank evaluates may depend on how many ranks there are.
         owner = world_size if name is None else ascii(name)
         key = self._key((sorted(before.items()), manifest.fingerprint, batch, owner))
-        alone, code = (rank, 0) if name is None else (None, _code_digest(function))
-        number = self._calls.total()
-        call = Call(self._step, key, self._in_pass, number, world_size, alone, rank, code)
+        call = Call(self._step, key, self._in_pass, self._calls.total(), world_size, rank, rank)
+        if name is not None:
+            code, reads = code_digest(function), reads_digest(function, rank)
+            call = replace(call, rank=None, code=code, reads=reads)
         began, settings = time.monotonic(), KeptSettings(self._state.values)
         with generators_kept(), closing(Reader(manifest, is_aside=True)) as reader:
 
@@ -133,7 +135,7 @@ class Evaluator:
             answer = self._work(call, parts, leaf, varying, lambda: self._refuse_change(before))
         if answer.error:
             raise UsageError(f"the evaluation named {name!r}: {answer.error}")
-        if alone == 0 and world_size > 1:
+        if call.rank == 0 and world_size > 1:
             self._advise(time.monotonic() - began, world_size)
         return {key: _final(value, len(parts)) for key, value in sorted(answer.sums.items())}
 
@@ -166,11 +168,14 @@ class Evaluator:
         tasks = _MAX_TASKS if call.rank is None else 1
         width = 1 << ((len(parts) - 1) // tasks).bit_length()
         wanted, tasks_done = Wanted(call, -(-len(parts) // width)), 0
-        # The sample moves from call to call, and is not the last part, which may be short.
-        common, sampled = call.key % max(len(parts) - 1, 1), dict[int, Sums]()
+        samples: dict[int, Sample] = {}
+        was_tested = False
 
-        def leaf_once(slot: int) -> Sums:
-            return sampled[slot] if slot in sampled else leaf(slot)
+        def sampling_leaf(slot: int) -> Sums:
+            sums = leaf(slot)
+            if call.rank is None and not samples:
+                samples[slot] = _sample(call, slot, sums, varying)
+            return sums
 
         try:
             while True:
@@ -180,18 +185,19 @@ class Evaluator:
                     break
                 assert reply.task is not None
                 if reply.task == SAMPLE_TASK:
-                    sampled[common] = leaf(common)
-                    sample = _sample(sampled[common], varying)
-                    wanted = Wanted(call, wanted.tasks, reply.task, sample=sample)
+                    if reply.part not in samples:
+                        samples[reply.part] = _sample(call, reply.part, leaf(reply.part), varying)
+                    wanted, was_tested = replace(wanted, sample=samples[reply.part]), True
                     continue
-                sums = self._task(call, parts[reply.task * width :][:width], leaf_once)
-                wanted = Wanted(call, wanted.tasks, reply.task, sums, sample=wanted.sample)
+                sums = self._task(call, parts[reply.task * width :][:width], sampling_leaf)
+                sample = wanted.sample or samples.get(reply.task * width)
+                wanted = Wanted(call, wanted.tasks, reply.task, sums, sample=sample)
                 tasks_done += 1
                 if tasks_done == 1:
                     check()
         finally:
             self._session.tell(Evaluated())
-        if tasks_done > 1 or (sampled and not tasks_done):
+        if tasks_done > 1 or was_tested:
             check()
         return reply
 
@@ -222,30 +228,11 @@ class Evaluator:
             )
 
 
-def _code_digest(function: Any) -> int:
-    """Of the code that a call enters first. It says nothing of what that code reads or calls."""
-    while isinstance(function, partial) or inspect.ismethod(function):
-        function = function.func if isinstance(function, partial) else function.__func__
-    entry = (
-        function
-        if inspect.isfunction(function)
-        else inspect.getattr_static(type(function), "__call__", None)
-    )
-    return digest_of(_described(entry.__code__)) if inspect.isfunction(entry) else 0
-
-
-def _described(constant: object) -> object:
-    """A piece of compiled code, in a form that is the same in every process."""
-    if isinstance(constant, CodeType):
-        names = constant.co_names, constant.co_freevars
-        return constant.co_code, names, [_described(each) for each in constant.co_consts]
-    return sorted(map(ascii, constant)) if isinstance(constant, frozenset) else ascii(constant)
-
-
-def _sample(sums: Sums, varying: Collection[str]) -> Sample:
+def _sample(call: Call, part: int, sums: Sums, varying: Collection[str]) -> Sample:
     if unknown := [key for key in varying if not (isinstance(key, str) and key in sums)]:
         raise UsageError(f"varying names {unknown[0]!r}, a key that the function does not return")
-    return {key: 0 if key in varying else digest_of(value) for key, value in sums.items()}
+    found = {key: 0 if key in varying else digest_of(value) for key, value in sums.items()}
+    return Sample(part, call.caller, call.reads, found)
 
 
 def _leaf(values: Mapping[str, Any]) -> Sums:

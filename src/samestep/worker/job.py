@@ -221,8 +221,8 @@ class Job:
         itself. The sums are stored, so a replay gets them back. It may take any time as long as
         its parts keep ending, and no digest includes the sums.
 
-        Ranks that share the work all compute one common part, and must get the same bits for it,
-        but for the keys in `varying`, such as a timing.
+        If `function` reads other values on another rank, that rank computes one part again. It
+        must get the same bits, but for the keys in `varying`, such as a timing.
         """
         if self._session.in_body:
             raise UsageError("evaluate belongs in the loop or after it, not in a body or function")

@@ -3,8 +3,8 @@
 The data is cut into parts, which are the leaves of the sum tree. A task is a whole subtree of
 parts, so neither who does a task nor how large tasks are can change a bit of the total.
 
-Before a rank takes any task of a shared call, or its answer, it computes the call's *sample*: one
-part, which is the same on every rank.
+The first part that any rank reports is a shared call's *sample*. A rank whose function reads other
+values must compute that part too, to the same bits, before it adds to the total or gets it.
 """
 
 from samestep.core.entries import Record, digest_of
@@ -12,8 +12,14 @@ from samestep.core.reduce.tree_sum import Sums
 
 SAMPLE_TASK = -1
 
-Sample = dict[str, int]
-"""A digest of each key's value in the sample. It is 0 for a key that the program says may vary."""
+
+class Sample(Record, frozen=True):
+    """One rank's results for one part. The ledger has it, so this is stored data."""
+
+    part: int
+    rank: int
+    reads: int  # See `Call`.
+    digests: dict[str, int]  # By key. It is 0 for a key that the program says may vary.
 
 
 class Call(Record, frozen=True):
@@ -26,7 +32,8 @@ class Call(Record, frozen=True):
     world_size: int
     rank: int | None  # The rank that computes the sums alone, or None if the ranks share the work.
     caller: int = 0  # The worker's rank.
-    code: int = 0  # A digest of the function's code, if the work is shared.
+    code: int = 0  # A digest of the function's code, if the work is shared,
+    reads: int = 0  # and one of the values that it can be seen to read.
 
     @property
     def place(self) -> tuple[int, int]:
@@ -47,7 +54,7 @@ class Wanted(Record, frozen=True, tag=True):
     done: int | None = None  # The task that it has just finished,
     sums: Sums | None = None  # with these sums.
     working: bool = False  # True if this only reports progress on the task that it has.
-    sample: Sample | None = None  # Once it has done `SAMPLE_TASK`.
+    sample: Sample | None = None  # Its first part, or the one that `SAMPLE_TASK` asked for.
 
 
 class Evaluated(Record, frozen=True, tag=True):
@@ -72,6 +79,7 @@ class Grant(Record, frozen=True, tag=True):
     done: int | None
     task: int | None
     overdue: bool = False  # The worker may have hung, so the deadline applies to it again.
+    part: int = 0  # Which one to compute for `SAMPLE_TASK`.
 
 
 class Answer(Record, frozen=True, tag=True):

@@ -6,7 +6,7 @@ handed out again, and only its first result counts. Only totals are stored, and 
 before the ledger has it. Until then agents repeat themselves, and a new leader starts over.
 
 Only calls with a name are shared out, and only among ranks whose functions have the same code. A
-rank neither adds to a total nor gets one before its sample has matched the first caller's. A call
+rank neither adds to a total nor gets one before it agrees with the call's sample. A call
 without a name is a single task, which is done by the rank that made the call.
 """
 
@@ -40,10 +40,12 @@ class _Lease:
 
 
 class _SharedPass:
-    def __init__(self, first: Wanted, sample: Sample) -> None:
-        self.call, self.sample = first.call, sample
+    def __init__(self, first: Wanted) -> None:
+        self.call = first.call
+        self.sample: Sample | None = None
+        self.unchecked: dict[Asker, Ask] = {}  # They came before the sample, and so have no sums.
         self.sum = TreeSum(first.tasks)
-        self.ranks: dict[int, set[int]] = {}  # By agent, the callers that have this sample.
+        self.ranks: dict[int, set[int]] = {}  # By agent, the callers that agree with the sample.
         self.asked_at = 0.0
         self._fresh = iter(range(first.tasks))
         self._done: set[int] = set()
@@ -129,36 +131,45 @@ class EvaluationScheduler:
     # Calls with a name.
 
     def _share(self, ask: Ask, now: float, deadline_s: float) -> None:
-        call, sample = ask.wanted.call, ask.wanted.sample
-        stored = self._stored.shared(call)
-        if stored and (stored.sample is None or stored.bits >> call.caller & 1):
-            self._answer(ask, stored.sums)
-        elif sample is None:
-            self._grant_own(ask, SAMPLE_TASK, deadline_s)
-        elif stored is None or stored.sample is None:
-            shared = self._pass_for(ask.wanted, sample, now)
-            if self._matches(ask, shared.sample, shared.call.caller):
-                self._take_part(shared, ask, now)
-                self._report_if_overdue(ask, deadline_s)
-        elif self._matches(ask, stored.sample, stored.bits.bit_length() - 1):
-            self._stored.add_caller(call)
-            self._answer(ask, stored.sums)
+        call, worker = ask.wanted.call, (ask.agent, ask.local_rank)
+        if stored := self._stored.shared(call):
+            if stored.sample is None or stored.bits >> call.caller & 1:
+                self._answer(ask, stored.sums)
+            elif self._agrees(ask, stored.sample, deadline_s):
+                self._stored.add_caller(call)
+                self._answer(ask, stored.sums)
+            return
+        shared = self._pass_for(ask.wanted, now)
+        shared.sample, shared.asked_at = shared.sample or ask.wanted.sample, now
+        shared.unchecked[worker] = ask
+        if shared.sample is None:
+            return self._give(shared, ask, now)
+        while shared.unchecked:
+            _, each = shared.unchecked.popitem()
+            if self._agrees(each, shared.sample, deadline_s):
+                self._take_part(shared, each, now)
+                self._report_if_overdue(each, deadline_s)
 
-    def _matches(self, ask: Ask, first: Sample, rank: int) -> bool:
-        """Whether the caller's sample is that of `rank`. If not, the caller is refused."""
-        call, own = ask.wanted.call, ask.wanted.sample or {}
-        if own != first:
-            key, _ = min(own.items() ^ first.items())
-            between = "rank {} and rank {}".format(*sorted((rank, call.caller)))
+    def _agrees(self, ask: Ask, sample: Sample, deadline_s: float) -> bool:
+        """Whether the caller has the sample's function. If not, it is tested or refused."""
+        call, own = ask.wanted.call, ask.wanted.sample
+        if call.reads == sample.reads:
+            return True
+        if own is None or own.part != sample.part:
+            self._grant_own(ask, SAMPLE_TASK, deadline_s, sample.part)
+            return False
+        if differences := own.digests.items() ^ sample.digests.items():
+            key, _ = min(differences)
+            between = "rank {} and rank {}".format(*sorted((sample.rank, call.caller)))
             error = (
                 f"key {key!r} differs between {between} on the same records. If the ranks evaluate "
                 "different things, give each its own name, or none. If the value cannot be "
                 f"repeated, as a timing cannot, pass varying=[{key!r}]"
             )
             self._answer(ask, {}, error)
-        return own == first
+        return not differences
 
-    def _pass_for(self, wanted: Wanted, sample: Sample, now: float) -> _SharedPass:
+    def _pass_for(self, wanted: Wanted, now: float) -> _SharedPass:
         name = wanted.call.place, wanted.call.code
         if name not in self._open:
             self._open = {
@@ -166,13 +177,13 @@ class EvaluationScheduler:
                 for other, each in self._open.items()
                 if now - each.asked_at < _ABANDONED_S or each.sum.total is not None
             }
-            self._open[name] = _SharedPass(wanted, sample)
+            self._open[name] = _SharedPass(wanted)
         return self._open[name]
 
     def _take_part(self, shared: _SharedPass, ask: Ask, now: float) -> None:
         wanted, call, worker = ask.wanted, ask.wanted.call, (ask.agent, ask.local_rank)
         shared.ranks.setdefault(ask.agent, set()).add(call.caller)
-        shared.asked_at = now
+        assert shared.sample is not None
         if shared.sum.total is not None:  # It is on its way to the ledger.
             return self._stored.add_caller(call)
         try:
@@ -182,12 +193,18 @@ class EvaluationScheduler:
         if shared.sum.total is not None:
             ranks = chain.from_iterable(shared.ranks.values())
             self._stored.add_shared(call, shared.sum.total, shared.sample, ranks)
-        elif ask.free:
-            grant = Grant(call.reply_key, ask.local_rank, wanted.done, shared.give(worker, now))
+        else:
+            self._give(shared, ask, now)
+
+    def _give(self, shared: _SharedPass, ask: Ask, now: float) -> None:
+        if ask.free:
+            task = shared.give((ask.agent, ask.local_rank), now)
+            grant = Grant(ask.wanted.call.reply_key, ask.local_rank, ask.wanted.done, task)
             self._port.send(ask.agent, grant)
 
     def _close(self, shared: _SharedPass, sums: Sums, error: str = "") -> None:
         del self._open[shared.call.place, shared.call.code]
+        shared.unchecked.clear()
         for agent, ranks in shared.ranks.items():
             self._port.send(agent, Answer(shared.call.reply_key, tuple(ranks), sums, error))
 
@@ -216,10 +233,11 @@ class EvaluationScheduler:
         call = ask.wanted.call
         self._port.send(ask.agent, Answer(call.reply_key, (call.caller,), sums, error))
 
-    def _grant_own(self, ask: Ask, task: int, deadline_s: float) -> None:
+    def _grant_own(self, ask: Ask, task: int, deadline_s: float, part: int = 0) -> None:
         """Gives a rank a task that no other can do for it."""
         if ask.free:
-            self._port.send(ask.agent, Grant(ask.wanted.call.reply_key, ask.local_rank, None, task))
+            key, done = ask.wanted.call.reply_key, ask.wanted.done
+            self._port.send(ask.agent, Grant(key, ask.local_rank, done, task, part=part))
         self._report_if_overdue(ask, deadline_s)
 
     def _report_if_overdue(self, ask: Ask, deadline_s: float) -> None:

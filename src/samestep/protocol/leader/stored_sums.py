@@ -2,7 +2,7 @@
 
 One entry holds all that is known about a call, and a later entry for the call replaces it. For a
 call without a name, that is each different result with the ranks that computed it. For one with a
-name, it is each function's result, with the ranks whose samples matched. A result is written at
+name, it is each function's result, with the ranks that agreed with it. A result is written at
 once if it is new. That another rank agrees is written later, for many ranks together, so the number
 of entries does not grow with the number of ranks.
 """
@@ -94,7 +94,7 @@ class StoredSums:
         return next(found, None)
 
     def add_caller(self, call: Call) -> None:
-        """Notes that the caller's sample matches the stored one, for a later `write`."""
+        """Notes that the caller agrees with the stored sample, for a later `write`."""
         known = self._known(call)
         results = [x.with_rank(call.caller) if x.code == call.code else x for x in known]
         if results != known:

@@ -1,0 +1,132 @@
+"""Two digests of a function, by which ranks compare theirs without calling them.
+
+Neither runs any of the program's code. Equal digests do not prove that functions are equal, nor do
+unequal ones prove that their results differ. See journal/named-evaluations.md.
+"""
+
+import dis
+import inspect
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import lru_cache, partial
+from itertools import chain, islice
+from pathlib import PosixPath
+from types import CodeType, FunctionType, MethodType, ModuleType
+from typing import Any
+
+import numpy as np
+
+from samestep.core.entries import digest_of
+from samestep.state.outside.kinds import attributes_of, is_own_code
+from samestep.system.own_code import is_own
+
+_MOST_ITEMS, _MOST_VALUES, _MOST_DEPTH, _MOST_CHARACTERS = 256, 20_000, 12, 4096
+_RANK_NAMES = {"rank", "RANK", "LOCAL_RANK"}
+
+
+def code_digest(function: Any) -> int:
+    """Of the code that a call enters first. It says nothing of what that code reads or calls."""
+    while isinstance(function, partial) or inspect.ismethod(function):
+        function = function.func if isinstance(function, partial) else function.__func__
+    entry = (
+        function
+        if inspect.isfunction(function)
+        else inspect.getattr_static(type(function), "__call__", None)
+    )
+    return digest_of(_described(entry.__code__)) if inspect.isfunction(entry) else 0
+
+
+def reads_digest(function: Any, rank: int) -> int:
+    """Of the program's code and the plain values that a call can reach, and the rank if named."""
+    walk = _Walk()
+    walk.visit(function, 0)
+    return digest_of((walk.found, rank if walk.names & _RANK_NAMES else None))
+
+
+class _Walk:
+    """Of an object it follows only the attributes that the code so far has named."""
+
+    def __init__(self) -> None:
+        self.found: list[object] = []
+        self.names = {"__call__", "forward"}
+        self._seen: set[int] = set()
+
+    def visit(self, value: Any, depth: int) -> None:
+        if len(self.found) > _MOST_VALUES:
+            return
+        self.found.append(_plain(value))
+        if depth < _MOST_DEPTH:
+            for each in self._inside(value):
+                self.visit(each, depth + 1)
+
+    def _inside(self, value: Any) -> Iterator[Any]:
+        kind = type(value)
+        if kind is FunctionType:
+            yield from self._read_by(value)
+        elif kind is partial:
+            yield from (value.func, value.args, value.keywords)
+        elif kind is MethodType:
+            yield from (value.__func__, value.__self__)
+        elif kind is property:
+            yield value.fget
+        elif issubclass(kind, dict):
+            yield from chain(*islice(dict.items(value), _MOST_ITEMS))
+        elif issubclass(kind, tuple):
+            yield from islice(tuple.__iter__(value), _MOST_ITEMS)
+        elif kind is list:
+            yield from value[:_MOST_ITEMS]
+        elif _plain(value) is None and _may_enter(value):
+            for held in *map(vars, filter(is_own_code, kind.__mro__)), attributes_of(value):
+                yield from (held[name] for name in sorted(self.names & held.keys()))
+
+    def _read_by(self, function: FunctionType) -> Iterator[Any]:
+        if id(function) in self._seen:
+            return
+        self._seen.add(id(function))
+        if is_own(code := function.__code__):
+            names, of_globals = _names(code)
+            self.names |= names
+            self.found.append(digest_of(_described(code)))
+            yield from (function.__defaults__, function.__kwdefaults__)
+            yield from map(function.__globals__.get, sorted(of_globals))
+        for cell in function.__closure__ or ():  # A library's decorator keeps the function here.
+            with suppress(ValueError):
+                yield cell.cell_contents
+
+
+def _may_enter(value: Any) -> bool:
+    if issubclass(type(value), ModuleType):
+        return is_own_code(value)
+    return type(inspect.getattr_static(value, "__dict__", None)) is not property
+
+
+def _plain(value: Any) -> str | bytes | None:
+    kind = type(value)
+    if kind is int or kind is bool:
+        return hex(value)
+    if kind is str or kind is bytes:
+        return ascii(value[:_MOST_CHARACTERS])
+    if kind is float or kind is PosixPath:
+        return ascii(value)
+    if (kind is np.ndarray or issubclass(kind, np.number)) and value.dtype.kind in "biuf":
+        return bytes(value.flat[:_MOST_ITEMS].tobytes())
+    return None
+
+
+@lru_cache(1024)
+def _names(code: CodeType) -> tuple[frozenset[str], frozenset[str]]:
+    """The names and strings in this code, and which of them are global variables that it reads."""
+    names = {*code.co_names, *(each for each in code.co_consts if type(each) is str)}
+    of_globals = {x.argval for x in dis.get_instructions(code) if x.opname == "LOAD_GLOBAL"}
+    for inner, inner_globals in (_names(x) for x in code.co_consts if type(x) is CodeType):
+        names |= inner
+        of_globals |= inner_globals
+    return frozenset(names), frozenset(of_globals)
+
+
+def _described(constant: object) -> object:
+    """A piece of compiled code, in a form that is the same in every process."""
+    if isinstance(constant, CodeType):
+        names = constant.co_names, constant.co_freevars
+        return constant.co_code, names, [_described(each) for each in constant.co_consts]
+    return sorted(map(ascii, constant)) if isinstance(constant, frozenset) else ascii(constant)
