@@ -7,7 +7,7 @@ with `step.replayed` true, so a write that it guarded was skipped there too.
 
 **Cause.** The leader called a pass done if the state had been compared since. It did not consult `View.cut_short`.
 
-**Open.** Two fixes were built, and both did more harm than the bug. Here a write is missing and the log says that it may be.
+**The flag stays as it is.** Two fixes were built, and both did more harm than the bug. Here a write is missing and the log says that it may be.
 With either fix, an older write could replace a newer one in silence (`made-up-pass-overwrites-newer-export.md`).
 
 1. The history kept the passes and ranks that the log had named, and a replay had the flag false in those passes, on those ranks alone.
@@ -18,4 +18,6 @@ With either fix, an older write could replace a newer one in silence (`made-up-p
 A flag that is false on all ranks from the lost pass on was only reasoned about. The loss of any machine would repeat rank 0's writes,
 and a replay that ends early would still leave an old export.
 
-**Test.** Two expected failures in `tests/open/test_repeats.py`, one of them with `balance`.
+**Fix.** The manual calls the flag a hint, and no example uses it. What must not be lost goes through [`job.on_metrics`](../delivering-metrics.md).
+
+**Test.** `tests/interface/test_on_metrics.py` has both faults: the pass that rank 0 lost, and the steps that go by while it starts again.

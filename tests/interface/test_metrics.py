@@ -82,3 +82,22 @@ def test_a_replay_leaves_recorded_metrics_alone(shell):
 )
 def test_a_metric_that_cannot_be_recorded_is_named(shell, more, message):
     assert message in run(shell, more, code=2).err
+
+
+def test_tensorboard_gets_one_run_with_each_step_once(shell):
+    reader = pytest.importorskip("tensorboard.backend.event_processing.event_accumulator")
+
+    def written(*options):
+        shell.run("steps", "--dir", "run", "--tensorboard", "curves", *options)
+        (file,) = (shell.folder / "curves").iterdir()
+        points = reader.EventAccumulator(str(file.parent)).Reload().Scalars("half")
+        return file.read_bytes(), [(each.step, each.value) for each in points]
+
+    run(shell, "pass", "--until", 4, code=75)
+    first, _ = written()
+    run(shell, "pass", "--recover", "origin")
+    whole, points = written()
+    assert whole.startswith(first) and points == [(step, step / 2) for step in range(10)]
+    assert written("half", "--from", 9)[1] == [(9, 4.5)]
+    refused = shell.run("steps", "--dir", "run", "--tensorboard", "train.py", code=1)
+    assert "cannot write to train.py" in refused.err

@@ -65,6 +65,19 @@ def test_the_tutorial_takes_json_lines_to_an_exported_model(shell):
         assert model(tokens, labels=tokens).loss < 5  # An untrained model has 7.6.
 
 
+@pytest.mark.slow
+@pytest.mark.skipif(not find_spec("wandb"), reason="it needs wandb")
+def test_the_logger_example_makes_one_offline_run_under_the_jobs_id(shell):
+    (shell.folder / "train.py").write_text(blocks("docs/monitoring.md", "python")[0])
+    env = {"WANDB_MODE": "offline", "WANDB_ERROR_REPORTING": "false", "HOME": str(shell.folder)}
+    shell.run("run", "--dir", "run", "--workers", 2, "train.py", env=env)
+    (file,) = shell.folder.glob("wandb/offline-run-*/*.wandb")
+    assert file.stem == "run-" + shell.run("status", "--dir", "run", "--json").json["job"]
+    # A history item has its name, and then its value as JSON in field 16.
+    seen = re.findall(rb"\x04seen\x82\x01.([0-9.]+)", file.read_bytes())
+    assert list(map(float, seen)) == list(range(8, 81, 8))
+
+
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: str(page.relative_to(ROOT)))
 def test_links_lead_to_files_and_headings(page):
     for target, heading in re.findall(r"\]\((?!http)([^)#]*)#?([^)]*)\)", page.read_text()):

@@ -57,33 +57,6 @@ def test_a_pass_that_sleeps_for_over_30_deadlines_runs_once(shell):
     assert not (shell.folder / "again").exists()
 
 
-@pytest.mark.xfail(reason="lost-pass-counts-as-replayed", strict=False)
-def test_a_replay_makes_up_for_a_guarded_write_that_was_lost(shell):
-    loop = """
-        if (n, job.rank) == (3, 0): die_once()
-        if job.rank == 0 and not step.replayed: once(f"logged-{n}")
-    """
-    write(shell, loop=loop)
-    run(shell, "--until", 10, workers=3, code=75)
-    run(shell, "--recover", "origin", workers=3)
-    assert (shell.folder / "logged-3").exists()
-
-
-@pytest.mark.xfail(reason="lost-pass-counts-as-replayed", strict=False)
-def test_a_replay_makes_up_for_the_passes_that_went_by_while_a_new_worker_started(shell):
-    before = 'while os.path.exists("died") and not os.path.exists("12-1"): time.sleep(0.02)'
-    loop = """
-        if (n, job.rank) == (6, 0): die_once()
-        if not step.replayed: once(f"{n}-{job.rank}")
-    """
-    write(shell, before=before, loop=loop, steps=30)
-    script = shell.folder / "train.py"
-    script.write_text(script.read_text().replace("slots=4", "slots=4, balance=True"))
-    run(shell, "--no-self-test", "--until", 20, code=75)
-    run(shell, "--no-self-test", "--recover", "origin")
-    assert (shell.folder / "10-0").exists()
-
-
 @pytest.mark.xfail(reason="late-rank-stop-omits-step-before", strict=True)
 def test_a_stop_that_lacks_a_machine_saves_the_step_before_too():
     job = stop_as_a_machine_dies((1, 1, 1), 10, spares=0)

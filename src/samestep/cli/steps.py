@@ -1,4 +1,4 @@
-"""`samestep steps`: the loss and the other metrics by step, as a table, as CSV or as a plot."""
+"""`samestep steps`: the loss and the other metrics by step, as a table, CSV, a plot or curves."""
 
 import csv
 import io
@@ -6,12 +6,15 @@ import math
 import shutil
 import sys
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Annotated
 
 from typer import Argument, Option
 
 from samestep.cli.options import Folder
+from samestep.core.entries import Commit
 from samestep.core.errors import UsageError
+from samestep.postmortem.curves import write_events
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.series import means_of, rows_of
 from samestep.protocol.commit_index import distinct
@@ -30,11 +33,14 @@ def steps(
     every: Annotated[int, Option(min=1, metavar="N", help="The mean of each N steps.")] = 1,
     as_csv: Annotated[bool, Option("--csv", help="Print CSV, with every digit.")] = False,
     plot: Annotated[bool, Option("--plot", help="Draw each metric.")] = False,
+    tensorboard: Annotated[
+        Path | None, Option(metavar="FOLDER", help="Write them there, as a run of TensorBoard.")
+    ] = None,
 ) -> None:
     """List each step's loss and other metrics."""
-    if as_csv and plot:
-        raise UsageError("give either --csv or --plot")
-    rows = rows_of(LedgerReader.read(folder).entries)
+    if as_csv + plot + bool(tensorboard) > 1:
+        raise UsageError("give either --csv or --plot or --tensorboard")
+    rows = rows_of(entries := LedgerReader.read(folder).entries)
     known = list({name: None for row in rows.values() for name in row})
     if unknown := [name for name in names or () if name not in known]:
         raise UsageError(f"this job has no metric {unknown[0]!r}; it has {known or 'none'}")
@@ -42,7 +48,11 @@ def steps(
     wanted = range(first, len(rows) if last is None else last + 1)
     rows = {step: row for step, row in rows.items() if step in wanted and row.keys() & names}
     rows = means_of(rows, every) if every > 1 else rows
-    if as_csv:
+    if tensorboard:
+        rows = {step: {x: row[x] for x in row if x in names} for step, row in rows.items()}
+        write_events(tensorboard, rows, {x.step: x.time for x in entries if isinstance(x, Commit)})
+        print(f"{tensorboard} has {len(rows):,} steps")
+    elif as_csv:
         print(_header(names))
         table = csv.writer(sys.stdout, lineterminator="\n")
         table.writerows([step, *map(row.get, names)] for step, row in rows.items())
