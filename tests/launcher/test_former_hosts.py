@@ -57,7 +57,7 @@ def test_a_ledger_that_saw_a_stop_may_be_stale_too(shell):
     Hosts(shell, "ABD", "--until", 9, *shell.endless).ends_with(75)
     options = "--until", 6, *shell.endless
     assert is_refused(shell, Hosts(shell, "CEF", *options))
-    (shell.folder / "C/run.json").unlink()  # As the message says.
+    shell.run("adopt", "--dir", "C")  # As the message says.
     Hosts(shell, "CEF", *options).ends_with(75)
     assert steps_in(shell.folder / "E") == 6
 
@@ -96,6 +96,7 @@ def test_ledgers_that_a_host_gave_up_do_not_stand_in_for_the_one_that_it_kept(sh
 def test_ledgers_that_run_has_used_again_count_again(shell):
     Hosts(shell, "A", "--until", 3, *shell.endless).ends_with(75)
     Hosts(shell, "ABC", "--until", 6, *shell.endless).ends_with(75)
+    shell.run("adopt", "--dir", "A")
     shell.run("run", "--dir", "A", "--until", 9, *shell.endless, code=75)
     shutil.rmtree(shell.folder / "A/coordinator-0")
     confirmed = entries_in(shell.folder / "A")[:-1]
@@ -106,7 +107,7 @@ def test_ledgers_that_run_has_used_again_count_again(shell):
 def test_a_later_host_does_not_give_up_a_ledger_that_is_ahead(shell):
     Hosts(shell, "ABC", "--until", 3, *shell.endless).ends_with(75)
     Hosts(shell, "ABD", "--until", 9, *shell.endless).ends_with(75)
-    (shell.folder / "C/run.json").unlink()
+    shell.run("adopt", "--dir", "C")
     job = Hosts(shell, "CEFA", *shell.endless)
     assert "so they lack commits" in job.commands[3].ends_with(2).err
     job.kill()
@@ -148,6 +149,7 @@ def test_a_killed_job_resumes_though_one_host_has_anothers_former_address(shell)
 def test_a_host_that_was_away_after_a_stop_does_not_elect_alone(shell):
     first = Hosts(shell, "AB", "--until", 3, shell.script)
     first.ends_with(75)
+    shell.run("adopt", "--dir", "B")
     Hosts(shell, "B", "--until", 9, shell.script).ends_with(75)
     newest = entries_in(shell.folder / "B")
     hosts = [address.partition(":")[0] for address in first.target.addresses[:2]]
@@ -167,7 +169,7 @@ def test_a_host_that_was_away_after_a_stop_does_not_elect_alone(shell):
     assert entries_in(shell.folder / "A")[: len(newest)] == newest
 
 
-def test_run_takes_over_a_hosts_folder_only_if_that_saw_the_stop(shell):
+def test_run_takes_over_a_hosts_folder_only_once_that_is_adopted(shell):
     Hosts(shell, "ABC", "--until", 3, shell.script).ends_with(75)
     shutil.copytree(shell.folder / "C/coordinator-2", earlier := shell.folder / "earlier")
     Hosts(shell, "ABC", "--until", 9, shell.script).ends_with(75)
@@ -176,6 +178,8 @@ def test_run_takes_over_a_hosts_folder_only_if_that_saw_the_stop(shell):
     assert "may lack commits" in shell.run("run", "--dir", "C", shell.script, code=2).err
     assert "may lack commits" in Hosts(shell, "C", shell.script).ends_with(2)
     whole = max("AB", key=lambda name: len(ledgers(shell, name)[0]))
+    assert "may lack commits" in shell.run("run", "--dir", whole, shell.script, code=2).err
+    shell.run("adopt", "--dir", whole)
     assert f"total {shell.total}," in shell.run("run", "--dir", whole, shell.script).out
 
 

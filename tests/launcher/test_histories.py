@@ -119,6 +119,7 @@ def test_a_host_that_died_in_the_job_gives_a_state_only_by_its_step(shell):
 
 def test_a_launch_after_run_takes_the_best_of_that_runs_ledgers(shell):
     Hosts(shell, "ABC", "--until", 5, shell.script).ends_with(75)
+    shell.run("adopt", "--dir", "A")
     shell.run("run", "--dir", "A", "--until", 8, shell.script, code=75)
     shutil.copytree(lagging := shell.folder / "A/coordinator-0", shell.folder / "earlier")
     shell.run("run", "--dir", "A", "--until", 15, shell.script, code=75)
@@ -156,6 +157,7 @@ def test_a_host_that_gives_up_ledgers_keeps_its_best(shell):
     best = max(ledgers(shell, "A"), key=len)[:-1]
     Hosts(shell, "ABC", "--until", confirmed + 20, *shell.endless).ends_with(75)
     assert entries_in(shell.folder / "B")[: len(best)] == best
+    shell.run("adopt", "--dir", "A")
     Hosts(shell, "A", "--until", confirmed + 30, *shell.endless).ends_with(75)
     assert steps_in(shell.folder / "A") == confirmed + 30
 
@@ -197,6 +199,7 @@ def test_the_host_with_most_ledgers_cannot_be_dropped_after_a_kill(shell):
     confirmed = run_without(shell, "AB", 1)
     assert "may lack commits" in Hosts(shell, "B", *shell.endless).ends_with(2)
     Hosts(shell, "BA", "--until", confirmed + 20, *shell.endless).ends_with(75)
+    shell.run("adopt", "--dir", "A")
     Hosts(shell, "A", "--until", confirmed + 30, *shell.endless).ends_with(75)
 
 

@@ -392,7 +392,7 @@ def test_a_copy_of_a_moved_run_leaves_its_folder_alone(shell, move):
 
 @slow
 @pytest.mark.parametrize("failed_start", [False, True])
-def test_a_new_folder_gets_what_only_the_former_one_has(shell, failed_start):
+def test_a_new_folder_is_refused_until_it_has_what_only_the_former_one_has(shell, failed_start):
     alone = "--coordinators", 1
     shell.run(*run("run", *alone, *SHARED, "--until", 5), shell.script, code=75)
     if failed_start:
@@ -400,7 +400,10 @@ def test_a_new_folder_gets_what_only_the_former_one_has(shell, failed_start):
     options = "--keep-every", 8, "--until", 15
     shell.run(*run("other", *alone, *SHARED, *options), shell.script, code=75)
     newest, before = entries_in(shell.folder / "shared"), contents(shell.folder / "shared")
-    shell.run(*run("run", "--checkpoint-dir", "new"), shell.script)
+    move = *run("run", "--checkpoint-dir", "new"), shell.script
+    assert f"without it in {shell.folder / 'shared'}" in shell.run(*move, code=2).err
+    shutil.copytree(shell.folder / "shared", shell.folder / "new", dirs_exist_ok=True)
+    shell.run(*move)
     assert entries_in(shell.folder / "new")[: len(newest)] == newest
     assert load_state(shell.folder / "new", 8) and contents(shell.folder / "shared") == before
 
@@ -410,7 +413,10 @@ def test_a_copy_with_a_new_folder_does_not_follow_its_original(shell):
     shell.run(*run("run", "--coordinators", 1, *SHARED, "--until", 5), shell.script, code=75)
     shutil.copytree(shell.folder / "run", shell.folder / "copy")
     shell.run(*run("run"), shell.script)
-    shell.run(*run("copy", "--checkpoint-dir", "new"), shell.script, "--seed", 8, code=2)
+    mistaken = *run("copy", "--checkpoint-dir", "new"), shell.script, "--seed", 8
+    for words in "samestep adopt", "seed":
+        assert words in shell.run(*mistaken, code=2).err
+        shell.run("adopt", "--dir", "copy")
     shell.run(*run("copy", "--until", 10), shell.script, code=75)
     assert steps_in(shell.folder / "new") == 10
 
@@ -421,7 +427,10 @@ def test_a_copy_that_leaves_its_copied_folder_does_not_follow_its_original(shell
     shell.run(*run("first/run", "--coordinators", 1, *own, "--until", 5), shell.script, code=75)
     shutil.copytree(shell.folder / "first", shell.folder / "copy")
     shell.run(*run("first/run"), shell.script)
-    shell.run(*run("copy/run", "--checkpoint-dir", "new", "--until", 10), shell.script, code=75)
+    move = *run("copy/run", "--checkpoint-dir", "new", "--until", 10), shell.script
+    assert "samestep adopt" in shell.run(*move, code=2).err
+    shell.run("adopt", "--dir", "copy/run")
+    shell.run(*move, code=75)
     assert steps_in(shell.folder / "new") == 10
 
 

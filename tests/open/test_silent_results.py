@@ -6,19 +6,11 @@ import numpy as np
 import pytest
 
 from samestep.state.state import State, decode
-from tests.launcher.hosts import Hosts
 from tests.state.test_identities import Holder
 from tests.state.test_older_snapshots import snapshot
 
 pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("leave_nothing")]
 RUN = "run", "--coordinators", 1, "--dir"
-
-
-@pytest.mark.xfail(reason="stopped-host-cannot-know", strict=False)
-def test_a_host_that_was_dropped_after_a_stop_does_not_go_on_alone(shell):
-    Hosts(shell, "AB", "--until", 3, shell.script).ends_with(75)
-    Hosts(shell, "A", "--until", 9, shell.script).ends_with(75)
-    Hosts(shell, "B", "--until", 6, shell.script).ends_with(2)
 
 
 @pytest.mark.xfail(reason="upgrade-joins-equal-lists", strict=True)

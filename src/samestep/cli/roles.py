@@ -39,9 +39,6 @@ def coordinator(
         Path | None,
         Option("--former-checkpoint-dir", hidden=True, help="The last run's shared folder."),
     ] = None,
-    copied: Annotated[
-        bool, Option("--copied", hidden=True, help="The run's original still uses that folder.")
-    ] = False,
     heritage: Annotated[
         str, Option(hidden=True, help="What the launcher found of earlier runs, in JSON.")
     ] = "null",
@@ -66,7 +63,6 @@ def coordinator(
         checkpoint_dir=checkpoint_dir and locate(checkpoint_dir),
         remembered=remembered,
         former=former and locate(former),
-        is_copy=copied,
         launched=launched,
         heritage=msgspec.json.decode(heritage, type=Heritage | None),
     )

@@ -90,7 +90,6 @@ def serve(
     checkpoint_dir: Location | None,
     remembered: bool,
     former: Location | None,
-    is_copy: bool,
     launched: bool,
     heritage: Heritage | None,
 ) -> None:
@@ -104,7 +103,7 @@ def serve(
             folder,
             remembered=remembered,
             former=former,
-            is_copy=is_copy,
+            launched=launched,
         )
         coordinator = Coordinator(
             loop, listen, coordinators, folder, secret, shared, launched=launched, heritage=heritage

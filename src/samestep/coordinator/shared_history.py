@@ -24,7 +24,7 @@ from samestep.core.messages.agents import ExitOrder
 from samestep.core.os_text import storable
 from samestep.protocol import unsaved
 from samestep.protocol.history import History
-from samestep.storage import tokens
+from samestep.storage import adoption, tokens
 from samestep.storage.checkpoints import Checkpoints, Unreadable
 from samestep.storage.claims import FolderClaim, claim_shared, require_unclaimed
 from samestep.storage.tenancy import RENEW_S, Tenancy
@@ -52,14 +52,18 @@ class SharedFolder:
         *,
         remembered: bool,
         former: Location | None = None,
-        is_copy: bool = False,
+        launched: bool = False,
     ) -> None:
         """With `remembered`, `given` is from an earlier run, and the ledger may name a later.
 
         `former` is the folder that the launcher knew before, which an older ledger does not name.
-        With `is_copy`, that is the folder of another run, of which this one is a copy.
         """
-        self.former, self.is_copy = former, is_copy
+        self.former = former
+        self.home = own.parent if launched else own  # The --dir that the user has given.
+        # Of the run that last got further: its entry, and how many came before its folder was used.
+        self.last_run: Run | None = None
+        self.before_folder = self._before_view_folder = 0
+        self._view_folder = ""
         self.wanted = 0  # How many of the ledger's entries belong in the folder.
         # Whether the folder must have every entry before the next commit. Without a halt's end or a
         # new world size, it would let other machines run that step again with other bits.
@@ -83,9 +87,13 @@ class SharedFolder:
             is_elastic = has_slots or (entry.policy and entry.policy.min_machines)
             self.must_catch_up |= self._world_size not in (0, entry.world_size) and not is_elastic
             self._world_size = entry.world_size
+            if entry.shared not in ("", self._view_folder):
+                self._view_folder, self._before_view_folder = entry.shared, index
             agents = {machine.id for machine in entry.machines}
             self._has_progressed &= not agents.isdisjoint(self._agents)
             self._agents = agents
+        if isinstance(entry, Commit):
+            self.last_run, self.before_folder = history.runs.entry, self._before_view_folder
         self._has_progressed &= not isinstance(entry, TakeUp)
         self._has_progressed |= isinstance(entry, PROGRESS)
         if self._has_progressed or (isinstance(entry, Halt) and entry.code in GOOD):
@@ -155,31 +163,64 @@ class SharedHistory:
         learned = self._ledger.learned
         await self._take_up_entries(append, is_running)
         if not is_running() and self._ledger.learned == learned:
-            await self._take_up_former(append)
+            await self._require_every_commit()
         if not is_running():
             await self._bring_checkpoints()
 
-    async def _take_up_former(self, append: Callable[[list[bytes]], None]) -> None:
-        """The job may have gone on in the folder that it now leaves, with other ledgers.
+    async def _require_every_commit(self) -> None:
+        """Raises `UsageError` if the job may have gone on, with other ledgers, in another folder.
 
-        But a history that was put in the new folder, as from a backup, is the one that is wanted.
+        Only the user can tell such a job from the original of which this is a copy.
         """
-        history, shared = self._history, self._shared
-        if shared.is_copy or (self.saved and self.name not in history.shared_folders[:-1]):
+        history, own = self._history, self._shared.own
+        if not (history.job and self._archivist) or adoption.is_adopted(own, history):
             return
-        # A folder that the ledger does not name may have been copied with it, from another run's.
-        has_moved = shared.former is not None and str(shared.former) not in history.shared_folders
-        for former in self._formers([] if has_moved else history.shared_folders[-1:]):
-            self.trouble = "reading the history in the job's former shared folder"
-            try:
-                archivist = Archivist(locate(former), self._ledger, job=lambda: history.job)
-                missing = await archivist.missing() if await archivist.is_ahead() else []
-            except (DataError, UsageError) as error:  # That may be why the job leaves it.
-                log.warning("the history in the former shared folder is passed over: %s", error)
-                continue
-            finally:
-                self.trouble = ""
-            await self._append_all(missing, archivist.checkpoint_dir, append)
+        self.trouble = "looking for the job's last steps in its shared folders"
+        try:
+            doubt = (
+                "" if await self._is_last(self._archivist.checkpoint_dir) else await self._doubt()
+            )
+        finally:
+            self.trouble = ""
+        if doubt:
+            raise UsageError(
+                f"the ledger may lack commits, since {storable(doubt)}. To go on from the ledger's "
+                f"{history.cursor} steps instead, give "
+                f"{storable(adoption.command(self._shared.home))} on each coordinator's host"
+            )
+
+    async def _is_last(self, folder: Location) -> bool:
+        """Whether the job last committed with this folder, wherever it was or has been copied."""
+        if self.saved > self._shared.before_folder:
+            return True
+        with suppress(DataError):
+            run = self._shared.last_run
+            return run is not None and await on_a_thread(partial(tokens.has_token, folder, run))
+        return False
+
+    async def _doubt(self) -> str:
+        """Empty if the job has had no other folder, or that has nothing which the ledger lacks."""
+        history = self._history
+        last, is_found = history.proven_folder, False
+        for former in self._formers([last] if last else []):
+            with suppress(OSError, DataError, UsageError):  # That may be why the job leaves it.
+                if await on_a_thread(FolderClaim(folder := locate(former)).owner) != history.job:
+                    continue
+                archivist = Archivist(folder, self._ledger, job=lambda: history.job)
+                with suppress(UsageError):  # The two have diverged.
+                    if not await archivist.is_ahead():
+                        is_found |= archivist.saved > self._shared.before_folder
+                        continue
+                return (
+                    f"the job has gone on without it in {former}. To go on from there, give that "
+                    "folder, or a copy of it, as --checkpoint-dir"
+                )
+        if is_found or not (last and history.cursor):
+            return ""
+        return (
+            f"the job last had the shared folder {last}, and its history is not found there. Mount "
+            "it, or give its new place as --checkpoint-dir"
+        )
 
     def _formers(self, recorded: list[str]) -> list[str]:
         known = [str(self._shared.former)] if self._shared.former else []

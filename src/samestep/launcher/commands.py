@@ -25,7 +25,6 @@ class Commands:
     host_number: int = 0  # This machine's index in `--hosts`.
     remembered: bool = False  # The --checkpoint-dir in `options` is from an earlier run.
     former: Location | None = None  # The shared folder of the last run, if that was another.
-    is_copy: bool = False  # Whether the run's original goes on using that one.
     locks: Sequence[int] = ()  # Descriptors of folder locks, which every child holds open.
     heritages: Mapping[int, Heritage] = field(default_factory=dict)  # By index in `addresses`.
 
@@ -34,7 +33,6 @@ class Commands:
         own += ["--launched"]
         own += ["--remembered"] if self.remembered else []
         own += [f"--former-checkpoint-dir={self.former}"] if self.former else []
-        own += ["--copied"] if self.is_copy else []
         if heritage := self.heritages.get(place):
             own += [f"--heritage={msgspec.json.encode(heritage).decode()}"]
         return ["coordinator", *own, *self.options.flags("checkpoint_dir", "verbose")]

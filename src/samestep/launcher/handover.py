@@ -1,6 +1,7 @@
 """A job passes to other coordinators only if they have its commits, and the ledgers left say so.
 
-A shared folder that holds the job's history stands in for the former coordinators.
+A shared folder that holds the job's history stands in for the former coordinators, and so does
+`samestep adopt`. That a ledger ends in a stop shows nothing: the others may have gone on.
 """
 
 from collections.abc import Sequence
@@ -9,10 +10,12 @@ from pathlib import Path
 
 from samestep.core.errors import DataError, UsageError
 from samestep.core.messages.status import Status
+from samestep.core.os_text import storable
 from samestep.launcher.renumber import history_of, host_of
 from samestep.launcher.run_folder import RunFolder
 from samestep.protocol.consensus.heritage import LEFT_OUT
 from samestep.protocol.consensus.messages import Heritage
+from samestep.storage import adoption
 from samestep.storage.archive import Archive
 from samestep.storage.ledger import read_log
 from samestep.storage.rollback_guard import remove_note
@@ -51,8 +54,7 @@ def heritages(
 
     A ledger stands for those beside it that have no more, as when their host has given them up.
     """
-    note, logs = home.note(), {}
-    former = note.elected or note.coordinators
+    logs = {}
     for folder in home.folders_of("coordinator"):
         with suppress(DataError, OSError):  # It counts as damaged.
             if (log := read_log(folder)).position.term:
@@ -62,39 +64,31 @@ def heritages(
     for folder, (company, position, name) in logs.items():
         if not company and position.term < newest:
             logs[folder] = LEFT_OUT, position, name
-    is_exempt = not former  # Deleting the note is how a user accepts the ledgers as they are.
-    is_exempt = is_exempt or (bool(logs) and _is_shared(shared))
-    # A stopped job may shrink to any of its hosts, and may lose one that had several ledgers.
-    old_hosts = set(_hosts(former))
-    is_stop_enough = set(_hosts(now)) < old_hosts or len(old_hosts) < len(former)
-
-    def saw_end(folder: Path, length: int) -> bool:
-        """It may lack the halt itself, or end in that of an earlier run."""
-        return length >= note.ended_with - 1 if note.ended_with else _has_halted(folder)
-
-    found = dict.fromkeys(places, Heritage("", (), is_exempt))
+    is_exempt = bool(logs) and (home.is_adopted() or _is_shared(shared))
+    remedy = storable(adoption.command(home.path))
+    found = dict.fromkeys(places, Heritage("", (), is_exempt, remedy))
     for place in places:
         if (folder := home.path / f"coordinator-{place}") in logs:
             company, position, _ = logs[folder]
             ids = tuple(x for its, at, x in logs.values() if its == company and at <= position)
-            is_most = 2 * len(ids) > len(now)
-            is_whole = is_most or (is_stop_enough and saw_end(folder, position.length))
-            found[place] = Heritage(company, ids, is_exempt or (is_whole and company != LEFT_OUT))
+            is_most = 2 * len(ids) > len(now) and company != LEFT_OUT
+            found[place] = Heritage(company, ids, is_exempt or is_most, remedy)
     return found
 
 
 def heritages_for_run(home: RunFolder, shared: Location | None) -> dict[int, Heritage]:
     """To `run` a launched host's folder drops all other hosts. It may raise `UsageError`."""
-    note = home.note()
-    former = note.elected or note.coordinators
+    note, marks = home.note(), set(map(_company_of, home.folders_of("coordinator")))
+    marked = min((each.split(",") for each in marks - {"", LEFT_OUT}), default=[])
+    former = note.elected or note.coordinators or marked
     if len(set(_hosts(former))) <= 1:
         return {}
     found = heritages(home, range(len(former)), former[:1] * len(former), shared)
     if any(x.ledgers for x in found.values()) and not any(x.suffices for x in found.values()):
         raise UsageError(
-            f"the ledger in {home.path} may lack commits, since it is one of a launched job's, "
-            "and did not see that job stop. Launch the job with most of its first hosts, or use a "
-            "folder that saw the stop. To go on from this ledger, delete the run.json beside it"
+            f"the ledger in {home.path} may lack commits, since most of the job's ledgers are on "
+            "other hosts. Launch the job with most of its first hosts. To go on from this ledger, "
+            f"give {adoption.command(home.path)}"
         )
     return found
 
@@ -128,10 +122,11 @@ def _write_mark(path: Path, mark: bytes) -> None:
 
 def refuse_ledgers_left_behind(home: RunFolder, shared: Location | None) -> None:
     """Call if the ledgers here are to be used without any of the job's last coordinators."""
-    if home.note().successors and not _has_history(shared):
+    if home.note().successors and not (home.is_adopted() or _has_history(shared)):
         home.refuse_if_left_behind(
             "Put their hosts among the first of --hosts. If they are there under other names, give "
-            "this one an empty --dir. To go back to this ledger, delete the run.json beside it"
+            "this one an empty --dir. To go back to this ledger, "
+            f"give {adoption.command(home.path)}"
         )
 
 

@@ -27,9 +27,6 @@ def retire_outdated_ledgers(
     if shared is None:
         return
     archive = Archive(shared)
-    with suppress(DataError, UsageError):  # A new folder's history is to come from the former.
-        if (former := home.former_shared(shared)) and not (home.original() or archive.segments()):
-            archive = Archive(former)
     copy = cache(archive.read)
     for folder in home.ledgers():
         with suppress(DataError, UsageError):  # Its coordinator has it, or will say what is wrong.
@@ -37,14 +34,19 @@ def retire_outdated_ledgers(
             useful = max(len(own) - 1, 0)  # A lost leader's last entry may never have counted.
             while useful and not isinstance(entries.decode(own[useful - 1]), PROGRESS):
                 useful -= 1
-            if not useful or continues(own, archive):
+            if (not useful and _has_job(own)) or continues(own, archive):
                 continue
             at = first_difference(own, copy())
             if at is None or not useful <= at < len(copy()):
                 continue
-            if has_new_company or not _was_outvoted(own, copy(), at):
+            if has_new_company or not useful or not _was_outvoted(own, copy(), at):
                 aside = retire(folder)
                 log.warning("the job has gone on elsewhere, so this ledger is kept in %s", aside)
+
+
+def _has_job(own: list[bytes]) -> bool:
+    """A start whose leader lacked the mount is refused before its first view."""
+    return any(isinstance(entries.decode(each), entries.View) for each in own)
 
 
 def _was_outvoted(own: list[bytes], copy: list[bytes], at: int) -> bool:

@@ -13,7 +13,9 @@ import msgspec
 
 from samestep.core.errors import DataError, UsageError
 from samestep.core.os_text import storable
-from samestep.storage.ledger import read_log
+from samestep.protocol.history import History
+from samestep.storage import adoption
+from samestep.storage.ledger import most_advanced_log, read_log
 from samestep.storage.run_files import Note, RunFiles
 from samestep.system.atomic import replacing
 from samestep.system.lock import is_locked, lock_folder, show_lock
@@ -83,6 +85,32 @@ class RunFolder(RunFiles):
                 "--checkpoint-dir. Leave that option out, or move the folder and name it there"
             )
         return given, False
+
+    def adopt(self) -> int:
+        """Lets the next start go on from the ledgers here. Returns how many steps they have."""
+        ledgers = self.ledgers()
+        self.refuse_if_used(self.path, *ledgers)
+        if not ledgers or not (history := self._own_history()).job:
+            raise UsageError(
+                f"{self.given} holds no job's ledger: give the --dir of a coordinator's host"
+            )
+        for ledger in ledgers:
+            adoption.adopt(ledger, history)
+        return history.cursor
+
+    def is_adopted(self) -> bool:
+        marked = list(filter(adoption.may_be_adopted, self.ledgers()))
+        return bool(marked) and adoption.is_adopted(marked[0], self._own_history())
+
+    def forget_adoption(self) -> None:
+        """Call once a leader has answered, since it serves one start."""
+        for ledger in self.ledgers():
+            adoption.forget_adoption(ledger)
+
+    def _own_history(self) -> History:
+        """A ledger that cannot be read is among what the user gives up."""
+        ledgers = self.ledgers()
+        return RunFiles(most_advanced_log(ledgers, spare=len(ledgers) - 1).folder).history()
 
     def is_blank(self) -> bool:
         """Whether it holds nothing of a job yet."""

@@ -126,10 +126,8 @@ class Supervisor(ABC):
         """Returns when the job is over for this machine, and every process of it is gone."""
         home, shared = RunFolder(self.commands.folder), self.commands.options.checkpoint_dir
         if shared and self._coordinators and (former := home.former_shared(shared)):
-            self.commands = replace(self.commands, former=former, is_copy=bool(home.original()))
-        elif shared and self._coordinators and home.has_brought(shared):
-            self.commands = replace(self.commands, is_copy=True)
-        before = home.note()
+            self.commands = replace(self.commands, former=former)
+        before, is_copy = home.note(), bool(self.commands.former and home.original())
         # A mistaken folder must not be remembered, so that waits for a leader. But an empty ledger
         # begins to take up the folder's history before that, and is of no use without it.
         if on_trial := bool(shared and self._coordinators) and home.is_blank():
@@ -142,7 +140,7 @@ class Supervisor(ABC):
             home.remember(None)
         is_futile = end.status is not None and end.status.committed_steps == self._steps_at_first
         is_refused = is_futile and end.code in (Exit.USAGE, Exit.NOT_REPRODUCIBLE)
-        if is_refused and (former := self.commands.former) and not self.commands.is_copy:
+        if is_refused and (former := self.commands.former) and not is_copy:
             with suppress(OSError, DataError):
                 if FolderClaim(former).owner():  # Otherwise the user has moved it.
                     home.go_back(before)
@@ -168,6 +166,7 @@ class Supervisor(ABC):
 
     def meet_leader(self, first: Status | None) -> None:
         """Called before any agent starts. A fresh job does not wait for a status."""
+        RunFolder(self.commands.folder).forget_adoption()
         self._settle_shared(as_given(first.checkpoint_dir) if first else "")
 
     def start_agent(self, number: int) -> None:

@@ -143,13 +143,6 @@ class RunFiles:
         is_inside = isinstance(shared, Path) and shared.is_relative_to(self.path)
         return not is_inside and not _is_same(self._place_beside(shared, former), self.path)
 
-    def has_brought(self, shared: Location) -> bool:
-        """Whether it was copied or moved since its last run, and this shared folder with it."""
-        named = self.note().checkpoint_dir
-        if named is None or self.former_path() in (None, self.path) or is_url(named):
-            return False
-        return shared == self.shared() and shared != Path(named)
-
     def former_shared(self, now: Location | None) -> Location | None:
         """The shared folder of the last run, if `now` is another.
 

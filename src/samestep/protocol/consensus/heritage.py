@@ -25,11 +25,12 @@ def shortfall(everyone: Collection[PeerStatus]) -> str | None:
     best = _best(everyone)
     if not is_minority(everyone) or any(each.heritage and each.heritage.suffices for each in best):
         return None
+    first = min(best, key=lambda each: each.sender)
+    assert first.heritage
     return (
-        f"the ledger of {min(each.sender for each in best)} may lack commits, since the first "
-        f"hosts have only a minority of the job's last {len(everyone)} ledgers. Put the hosts with "
-        "the others among the first of --hosts. To go on from this ledger, delete run.json in "
-        "its host's --dir"
+        f"the ledger of {first.sender} may lack commits, since the first hosts have only a "
+        f"minority of the job's last {len(everyone)} ledgers. Put the hosts with the others among "
+        f"the first of --hosts. To go on from this ledger, give {first.heritage.remedy} on its host"
     )
 
 

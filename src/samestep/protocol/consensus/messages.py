@@ -98,6 +98,7 @@ class Heritage(Struct, frozen=True, array_like=True):
     company: str  # The coordinators among which its ledger last had a leader, if that is known.
     ledgers: tuple[str, ...]  # The ids of those of their ledgers that have no more than it.
     suffices: bool  # Whether the job may go on from its ledger without a majority.
+    remedy: str = ""  # The command that would let it.
 
 
 class _Message(Struct, array_like=True, tag=lambda name: f"ledger.{name.lower()}"):
