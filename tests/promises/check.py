@@ -46,6 +46,7 @@ def check(files, *, skew_s=0.0, finished=True, calm=False, same_size=False):
         *check_not_early(history, skew_s),
         *check_not_lost(history, skew_s),
         *check_replayed_passes(history, skew_s),
+        *check_runs(history, skew_s),
         *check_kept(history, steps),
         *check_passes(history, *specs),
         *check_metrics(history, steps),
@@ -244,6 +245,20 @@ def check_replayed_passes(history, skew_s):
     for who, event in history.of(Yielded):
         if event.replayed and event.time + skew_s < passed.get(event.step, math.inf):
             yield "replayed", f"{who} took pass {event.step} for a replay before any had ended"
+
+
+def check_runs(history, skew_s):
+    """Runs follow each other by number. One that has ended commits no more, and never reopens."""
+    answers = sorted(history.of(Answered), key=lambda pair: pair[1].time)
+    times = [event.time for _, event in answers]
+    stages = [(event.run, not event.run_is_open) for _, event in answers]
+    latest, ends = [(1, False), *itertools.accumulate(stages, max)], {}
+    for (who, event), stage in zip(answers, stages, strict=True):
+        run, count = event.run, event.committed_steps
+        if stage < latest[bisect.bisect_left(times, event.asked - skew_s)]:
+            yield "runs", f"{who} heard of run {run} as it was before an earlier answer"
+        if not event.run_is_open and ends.setdefault(run, count) != count:
+            yield "runs", f"{who} heard {count} steps, though run {run} ended with {ends[run]}"
 
 
 def check_kept(history, steps):

@@ -24,7 +24,8 @@ def ask(record, target, prefix=()):
         raise RuntimeError(f"status exited {done.returncode}: {done.stderr}")
     status = json.loads(done.stdout)
     answer = status["state"], status["committed_steps"], status["digest"]
-    record(Answered(asked, *answer, len(status["following"]), str(status["teams"] or "")))
+    run = status["run"], status["run_is_open"]
+    record(Answered(asked, *answer, len(status["following"]), str(status["teams"] or ""), *run))
     return status
 
 

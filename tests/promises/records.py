@@ -112,6 +112,8 @@ class Answered(Event):
     digest: str
     following: int = 0
     schedule: str = ""
+    run: int = 1
+    run_is_open: bool = True
 
 
 class Listed(Event):

@@ -126,6 +126,14 @@ def test_another_world_size_is_noticed(honest):
     assert [rule for rule, _ in check_same_size(History(files))] == ["size"]
 
 
+@pytest.mark.parametrize("change", [{"run_is_open": True}, {"committed_steps": STEPS + 1}])
+def test_a_run_that_goes_on_after_its_end_is_noticed(honest, change):
+    ((_, end),) = History(honest).of(Answered)
+    later = replace(end, asked=end.time + 1, time=end.time + 2, **change)
+    assert "runs" in broken_rules(honest | {"later": [later]})
+    assert "runs" not in broken_rules(honest | {"later": [replace(later, run=end.run + 1)]})
+
+
 def test_another_digest_is_noticed(honest):
     assert broken_rules(honest | {"twin": [Twin(STEPS, "0")]}) == {"digest"}
 
