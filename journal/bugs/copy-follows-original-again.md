@@ -8,14 +8,13 @@ put at A, and resumed with `--until 25`. It ended at the original's step 50.
 **Cause.** A job that returns to a folder which its ledger names takes up the steps of the folder that it leaves.
 The backup's path made it look like such a return.
 
-**Fix.** The launcher knows when the shared folder has come along with `--dir`, and then tells the coordinators
-that the former folders are another run's.
+**A first fix, which fell short.** The launcher judged by paths whether the shared folder had come along with `--dir`. The backup still followed its
+original if its first start had a new, empty `--checkpoint-dir`.
 
-**Test.** `test_a_backup_in_a_former_place_does_not_follow_its_original`, in
-`tests/launcher/test_shared_folder.py`.
+**Fix.** No start takes up steps from a folder that it was not given. If the former folder is ahead, and the given one lacks the job's last history, it exits 2
+until the user gives that folder or [`samestep adopt`](../runs.md).
 
-**Cost.** None.
+**Tests.** `test_a_backup_in_a_former_place_does_not_follow_its_original`, in `tests/launcher/test_shared_folder.py`, and
+`test_a_backup_in_a_former_place_that_gets_a_new_folder_does_not_follow_its_original`, in `test_adopt.py`.
 
-**What is left (open).** Such a backup still follows its original if its very first start is also given a new,
-empty `--checkpoint-dir`. It then logs that it takes up a history. No fix was built. The expected failure is in
-`tests/open/test_mounts.py`.
+**Cost.** One more command for such a backup.

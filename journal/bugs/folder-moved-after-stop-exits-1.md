@@ -9,7 +9,4 @@ mount.
 
 **Fix.** A host blames the mount only if the folder that it sees is claimed by this job, and lacks the history.
 
-**Test.** `test_a_folder_that_is_no_longer_the_jobs_shows_no_missing_mount`, in
-`tests/launcher/test_shared_folder.py`. Only the independent script was seen failing.
-
-**Cost.** A host that has written nothing to its folder does not notice a leader without the mount.
+**Since then.** [The run's token](../runs.md) has replaced that check after the halt, and its unit test went with it.

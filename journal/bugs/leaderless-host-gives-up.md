@@ -11,8 +11,8 @@ for one.
 
 **Fix.** It is renewed during that wait too.
 
-**Test.** `test_a_host_that_reaches_a_coordinator_waits_for_a_leader_without_limit` in
-`tests/launcher/test_hosts_with_faults.py`, which moves the launcher's clock.
+**Since reversed,** for the cost below. [Every host now gives up](../runs.md) after ten minutes with no leader. `test_a_leader_that_is_busy_with_the_shared_folder_is_waited_for`,
+in `tests/launcher/test_hosts_with_faults.py`, has the wait that remains.
 
 **Cost.** A host always reaches its own coordinator. So a coordinator's host that is started after its job has ended waits until it is stopped,
 and so does one that is cut off when the job ends. An independent test saw the second still there after eleven minutes

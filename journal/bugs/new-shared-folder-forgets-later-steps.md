@@ -20,7 +20,9 @@ The first version also followed a folder that had only been given by mistake, to
 **Not chosen.** Copying the history's files in the launcher, which writes to a folder that is not yet claimed, and leaves half a history if it is cut
 short. Refusing in the launcher, which cannot tell this from a ledger that lags behind its fellows.
 
-**Tests.** `test_a_new_folder_gets_what_only_the_former_one_has` and `test_a_copy_with_a_new_folder_does_not_follow_its_original`, in
+**Since then.** The leader refuses such a start, until the user gives the former folder or [`samestep adopt`](../runs.md).
+
+**Tests.** `test_a_new_folder_is_refused_until_it_has_what_only_the_former_one_has` and `test_a_copy_with_a_new_folder_does_not_follow_its_original`, in
 `tests/launcher/test_shared_folder.py`.
 
 **Cost.** A former folder that hangs holds up the first start with a new one.

@@ -1,4 +1,4 @@
-# A coordinator's host that misses the job's end waits with no limit (partly open)
+# A coordinator's host that missed the job's end waited with no limit
 
 **Found by** an independent check under faults. It is the cost of the fix of `leaderless-host-gives-up.md`.
 
@@ -14,12 +14,12 @@ that it first met. A host that ends in either way marks its ledger as behind, or
 
 A follower's status for launchers was reasoned about and not built: a follower that has been cut off for a whole run would report the wrong halt.
 
-**What is left.** With no shared folder, a host that was cut from all others until they had left sees just what it would see had they crashed, and for that
-it must wait. No fix is possible but to keep the others up without limit. A host whose agent the halt does not name, since a resize dismissed it or no leader heard it,
-gets no exit order, and stays too.
+**The limit.** With no shared folder, a host that was cut from all others until they had left sees just what it would see had they crashed. It cannot learn the job's code.
+So any host that hears no leader for ten minutes exits 69, whatever its sockets say. A leader that is busy with the shared folder still answers that it leads.
 
 **Tests.** `test_a_host_that_is_cut_from_the_leader_hears_of_the_stop_from_a_follower` and `test_a_host_that_is_cut_off_reads_the_end_in_the_shared_folder`, in
-`tests/launcher/test_hosts_with_faults.py`, beside the expected failure for what is left.
+`tests/launcher/test_hosts_with_faults.py`. `test_a_coordinators_host_that_was_cut_off_at_a_stop_exits_with_no_shared_folder` has the limit, shortened to 15 s.
+As an expected failure it asked for exit 75, which that host cannot know. It now asks for 69, and that `load_state` there is refused.
 
 **Cost.** While there is no leader, the hosts list the shared history, two a second at most in all. Such a host exits some seconds after the others, and
 its ledger counts as behind even if it lacks only the halt.

@@ -1,4 +1,4 @@
-# A resume after a shrink begins at the smaller size if a machine is late (open)
+# A resume after a shrink began at the smaller size if a machine was late
 
 **Found by** the simulator, in seed 42065225 of `job`. It has not been shown on real processes.
 
@@ -8,7 +8,8 @@ late. The job began with two, and then grew. That run was only replaying, but ne
 **Cause.** A stop ends a resize, so the resume's `--machines` is a request to grow. `Roster._enough_to_recover` lets such a request be met later
 if the options are those of the last run.
 
-**Not fixed, and no fix was tried.** To wait for all three would hold up a resume whose third machine was given up for good, which runs today.
-`samestep steps` shows at which step the size changed.
+**Fix.** [A run](../runs.md) has a size, and begins at it. Only within a run can a request to grow be met later.
 
-**Test.** That seed is an expected failure in `tests/open/test_remainders.py`.
+**Test.** The story `test_a_resume_after_a_shrink_takes_its_new_size_at_once`, in `tests/simulation/test_run_stories.py`. It replaces the seed, which any change to the messages made another run.
+
+**Cost.** A resume whose third machine was given up for good waits, until it is given `--machines 2` or `--min-machines`.

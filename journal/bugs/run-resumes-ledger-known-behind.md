@@ -9,6 +9,6 @@
 **Fix.** `run` treats such a folder as a job that drops all its other hosts, and exits 2 before it changes anything unless the ledger suffices. For both commands, a ledger has seen
 the stop only if it is as long as the leader's was then, so one that ends in an earlier run's halt does not count.
 
-**Tests.** `test_run_takes_over_a_hosts_folder_only_if_that_saw_the_stop` and `test_run_refuses_one_hosts_folder_of_a_killed_job`, in `tests/launcher/test_former_hosts.py`.
+**Tests.** `test_run_takes_over_a_hosts_folder_only_once_that_is_adopted` and `test_run_refuses_one_hosts_folder_of_a_killed_job`, in `tests/launcher/test_former_hosts.py`.
 
-**Cost.** After a kill, with no shared folder, `run` on one host's folder needs its `run.json` deleted.
+**Since then.** A stop no longer suffices. With no shared folder, `run` on one host's folder needs [`samestep adopt`](../runs.md).

@@ -9,7 +9,4 @@ s and blamed a missing mount.
 
 **Fix.** That of `folder-moved-after-stop-exits-1`: such a job has no id, and so no claim.
 
-**Test.** `test_a_folder_that_is_no_longer_the_jobs_shows_no_missing_mount`, in
-`tests/launcher/test_shared_folder.py`. Only the independent script was seen failing.
-
-**Cost.** None.
+**Since then.** [The run's token](../runs.md) has replaced that check after the halt, and its unit test went with it.

@@ -6,14 +6,12 @@
 
 **Cause.** A launcher starts its agents once a leader has answered. Until one of them was heard, that leader reported the old halt.
 
-**Fix.** A coordinator that a launcher has started reports `waiting` for as long as the ledger's last halt is one that it did not see made.
+**A first fix, which fell short.** Each coordinator of a halted job noted when a stop came, and sent older agents away. The note was in memory, and a restart lost it.
 
-Coordinators that are started by hand cannot know whether agents will follow, and report the halt until one does. So `stop` by address always sends its request,
-and every coordinator of a halted job notes when it came. An agent that was started by hand before then is sent away with that halt. No dates are compared.
+**Fix.** [A run](../runs.md) is opened before its agents start, so a stop has something to end. The stop is an entry with that run's number.
+A coordinator that a launcher has started reports `waiting` until that launcher's run is open.
 
-**What is left (open).** The note is in memory. It serves the seconds in which agents are starting, and is lost if the coordinators restart in them.
-No fix was built. The expected failure is in `tests/faults/test_arrivals.py`.
+**Tests.** `test_a_stop_that_meets_a_resume_stops_the_new_run`, `test_a_stop_reaches_a_resume_whose_agent_has_yet_to_call` and
+`test_such_a_stop_outlives_a_restart_of_the_coordinators`.
 
-**Tests.** `test_a_stop_that_meets_a_resume_stops_the_new_run`, and `test_a_stop_reaches_a_resume_whose_agent_has_yet_to_call`.
-
-**Cost.** One more round trip for `stop`.
+**Cost.** One more entry for each `stop`.

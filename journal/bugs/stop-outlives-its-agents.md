@@ -8,6 +8,8 @@
 
 **Fix.** The request lapses when the last agent is lost, just as one is ignored that comes after that.
 
-**Test.** `test_a_stop_lapses_with_the_last_agent`, in `tests/launcher/test_requests.py`.
+**Since then.** That holds for SIGTERM. `samestep stop` names [its run](../runs.md), and ends it even if no agent is left.
+
+**Test.** `test_a_stop_ends_its_own_run_and_no_later_one`, in `tests/launcher/test_requests.py`.
 
 **Cost.** None. Launchers and `samestep stop` repeat their request for as long as they want it.
