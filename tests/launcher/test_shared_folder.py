@@ -315,10 +315,10 @@ def test_a_lock_that_could_not_be_taken_at_the_start_is_taken_later(shell):
     first.ends_with(75)
 
 
-@pytest.fixture
-def no_locks(monkeypatch):
+@pytest.fixture(params=[errno.ENOSYS, 524])
+def no_locks(monkeypatch, request):
     def unsupported(*_):
-        raise OSError(errno.ENOSYS, "Function not implemented")
+        raise OSError(request.param, os.strerror(request.param))
 
     monkeypatch.setattr(tenancy.fcntl, "lockf", unsupported)
     monkeypatch.setattr(tenancy, "RENEW_S", 0.02)
