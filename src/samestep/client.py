@@ -299,12 +299,13 @@ class Target:
             # The request is repeated, because a launcher may only now be opening its run.
             self.request(StopRequest(), timeout_s)
             time.sleep(0.1)
-        self._refuse_if_elsewhere()
         if status.state == "interrupted" and self.folder and not self.folder.ledgers():
+            option = f"--coordinators {','.join(self._tenants())}".strip()
             raise UsageError(
                 f"{self.folder.given} is a shared folder, through which a job cannot be reached. "
-                "If it is running, give its --dir or its --coordinators"
+                f"If it is running, give its --dir or its {option}"
             )
+        self._refuse_if_elsewhere()
         return status
 
     def _refuse_if_sitting_out(self, timeout_s: float) -> None:
