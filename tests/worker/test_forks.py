@@ -42,6 +42,7 @@ def stand_in_for_torch(shell, text):
         cuda = types.SimpleNamespace(device_count=int)
         _C = types.SimpleNamespace(_jit_set_profiling_mode=int, _jit_set_num_profiled_runs=int)
         Tensor, Generator, Size, UntypedStorage = (type("Any", (), {}) for _ in range(4))
+        dtype, device, nn = Size, Size, types.SimpleNamespace(Module=Size, Parameter=Size)
     """
     folder = shell.folder / "site-packages"
     write(folder / "torch.py", textwrap.dedent(head) + text)
