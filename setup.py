@@ -38,6 +38,7 @@ loops = [
     for name, headers in [
         ("samestep/core/order/_permute", []),
         ("samestep/system/_forks", []),
+        ("samestep/system/_opens", []),
         ("samestep/data/_records", ["src/samestep/data/_scan.h"]),
     ]
 ]

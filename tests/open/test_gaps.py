@@ -5,36 +5,15 @@ import sys
 
 import pytest
 
-from tests.interface.small_jobs import result, write
+from tests.interface.small_jobs import write
 
 pytestmark = pytest.mark.slow
-RUN = "run", "--coordinators", 1, "--dir"
-LOOP = "for step, total in job.map_reduce(gradient):"
 
 
 def rewrite(shell, old, new):
     script = shell.folder / "train.py"
     assert old in script.read_text()
     script.write_text(script.read_text().replace(old, new, 1))
-
-
-@pytest.mark.xfail(reason="edited-input-unseen", strict=False)
-def test_a_new_worker_does_not_train_on_an_edited_file(shell):
-    read = "os.read(__import__('ctypes').CDLL(None).open(b'rate', 0), 1)"
-    (shell.folder / "rate").write_text("1")
-    loop = """
-        if n == 4:
-            once("waiting")
-            while not os.path.exists("edited"): time.sleep(0.01)
-            die_once()
-        if n == 11: state["w"] *= rate
-    """
-    write(shell, before=f"rate = int({read})", loop=loop)
-    job = shell.start(*RUN, "run", "train.py")
-    shell.until((shell.folder / "waiting").exists)
-    (shell.folder / "rate").write_text("2")
-    (shell.folder / "edited").touch()
-    assert job.process.wait(120) == 2 or result(job) == 12
 
 
 STARTS = {

@@ -43,9 +43,11 @@ class Sources:
         self.folders: set[str] = set()  # Those near the script, as of the launch.
         self.copies: dict[str, bytes] = {}  # Taken before anything asked for them.
         self.written: set[str] = set()  # By the program.
+        self.made: dict[int, str] = {}  # The first paths of native code's new files, by identity.
+        self.read_as_of: dict[str, int] = {}  # The `st_mtime_ns` of what native code has read.
         self.inputs: dict[str, dict[str, int]] = {}  # Their first digests, by how each was taken.
         self.forked: dict[str, int] = {}  # By name, the digests of what workers' forks have run.
-        self._log, self._offset = log, 0
+        self.log, self._offset = log, 0
         self._run: dict[str, bytes] = {}
         self._paths: dict[tuple[str, str], list[str]] = {}
         self.catch_up()
@@ -101,15 +103,15 @@ class Sources:
     def catch_up(self) -> None:
         """Reads what other processes have added."""
         offset = self._offset
-        news = os.pread(self._log, os.fstat(self._log).st_size - offset, offset)
+        news = os.pread(self.log, os.fstat(self.log).st_size - offset, offset)
         whole = news[: news.rfind(b"\n") + 1]
         for line in whole.splitlines():
             with suppress(ValueError):  # The line is empty, or its writer was killed.
-                self._apply(*json.loads(line))
+                self._apply(*json.loads(os.fsdecode(line)))
         self._offset = offset + len(whole)
 
     def _add(self, kind: str, module: str, path: str, value: object) -> None:
-        _append(self._log, kind, module, path, value)
+        _append(self.log, kind, module, path, value)
         self.catch_up()
 
     def _apply(self, kind: str, module: str, path: str, value: Any) -> None:
@@ -121,6 +123,10 @@ class Sources:
             self.folders.update(value)
         elif kind == "written":
             self.written.add(path)
+        elif kind == "made":
+            self.made[value] = path
+        elif kind == "read":
+            self.read_as_of.setdefault(os.path.normpath(path), value)
         elif kind == "forked":
             self.forked.setdefault(module, value)
         elif kind == "input":

@@ -8,9 +8,8 @@ This module imports only the standard library. See journal/one-program.md.
 
 import os
 import sys
-from collections import Counter
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections import Counter, deque
+from contextlib import suppress
 from hashlib import blake2b
 from itertools import islice
 from math import inf
@@ -18,7 +17,8 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from samestep.core.errors import UsageError
-from samestep.storage.sources import Sources
+from samestep.storage.sources import Sources, new_log
+from samestep.system import opens
 from samestep.system.own_code import is_own_file
 from samestep.worker.start import patches
 from samestep.worker.start.reach import folders_around, modules_reached, neighbours
@@ -29,8 +29,10 @@ _LARGEST_READ = 64 << 20  # A larger input is known by its size and time.
 _MOST_NAMED = 100  # Of each kind of input. Names travel in every heartbeat, so the rest share one.
 _LARGEST_UNNAMED = 4096  # `_LARGEST_READ` for those, which may be all the shards of a corpus.
 _MOST_WRITES = 10_000
+_MOST_UNFINISHED = 64  # Of native code's new files, so many are watched for a rename.
 _TICK_S = 0.02  # Files get their times from a coarser clock.
 _SYSTEM = "/proc/", "/sys/", "/dev/", "/run/", "/var/run/"
+_LEDGER = "/ledger.sqlite"  # `load_state` reads it from C, and coordinators write it.
 _STDLIB, _SAMESTEP = os.path.dirname(os.__file__) + "/", f"{Path(__file__).parents[2]}/"
 _EVENTS = frozenset(("open", "os.rename", "os.system", "subprocess.Popen"))
 
@@ -57,6 +59,9 @@ class Files:
         self._unnamed: dict[str, _Input] = {}
         self._written_inputs: tuple[int, tuple[str, ...]] = 0, ()  # As of so many written files.
         self._tools, self._pid = Tools(), 0
+        self._spelled: dict[bytes, bool] = {}
+        self._native_reads: Sources | None = None  # From the program's beginning until `join`.
+        self._unfinished, self._made = deque[int](maxlen=_MOST_UNFINISHED), 0
 
     def copy(self) -> None:
         """Call at the launch. A copy of a file that is never imported does no harm."""
@@ -76,11 +81,14 @@ class Files:
                         self._note(event, arguments)
                 finally:
                     self._is_busy = False
+            if event in ("open", "os.rename") and not isinstance(arguments[0], int):
+                opens.ignore_next()
 
+        self._native_reads = Sources(new_log())
+        opens.listen(read_log=self._native_reads.log, write_log=self._sources.log)
         sys.addaudithook(hook)
         calls.around("os", "system", self._tools.awaiting)
         calls.around("subprocess", "Popen.wait", self._tools.awaiting)
-        calls.around("torch.serialization", "_open_zipfile_writer", _writing)
 
     def joined(self) -> dict[str, int]:
         """The digests of the files that the script can reach. They are the same on every rank."""
@@ -91,6 +99,7 @@ class Files:
                 sources.read(module, path)
             if sources.was_run(path) or path not in sources.written:
                 found |= self._digested(module, path, sources.copy(module, path))
+        self._note_native_reads()
         if self._unnamed:
             self._add_input(*_as_one(self._unnamed))
         self._has_joined, self._pid = True, os.getpid()
@@ -128,6 +137,7 @@ class Files:
 
     def written_inputs(self) -> tuple[str, ...]:
         """Other machines cannot see who writes these, and must not take that for an edit."""
+        self._follow_renames()
         written, paths = self._sources.written, self._input_paths
         if self._written_inputs[0] != len(written):
             unnamed = (name for name, each in self._unnamed.items() if each.paths & written)
@@ -188,12 +198,49 @@ class Files:
             end = "/" if event == "os.rename" and os.path.isdir(arguments[0]) else ""
             for each in {path, real}:
                 self._note_write(each + end)
-        elif not self._has_joined:
-            caller = _caller()
-            is_near = path in self._named or self._lies_with_program(path)
-            is_wanted = not caller.startswith(_SAMESTEP) and (is_near or is_own_file(caller))
-            if is_wanted and not path.endswith(".py") and is_own_file(path):
-                self._note_input(path)
+        elif not self._has_joined and not (caller := _caller()).startswith(_SAMESTEP):
+            self._note_read(path, is_direct=is_own_file(caller))
+
+    def _note_read(self, path: str, *, is_direct: bool, as_of: int | None = None) -> None:
+        if path.endswith(".py") or not is_own_file(path) or not os.path.isfile(path):
+            return  # Reading a pipe would drain it.
+        is_wanted = is_direct or path in self._named or self._lies_with_program(path)
+        # A text that a library reads elsewhere may be a credential, which is meant to change.
+        if is_wanted or (self._is_spelled(path) and not _is_text(path)):
+            self._note_input(path, as_of)
+
+    def _is_spelled(self, path: str) -> bool:
+        """Whether the program or its arguments name this file, or its folder below the top."""
+        name = os.fsencode(os.path.dirname(path) if path.count("/") > 2 else path)
+        if name not in self._spelled:
+            script = self._sources.read("__main__", self._script)
+            texts = script, *map(os.fsencode, self._named), *self._sources.copies.values()
+            self._spelled[name] = any(name in text for text in texts)
+        return self._spelled[name]
+
+    def _note_native_reads(self) -> None:
+        if (reads := self._native_reads) is None:
+            return
+        opens.ignore_reads()
+        reads.catch_up()
+        os.close(reads.log)
+        self._native_reads = None
+        for path, as_of in reads.read_as_of.items():
+            if not path.startswith(_SYSTEM) and not path.removesuffix("-wal").endswith(_LEDGER):
+                with suppress(OSError):
+                    self._note_read(path, is_direct=False, as_of=as_of)
+
+    def _follow_renames(self) -> None:
+        """Notes the inputs whose place a new file of native code's has taken."""
+        made = self._sources.made
+        self._unfinished.extend([*islice(reversed(made), len(made) - self._made)][::-1])
+        self._made = len(made)
+        for moved in [each for each in self._unfinished if opens.identity(made[each]) != each]:
+            self._unfinished.remove(moved)
+            folder = os.path.dirname(made[moved])
+            for path in set[str]().union(*self._input_paths.values()):
+                if os.path.dirname(path) == folder and opens.identity(path) == moved:
+                    self._sources.note_written(path)
 
     def _note_write(self, path: str) -> None:
         sources = self._sources
@@ -201,23 +248,21 @@ class Files:
         if self._writes < _MOST_WRITES or path in sources.inputs or path.endswith(".py"):
             sources.note_written(path)
 
-    def _note_input(self, path: str) -> None:
+    def _note_input(self, path: str, as_of: int | None) -> None:
         name = self._name(path)
         if name in self._input_paths or name in self._unnamed:
             return
-        if not os.path.isfile(path):  # Reading a pipe would drain it.
-            return
         size = (status := os.stat(path)).st_size
-        with open(path, "rb", buffering=0) as file:
-            is_text = size <= _LARGEST_TEXT and b"\0" not in file.read(_LARGEST_UNNAMED)
-        is_named = self._counts[kind := "text" if is_text else "other"] < _MOST_NAMED
+        is_named = self._counts[kind := "text" if _is_text(path) else "other"] < _MOST_NAMED
         is_read = size <= (_LARGEST_READ if is_named else _LARGEST_UNNAMED)
         content = Path(path).read_bytes() if is_read else b"%r" % ((size, status.st_mtime),)
+        if size and as_of not in (None, status.st_mtime_ns):  # What the program read is gone.
+            content = b"%r" % as_of
         how = "content" if is_read else "time"
         first = self._sources.first_input(path, how, digest := _digest(content))
         spellings = {path, os.path.realpath(path)}
         folders = {f"{folder}/" for each in spellings for folder in Path(each).parents}
-        if self._may_be_a_tools(path):
+        if self._may_be_a_tools(path) or opens.identity(path) in self._sources.made:
             self._sources.note_written(path)
         found = _Input(digest, first, spellings | folders, self._is_altered(path))
         is_edited = first != digest and not found.paths & self._sources.written
@@ -261,12 +306,9 @@ def _as_one(inputs: dict[str, _Input]) -> tuple[str, _Input]:
     return name, _Input(digest, first, paths, any(each.is_altered for each in found))
 
 
-@contextmanager
-def _writing(file: object = None, *_: object) -> Iterator[None]:
-    """`torch.save` opens its file from C."""
-    if isinstance(file, str | os.PathLike):
-        sys.audit("open", os.fspath(file), "w", os.O_WRONLY)
-    yield
+def _is_text(path: str) -> bool:
+    with open(path, "rb", buffering=0) as file:
+        return os.path.getsize(path) <= _LARGEST_TEXT and b"\0" not in file.read(_LARGEST_UNNAMED)
 
 
 def _digest(content: bytes) -> int:
