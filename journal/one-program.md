@@ -66,9 +66,9 @@ launch looks for unknown names in the folders around the script instead. An edit
 
 The same hook digests files that are read before `join`. At first those were only small texts, since a
 program's own `torch.save` is written from C: see [the bug](bugs/edited-input-unseen.md). Files that a library opens count only if they lie with the
-program, outside hidden folders, or a rotated credential would stop a job.
+program, outside hidden folders, or a rotated credential would stop a job. Elsewhere, one that is no small text counts if the program spells its path or its folder's.
 
 ## What it misses
 
-Files that are opened from C, variables, installed libraries, compiled extensions, and interpreters that the
+Files that are opened without libc, variables, installed libraries, compiled extensions, and interpreters that the
 program spawns. The proof that a restored worker gives is what catches those.

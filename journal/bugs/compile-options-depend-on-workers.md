@@ -8,7 +8,7 @@ stance `eager_then_compile`, and with `recompile_limit=1`. Both exited 0.
 **Cause.** The two earlier fixes each undid the options that were known: they set torch's settings from the main
 thread, and replaced two functions that mark a tensor. But a function's own options lie over the settings, each thread
 has its own, and there are more marks. `tests/pytorch/compiled_calls.py` makes the same calls in two orders,
-through a backend whose result shows which kernel ran. On 0.4.0, 16 of its first 22 ways gave two results.
+through a backend whose result shows which kernel ran. On 0.4.0, 18 of its 24 ways fail.
 
 Five of those have nothing to do with shapes. When torch cannot trace one call of a function, it runs all
 later ones eagerly, even those that it has compiled. It is enough that one call has no tensor, computes nothing, as in
