@@ -30,6 +30,9 @@ On real processes, two jobs of 400 steps, one with `balance`, each went through 
 step came exactly once, with the ledger's values. So it did with a callback that hung once, that always took longer than the deadline, or that raised at the last step until the resume.
 A callback that is added to a finished job gets nothing, since no loop runs.
 
+The promise ends where the callback returns. With Weights & Biases offline, a kill of rank 0 at step 20 lost the 19 rows that its client had not yet written, and the next processes
+logged steps 19 to 99. The ledger still has them all. A way for the program to ask for rows again from some step would close that gap, and is not built.
+
 ## TensorBoard
 
 A new event file for each call would show steps twice, so there is one, with a fixed name. Its bytes depend only on the ledger, and each value is an event of its own. So the old file

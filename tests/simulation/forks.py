@@ -14,6 +14,7 @@ from samestep.core.errors import Exit
 from samestep.core.reduce.arithmetic import checksum
 from samestep.postmortem.ledger_reader import LedgerReader
 from samestep.postmortem.rerun import shared_entries
+from samestep.postmortem.series import rows_of
 from samestep.protocol.consensus import Block, Outline, Write
 
 from .job import Job, JobFaults, run_to_the_end, shrunk
@@ -29,9 +30,10 @@ class ForkFaults(JobFaults):
         super().crash(victim, reboot=reboot, damage=damage and victim not in self.job.homes)
 
 
-def unbroken(*, balance=False, **settings):
+def unbroken(*, balance=False, has_callback=False, **settings):
     job = Job(World(0), coordinators=1, workers=[2], policy=Policy(1), **settings)
     job.start = replace(job.start, balance=balance)
+    job.habits.has_callback = has_callback
     require(job.world.run(60, job.ended), "a job without faults did not end")
     return job
 
@@ -39,7 +41,8 @@ def unbroken(*, balance=False, **settings):
 def inherit(parent, at, job):
     """Gives the new job the ledger and the file that `fork` would write."""
     ledger, state = LedgerReader.decode(parent.ledger.reported), parent.referee.state_at(at)
-    history = [*shared_entries(ledger.before(at)), Fork("parent", at, (), 1.0)]
+    last = {at - 1: rows_of(ledger.entries)[at - 1]} if parent.habits.has_callback else {}
+    history = [*shared_entries(ledger.before(at)), Fork("parent", at, (), 1.0, metrics=last)]
     job.ids = parent.ids
     if not job.start.settings.stateless:
         history.append(Checkpoint(at, checksum(state), 1.0, ledger.state(at)))
@@ -59,14 +62,19 @@ def inherit(parent, at, job):
         host.apply(Write(1, Outline(((1, 0),), len(payloads)), False, Block(1, 0, payloads)))
 
 
-def simulate(world):
+def simulate(world, *, has_callback=False):
     random = world.random
     settings = {"slots": random.choice([None, 2, 7]), "stateless": random.random() < 0.2}
     steps, machines = random.choice([3, 5]), random.randint(1, 3)
     at, limit = random.choice([steps, random.randint(1, steps)]), steps + random.choice([2, 5])
     world.note("fork at the end" if at == steps else "fork", at)
     balance = bool(settings["slots"]) and random.random() < 0.6
-    parent = unbroken(steps=steps, balance=balance and random.random() < 0.7, **settings)
+    parent = unbroken(
+        steps=steps,
+        balance=balance and random.random() < 0.7,
+        has_callback=has_callback,
+        **settings,
+    )
     least = None if settings["slots"] else machines  # That allows another size than the parent's.
     with shrunk(random):
         job = Job(
@@ -80,6 +88,7 @@ def simulate(world):
             **settings,
         )
         job.start = replace(job.start, balance=balance)
+        job.habits.has_callback = has_callback
         run_to_the_end(job, ForkFaults)
     views = (x for x in map(entries.decode, job.ledger.reported) if isinstance(x, View))
     own = [view for view in views if view.job == job.referee.history.job]
