@@ -151,7 +151,8 @@ def test_advice_to_give_an_option_comes_with_a_command_that_takes_it(shell):
 
 
 def test_the_program_hears_of_a_refusal_that_its_agent_had_no_time_to_pass_on(shell):
-    small_jobs.write(shell, before="count = 0", loop="count += 1; state['w'] += count > 9")
+    unsaved = "import itertools; count = itertools.accumulate([1] * 99)"
+    small_jobs.write(shell, before=unsaved, loop="state['w'] += next(count) > 9")
     small_jobs.run(shell, workers=1)
     shell.run("fork", "run", "--at", 6, "--dir", "fork")
     (site := shell.folder / "site").mkdir()

@@ -9,6 +9,7 @@ cannot pass meanwhile, and a fault makes the next view begin again.
 
 from collections.abc import Callable, Sequence
 
+from samestep.core.carried import NOTHING_SINCE
 from samestep.core.entries import Machine, View
 from samestep.core.messages.gathering import BlobId, BlobOffer, BlobPiece, BlobRequest, OfGathering
 from samestep.core.messages.workers import GiveCarried
@@ -118,8 +119,11 @@ class Gathering:
     def _gathered(self) -> Gathered:
         by_rank = [self._given.get(rank) for rank in range(self._world_size)]
         numbers = {blob: n for n, blob in enumerate(dict.fromkeys(filter(None, by_rank)))}
+        blobs = [[data for _, data in sorted(self._pieces[blob].items())] for blob in numbers]
+        # If no rank carries anything, the file must not depend on when its workers began.
+        heads = {bytes(pieces[0][: len(NOTHING_SINCE)]) for pieces in blobs if pieces}
         return Gathered(
             [None if blob is None else numbers[blob] for blob in by_rank],
-            [[data for _, data in sorted(self._pieces[blob].items())] for blob in numbers],
+            [[] for _ in blobs] if heads <= {b"", NOTHING_SINCE} else blobs,
             self._modes,
         )

@@ -17,7 +17,7 @@ import msgspec
 import numpy as np
 import xxhash
 
-from samestep.core.carried import ALL_STEPS, MOST_NAMED, listed
+from samestep.core.carried import ALL_STEPS, MOST_NAMED, NOTHING_SINCE, listed
 from samestep.state.outside.after_join import AfterJoin
 from samestep.state.outside.census import Census, Known, has_identity, leaves_of, parts_of
 from samestep.state.outside.changes import Change, Search
@@ -91,8 +91,8 @@ class Carried:
         search, roots = self._search(whole=True)
         ended = (x for key, x in self._census.roots.items() if key not in roots and x.carried)
         lacking = search.unsaved | {f"what {str(x.path[0])[:-2]} had" for x in ended}
-        if not (search.changes or lacking or search.left or self._since):
-            return b""
+        if not (search.changes or lacking or search.left):
+            return NOTHING_SINCE + b"%d" % self._since if self._since else b""
         load = Load(self._since, search.changes, sorted(lacking), sorted(search.left))
         data = bytes([VERSION]) + msgspec.msgpack.encode(load)
         if len(data) > _LARGE_BYTES and not self._has_warned:

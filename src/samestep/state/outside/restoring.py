@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from samestep.core.carried import NOTHING_SINCE
 from samestep.core.errors import DataError
 from samestep.state import generators
 from samestep.state.outside.census import Census, Known, Path, parts_of
@@ -37,8 +38,8 @@ class Load(msgspec.Struct, array_like=True):
 
 
 def read_load(data: bytes) -> Load:
-    if not data:
-        return Load(0, [], [], [])
+    if not data or data[: len(NOTHING_SINCE)] == NOTHING_SINCE:
+        return Load(int(data[len(NOTHING_SINCE) :] or 0), [], [], [])
     if data[0] != VERSION:
         raise DataError(
             f"the checkpoint's carried data has format version {data[0]}, and this samestep reads "
@@ -92,8 +93,9 @@ def share_of(saved: Sequence[bytes | None], rank: int) -> Share | None:
 
 
 def _since(data: bytes) -> int:
-    is_readable = data and data[0] == VERSION
-    return msgspec.msgpack.decode(memoryview(data)[1:], type=_Head).since if is_readable else 0
+    if data and data[0] == VERSION:
+        return msgspec.msgpack.decode(memoryview(data)[1:], type=_Head).since
+    return read_load(data).since
 
 
 def _are_apart(part: list[Change], whole: list[Change]) -> bool:
