@@ -1,7 +1,7 @@
 # A job does not go on without data that it has named
 
 This follows `outside-the-state.md` and `recover-origin.md`, and reverses their rule that such data
-never stops a job.
+never stops a job. `saving-carried-data.md` has since replaced it, but for data that cannot be saved.
 
 ## The problem
 

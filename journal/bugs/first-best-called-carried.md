@@ -1,4 +1,4 @@
-# A variable that still named the state's first container was called carried (fixed in part)
+# A variable that still named the state's first container was called carried
 
 **Found by** an independent test of ordinary programs.
 
@@ -14,5 +14,6 @@ The first fix did so for everything, which brought `first-object-overwritten` an
 
 **Cost.** A look reads up to 256 more values for each container of the state that a variable names. It was not timed.
 
-**What is left.** A first container that has an object, or that an object holds, is still named, even if it is never read again. A restore
-may write into it, so that is the safe side. It has an expected failure in `tests/open/test_silent_results.py`.
+**The rest.** A first container that has an object, or that an object holds, was still named, since a restore may write into it. It is now
+[saved and restored](../saving-carried-data.md), so the variable gets its own values back and nothing is refused. The test is "let go by an object of the
+state", in `tests/state/test_restored_data.py`.

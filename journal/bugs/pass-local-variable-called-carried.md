@@ -1,4 +1,4 @@
-# A variable that lives within one pass was called carried (fixed in part)
+# A variable that lives within one pass was called carried
 
 **Found by** an independent test of ordinary programs.
 
@@ -13,5 +13,6 @@ So did a temporary with the name of a function's own variable that a generator e
 
 **Cost.** One more walk of the code for each flag and variable, which is cached.
 
-**What is left.** A condition that is written out twice, a variable that only an inner loop sets, and a layer's `cached_property`. Nothing was built for them.
-An expression may change between its two uses and a loop may run no times, so excusing those could lose data in silence. It has an expected failure in `tests/open/test_silent_results.py`.
+**The rest.** That left a condition that is written out twice, a variable that only an inner loop sets, and a `cached_property`. Excusing those could lose
+data in silence, so they are still found. But what is found is now [saved and restored](../saving-carried-data.md), and stops nothing.
+The tests are "under one condition twice" and "a cached property", in `tests/state/test_restored_data.py`.

@@ -1,4 +1,4 @@
-# The count of a `for` around `next(steps)` starts again at a resume (open)
+# The count of a `for` around `next(steps)` started again at a resume
 
 **Found by** an independent test of ordinary programs.
 
@@ -10,4 +10,8 @@
 But it also named all three correct ones that were tried: `range(first_step, n)`, and `range(10**9)` and `itertools.count()` with a `break` when the steps end.
 Long jobs of those resume rightly today, and would be refused. Telling them apart means guessing where a range's bounds came from, so it was dropped.
 
-**Test.** An expected failure in `tests/open/test_silent_results.py`.
+**Fix.** The iterator of each open `for` is now [saved and restored](../saving-carried-data.md), so finding a correct loop costs nothing. A range that the
+resumed program has made for the steps that are left gets the same rest. If both its ends differ from the saved rest's, and so does its length, nothing
+shows how many items should come, and the resume is refused by name.
+
+**Tests.** `LOOPS` in `tests/state/test_restored_data.py`, and `test_a_range_around_next_is_restored_or_refused_by_name` on real processes.

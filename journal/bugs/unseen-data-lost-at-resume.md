@@ -26,7 +26,22 @@ A queue counts only while the program has no other thread. Otherwise it may be t
 | A `StringIO` that collects a log | No | Yes |
 
 It would stop four correct programs to catch one of two wrong ones, so it was dropped. An offset does not show whether the next read depends on it.
-Only a replay from step 0 rebuilds what no search sees, and `--recover origin` asks for that.
 
-**Test.** `test_a_queue_that_no_other_thread_serves_is_named` and the table of `tests/state/test_carried.py`.
-`test_data_that_no_search_sees_is_kept_or_refused_by_default`, in `tests/interface/test_carried_data.py`, is an expected failure for a file's offset.
+**Files, after all.** Once found data was [saved](../saving-carried-data.md) and no longer refused, naming those four did no harm. A checkpoint now has
+the place in each file that is being read, also behind `next`, gzip and `csv`, all of a `StringIO` or `BytesIO`, and each queue that no other thread has.
+
+**What is left, and why no fix is possible.** What only C code, the kernel or an installed library holds: the state of `rand()`, the offset of a bare
+descriptor, a cursor of SQLite, a `DataLoader`'s place.
+
+| Way | Why it does not close the gap |
+| --- | --- |
+| A reader for each kind | One could be written for descriptors. But a C library's static memory has no type, so there is always another kind |
+| Save the process's memory | It holds pointers, threads and sockets, fixes the rank, and rules out a resize or an edit |
+| Refuse a program that may have such data | Every program that imports NumPy may |
+| Test the checkpoint | `samestep check` exposed a descriptor's offset and `rand()` when they acted at once, and passed an offset that first acts at step 50. Until then, that program gives the bits of a correct one, so no test of fewer steps tells them apart |
+| Replay from step 0 | It is exact, and is `--recover origin`. As a default it would cost each resume the whole run |
+
+So the manual has it as a limit.
+
+**Tests.** `KEPT` in `tests/state/test_restored_data.py`. `test_data_that_c_code_holds_is_kept`, in `tests/interface/test_carried_data.py`, passes for a
+queue and a file, and is a strict expected failure for a descriptor.

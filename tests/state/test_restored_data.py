@@ -526,6 +526,20 @@ def test_what_cannot_be_saved_is_named_and_its_checkpoint_says_so(program, case)
     assert program.write(UNSAVED[case][0]).run(unbroken, 3).carried.lost == {"x": ALL_STEPS}
 
 
+def test_a_mark_holds_behind_an_object_of_the_state(program):
+    before = """
+        class Trainer: samestep_scratch = True
+        class Progress:
+            def state_dict(self): return {"totals": self.trainer.totals}
+            def load_state_dict(self, saved): self.trainer.totals.update(saved["totals"])
+        state["progress"] = Progress()
+        trainer = state["progress"].trainer = Trainer()
+        trainer.logged, trainer.totals = 0, {"seen": 0}
+    """
+    program.write(before, "trainer.logged += 1; trainer.totals['seen'] += 1")
+    assert program.run().data[3] == b""
+
+
 def test_a_loop_that_the_program_does_not_come_back_to_is_lost(program):
     joined = f"{HELD}\nfor _ in range(2): next(steps)"
     unbroken = program.write("", "next(steps)", "_ in range(3)", joined).run()
