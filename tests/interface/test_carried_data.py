@@ -100,6 +100,13 @@ def test_a_value_that_is_read_from_the_state_after_join_is_the_first_one(shell, 
     assert result(run(shell, "--keep-every", 2, workers=3)) == 112
 
 
+def test_a_replaced_worker_computes_with_the_first_copy_of_the_state(shell):
+    before = "state['w'] += 2; gradient = lambda part: {'g': first * len(part.ids)}"
+    write(shell, before=before, loop="if (n, job.rank) == (5, 1): die_once()")
+    edit(shell, "for step, total in", "first = state['w'].copy()\n    for step, total in")
+    assert result(run(shell, "--keep-every", 2, workers=3)) == 26
+
+
 def test_a_fork_gets_its_parents_data(shell):
     write(shell, before="count = 0", loop=COUNT)
     run(shell, "--keep-every", 4)

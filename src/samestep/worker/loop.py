@@ -91,8 +91,8 @@ class Loop:
                 preparers.start()
             why = "Every restart runs it again"
             self.self_check.require_unchanged("the code between `join` and the loop", why)
-            self._state.begin_loop()
             self.self_check.begin_loop(self._saved, self.rank, self._step)
+            self._state.begin_loop()  # Its guard must not take that restore for training.
             self._saved, self._session.carried_bytes = (), self.self_check.carried_bytes
             while not self.over:
                 # Nothing here refers to the last step's results, so their memory can be reused.

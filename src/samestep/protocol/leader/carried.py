@@ -8,10 +8,10 @@ halts until the user chooses.
 
 from collections.abc import Iterable, Sequence
 
-from samestep.core.carried import listed
+from samestep.core.carried import COPY, listed
 from samestep.core.entries import Policy, Recover, StateSource
 from samestep.core.errors import Exit
-from samestep.core.messages.agents import Findings, Heartbeat
+from samestep.core.messages.agents import Findings, Heartbeat, Trust
 from samestep.protocol.halt import MustHalt
 from samestep.protocol.history import History
 
@@ -38,6 +38,10 @@ def must_go_back(history: History, policy: Policy, start: int, kept: Sequence[He
     restores = [view.start for view in history.recent_views if view.source is not StateSource.LIVE]
     whole_up_to = max(history.checks.untouched, (restores or [history.restored_at])[-1])
     lacks_saved = bool(history.checks.saved) and min(_starts(start, kept)) > whole_up_to
+    if COPY in history.checks.saved and history.view and start > history.origin:
+        # A worker that got a live state would copy that one.
+        lacks_saved |= len(kept) < len(history.view.machines)
+        lacks_saved |= any(min(x.trust, default=Trust.NO_STATE) is Trust.NO_STATE for x in kept)
     return (lacks_saved and _is_guarded(policy)) or is_lost(history, policy, start, kept)
 
 

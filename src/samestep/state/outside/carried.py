@@ -17,7 +17,7 @@ import msgspec
 import numpy as np
 import xxhash
 
-from samestep.core.carried import ALL_STEPS, MOST_NAMED, NOTHING_SINCE, listed
+from samestep.core.carried import ALL_STEPS, COPY, MOST_NAMED, NOTHING_SINCE, listed
 from samestep.state.outside.after_join import AfterJoin
 from samestep.state.outside.census import Census, Known, has_identity, leaves_of, parts_of
 from samestep.state.outside.changes import Change, Search
@@ -65,6 +65,7 @@ class Carried:
         self._census.roots = known = {key: Known((key,), root.kind) for key, root in roots.items()}
         reached = self._census.take([(roots[x].value, known[x]) for x in roots], sampler, covered)
         copies, sure = joined.copies.find(reached, sampler) if joined else ([], [])
+        self._copy = {COPY} if copies else set()
         places = [*(reader.places() if reader else ()), *((value, "") for value, _ in copies)]
         first = self._carry_first_values(places, roots, sampler.saved)
         self._restore(saved, rank, roots, sampler.saved, [each for _, each in sure])
@@ -113,7 +114,7 @@ class Carried:
             self._unsaved_by_last_save = search.unsaved
         unsaved = search.unsaved | self._unsaved_by_last_save
         self.unsaved = tuple(sorted(unsaved)[:MOST_NAMED])
-        self.names = tuple(sorted(_names(search.changes) - unsaved)[:MOST_NAMED])
+        self.names = tuple(sorted(_names(search.changes) - unsaved | self._copy)[:MOST_NAMED])
         return search, set(roots)
 
     def _restore(
