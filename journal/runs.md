@@ -18,13 +18,13 @@ In several, the right and the wrong case are equal to the byte, so no better gue
 
 - `Run(number, machines, workers, shared, token)` opens a run, and a `Halt` ends it. Only a request appends one, and the request names the number. So 64 launchers open one run, and a delayed request opens none.
 - An agent has one number for life. `samestep stop` is an entry too, and names its run.
-- The leader writes the token to the shared folder before it appends the entry. A view holds only agents that have read it back, and the leader saves nothing in a folder that has lost it.
+- The leader writes the token to the shared folder before it appends the entry. The first view holds only agents that have read it back, and the leader saves nothing in a folder that has lost it.
 - A start that may lack commits exits 2, and prints `samestep adopt --dir DIR`. That leaves a mark beside the ledger, which names the job and its steps, and so lapses with the next commit. A launcher also removes it once a leader has answered.
 - A host that hears no leader for ten minutes exits 69. A leader that is busy with the shared folder counts as heard.
 
 ## Options
 
-Only the kept ones were built. The others were weighed on paper.
+Those that were not kept were weighed on paper, unless the row says otherwise.
 
 | Choice | Kept | Not kept, and why |
 | --- | --- | --- |
@@ -35,6 +35,7 @@ Only the kept ones were built. The others were weighed on paper.
 | The token's file | A new name for each token | One file that is rewritten: a file server's client may show the old content |
 | After a crash of all | A new token, with the same number | The old token: the folder may have been copied with it meanwhile |
 | A host lacks the token | The run ends if it has not begun. Later that host leaves | A majority decides: nobody knows which folder is the share |
+| A newcomer's folder hangs | After 2 s it takes part, and its writes wait for the token | It waits for the token. That was built first, and broke the promise that a hung disk stops no step: two tests of `tests/coordinator/test_disk_errors.py` failed |
 | A refused resume | Its token is removed, and the shared history is untouched | Its entry is shared at once: a mistaken start would change the folder |
 | A new shared folder, with the former ahead | Refuse | Take up the former's steps unless paths show a copy, which is what failed |
 
@@ -57,6 +58,8 @@ Whether a `--dir` with no `--checkpoint-dir` is a copy is still judged by its pa
 Agents that are started by hand need `samestep resume` after a halt. Shrinking a stopped job to a minority of its ledgers needs `adopt`, unless it has a shared folder.
 A missing mount is reported after 65 s, since a file server's client may remember for a minute that a folder did not exist. An outage of over ten minutes needs a new launch.
 
+Reading the token takes a round trip and a read. A machine with the only checkpoint could thus call in time and be counted too late, as a story of the simulator showed. So a first call now renews that wait.
+
 **What no rule can refuse.** Without a shared folder, a majority of the ledgers of earlier coordinators is a whole copy of the job as it then was.
 
 ## Evidence
@@ -64,4 +67,7 @@ A missing mount is reported after 65 s, since a file server's client may remembe
 The simulator's referee requires that no run opens unasked or twice, and that every agent in a view has the run's number and has found its token. Two planted faults
 check that: "a heartbeat of any run counts", and "a view before the token is read". `tests/simulation/test_run_stories.py` has the stories,
 `tests/launcher/test_adopt.py` the refusals, and the rule `runs` of `tests/promises` checks from outside that an ended run stays ended.
+A seed of `metrics` showed that a follower which a new leader had yet to hear passed for having a new token. The view now waits until it is heard or lost.
+The outside case for [a waiting agent](bugs/waiting-agent-ignores-new-leader.md) resumes a stopped job by starting an agent, so its control no longer runs.
+`test_a_waiting_agent_follows_coordinators_that_took_up_the_history` is the same story, with `resume`.
 Missing mounts are tested with two local folders at one path, and not on a file server.

@@ -156,7 +156,11 @@ def test_a_leader_that_is_reading_a_slow_history_is_not_deposed(shell, bad_disk)
         shell.start("coordinator", "--listen", each, "--dir", f"new-{at}", "--verbose", *common)
         for at, each in enumerate(addresses)
     ]
-    shell.run("agent", "--dir", "agent", "--machine-timeout", 1, *common, shell.script)
+    # It has its run's number, as from a launcher, so that it calls while the leader is reading.
+    line = "agent", "--dir", "agent", "--run", 2, "--machine-timeout", 1, *common, shell.script
+    agent = shell.start(*line)
+    shell.run("resume", *common[:2], "--timeout", 100)
+    agent.ends_with(0)
     kill_all(shell, *coordinators)
 
 

@@ -43,6 +43,7 @@ class Home:
     full_until: float = 0.0
     reads_hang: bool = False
     is_mounted: bool = True
+    share_hangs: bool = False
 
 
 class Job:

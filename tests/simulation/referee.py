@@ -58,6 +58,7 @@ class Referee:
         self.excused = {Exit.FINISHED}  # Faults add the other ways in which the job may halt.
         self._job, self._world = job, job.world
         self.ends, self._run = {}, None  # How each run has ended, and the entry of the open one.
+        self._is_under_way = False  # Whether a view has followed that entry.
         self._commits = []
         self._states = []  # As of entering each step, up to the cursor.
         self._results = []
@@ -87,7 +88,7 @@ class Referee:
             case Run():
                 require(entry.number <= self._job.run, "a run was opened that nobody asked for")
                 require(entry.number not in self.ends, f"run {entry.number} was opened again")
-                self._run = entry
+                self._run, self._is_under_way = entry, False
             case View():
                 self._require_enrolled(entry)
                 self.passes.viewed(entry)
@@ -157,7 +158,10 @@ class Referee:
         for agent in (each for each in self._job.agents() if each.machine in view.machines):
             number = agent.member.heartbeats.run.number
             require(number == self._run.number, f"{agent.address} belongs to run {number}")
-            require(self._run.token in agent.tokens, f"{agent.address} has not found the token")
+            is_found = self._run.token in agent.tokens
+            is_excused = self._is_under_way and agent.home.share_hangs
+            require(is_found or is_excused, f"{agent.address} has not found the token")
+        self._is_under_way = True
 
     def _require_leave_to_resize(self, view):
         job, history = self._job, self.history

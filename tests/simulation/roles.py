@@ -251,8 +251,11 @@ class Disk:
         require(self.home.job in (0, job), f"{self.home.address} entered another job's view")
         self.home.job, self.home.spare = job, spare
 
-    def read_back(self, run, then):
+    def read_back(self, run, then, silent):
         def finish():
+            if self.home.share_hangs:
+                silent()
+                return self.after(1.0, finish)
             self._tokens.update([run.token] * self.home.is_mounted)
             then(None if self.home.is_mounted else ExitOrder(Exit.USAGE, "it is not mounted"))
 

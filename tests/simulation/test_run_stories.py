@@ -136,3 +136,24 @@ def test_a_newcomer_that_finds_no_token_is_sent_away_and_the_run_goes_on():
     job.homes[member].is_mounted = False
     job.start_agents()
     assert goes_on(job) and told == [(member, Exit.USAGE)]
+
+
+def test_a_run_does_not_begin_while_a_machines_folder_hangs():
+    job = job_at_step_three(2, agents=2)
+    history, start_agents = job.referee.history, stop(job)
+    job.homes["a1"].share_hangs, last = True, history.view
+    start_agents()
+    assert not job.world.run(10, lambda: history.view != last)
+    job.homes["a1"].share_hangs = False
+    assert goes_on(job)
+
+
+def test_a_newcomer_whose_folder_hangs_takes_part_until_that_shows_no_token():
+    job, told = job_at_step_three(2, agents=2), []
+    job.left = lambda agent, order: told.append((agent.address, order.code))
+    job.world.processes["a1"].die()
+    job.homes["a1"].share_hangs, job.homes["a1"].is_mounted = True, False
+    job.start_agents()
+    assert goes_on(job) and not told
+    job.homes["a1"].share_hangs = False
+    assert job.world.run(5, lambda: told == [("a1", Exit.USAGE)])

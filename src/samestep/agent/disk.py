@@ -7,6 +7,7 @@ names another, the agent ends with a `UsageError`.
 import asyncio
 import logging
 import os
+import threading
 from asyncio import AbstractEventLoop
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -49,6 +50,8 @@ class BackgroundDisk:
         self._loop, self._shared, self._claim = loop, shared, FolderClaim(folder)
         self._own, self._is_given = folder / FOLDER, bool(shared)
         self._finding: asyncio.Task[None] | None = None
+        self._may_write = threading.Event()  # Clear while it takes part without the token.
+        self._may_write.set()
         checkpoints = Checkpoints([shared, self._own] if shared else [self._own])
         # One deadline makes the leader look for another machine's copy. This is for the last copy.
         self._shelf = Shelf(loop, checkpoints, 2 * deadline_s)
@@ -73,9 +76,15 @@ class BackgroundDisk:
         """Returns once the files are listed, or soon if their disk hangs."""
         await asyncio.wait([self._first_look], timeout=_FIRST_LOOK_S)
 
-    def read_back(self, run: Run, then: Callable[[ExitOrder | None], None]) -> None:
+    def read_back(
+        self, run: Run, then: Callable[[ExitOrder | None], None], silent: Callable[[], None]
+    ) -> None:
+        def go_on_without() -> None:
+            self._may_write.clear()
+            silent()
+
         async def find() -> None:
-            found = await find_folder(run, self._shared)
+            found = await find_folder(run, self._shared, go_on_without)
             if isinstance(found, ExitOrder):
                 return then(found)
             if found != self._shared:
@@ -83,7 +92,8 @@ class BackgroundDisk:
                     log.warning("the job's checkpoints are in %s, so this agent uses that", found)
                 self._shared, self._shelf.checkpoints = found, Checkpoints([found, self._own])
                 self._first_look = self._do(self._note_old_drafts, lambda _: None)
-                await self.open()
+            self._may_write.set()
+            await self.open()
             then(None)
 
         if self._finding:
@@ -188,6 +198,7 @@ class BackgroundDisk:
                 self._share_own()
 
     def _make_claims(self) -> None:
+        self._may_write.wait()
         if isinstance(self._shared, Path) and not (self._is_given or os.path.isdir(self._shared)):
             raise DataError(f"the job's shared folder {self._shared} is not mounted here")
         if self._shared:

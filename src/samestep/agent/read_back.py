@@ -3,7 +3,8 @@
 import asyncio
 import logging
 import time
-from contextlib import suppress
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from functools import partial
 
 from samestep.core.entries import Run
@@ -20,19 +21,25 @@ _CACHED_S = 65.0  # A file server's client may remember for a minute that a fold
 _QUIET_S = 2.0
 
 
-async def find_folder(run: Run, given: Location | None) -> Location | ExitOrder:
+async def find_folder(
+    run: Run, given: Location | None, silent: Callable[[], None]
+) -> Location | ExitOrder:
     """Machines may mount one folder at different paths, so `given` is tried after the leader's.
 
     A folder that fails or hangs may only be away, and gets as long as a leader that is away.
+    `silent` is called if it does so for the first seconds.
     """
     began_at, problem, has_warned = time.monotonic(), "it does not answer", False
-    with suppress(TimeoutError):
+    with ExitStack() as cleanup, suppress(TimeoutError):
+        silence = asyncio.get_running_loop().call_later(_QUIET_S, silent)
+        cleanup.callback(silence.cancel)
         async with asyncio.timeout(patience.CUT_OFF_S):
             while True:
                 waited_s = time.monotonic() - began_at
                 try:
                     if folder := await on_a_thread(partial(_look, run, given)):
                         return folder
+                    silence.cancel()
                     problem = f"it has no {file_name(run)}"
                     if waited_s > _CACHED_S:
                         return _other_folder(run)

@@ -141,8 +141,13 @@ class Disk(Protocol):
     def claim(self, job: int, *, spare: bool) -> None:
         """Makes a free folder this job's. It is called on hearing of a view."""
 
-    def read_back(self, run: Run, then: Callable[[ExitOrder | None], None]) -> None:
-        """Takes the folder with the run's token for the shared one. `then` is told if none has."""
+    def read_back(
+        self, run: Run, then: Callable[[ExitOrder | None], None], silent: Callable[[], None]
+    ) -> None:
+        """Takes the folder with the run's token for the shared one. `then` is told if none has.
+
+        If that fails or hangs, `silent` is called first, and all writes wait for the token.
+        """
 
     def share(self) -> None:
         """Copies this folder's checkpoints to the shared one, if any. Later saves wait."""

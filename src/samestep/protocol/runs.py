@@ -15,6 +15,7 @@ class Runs:
         self.is_open = True
         self.entry: Run | None = None  # That run's latest.
         self.has_begun = False  # Whether it has had a view.
+        self.is_confirmed = False  # Whether a view's machines have all found that entry's token.
         self.is_stopping = False  # Whether it is open, and has a `Stop`.
         self.ends: dict[int, ExitOrder] = {}  # By number.
 
@@ -28,9 +29,9 @@ class Runs:
             self.number, self.is_open, self.entry, self.has_begun = self.next, True, None, False
         match entry:
             case Run():
-                self.number, self.entry = entry.number, entry
+                self.number, self.entry, self.is_confirmed = entry.number, entry, False
             case View():
-                self.has_begun = True
+                self.has_begun = self.is_confirmed = True
             case Stop():
                 self.is_stopping = True
             case Halt():

@@ -311,6 +311,7 @@ class Enrolled(Record, frozen=True):
     number: int = 0  # Zero until a leader has told an agent that was started by hand.
     token: int = 0  # The last that it has looked for in the shared folder,
     failure: ExitOrder | None = None  # and why it did not find it.
+    is_silent: bool = False  # Whether it is still looking, since the folder fails or hangs.
 
 
 class Heartbeat(Record, frozen=True, tag=True):

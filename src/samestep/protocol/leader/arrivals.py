@@ -81,7 +81,8 @@ class Arrivals:
             return Run(self._runs.number, roster.policy.machines, view.machines[0].workers)
         else:
             heard = (roster.heartbeats.get(machine.id) for machine in view.machines)
-            if all(self._has_token(each) for each in heard if each):
+            is_settled = self._runs.is_confirmed or not run.token
+            if all(self._has_token(each) if each else is_settled for each in heard):
                 return view
         if self._term.stop_requested and not self._runs.has_begun:
             raise MustHalt(
@@ -102,8 +103,10 @@ class Arrivals:
         )
 
     def _has_token(self, heartbeat: Heartbeat) -> bool:
-        token = self._run.token if self._run else 0
-        return not token or (heartbeat.run.token == token and not heartbeat.run.failure)
+        """A folder that hangs must not stop a run that is under way, so it excuses a newcomer."""
+        token, own = self._run.token if self._run else 0, heartbeat.run
+        is_found = not own.failure and (self._runs.is_confirmed or not own.is_silent)
+        return not token or (own.token == token and is_found)
 
     def _ask_for_token(self, heartbeat: Heartbeat) -> bool:
         """Returns whether it is heard meanwhile, as it is if it came before the token did.

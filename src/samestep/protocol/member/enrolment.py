@@ -2,8 +2,6 @@
 
 from functools import partial
 
-from msgspec.structs import replace
-
 from samestep.core.entries import Run
 from samestep.core.messages.agents import Enrolled, ExitOrder
 from samestep.protocol.member.heartbeats import Heartbeats
@@ -23,9 +21,10 @@ class Enrolment:
             heartbeats.send()
         if run.number == heartbeats.run.number and run.token not in (0, self._token):
             self._token = run.token
-            self._disk.read_back(run, partial(self._report, run.token))
+            report = partial(self._report, run.token)
+            self._disk.read_back(run, report, partial(report, None, is_silent=True))
 
-    def _report(self, token: int, failure: ExitOrder | None) -> None:
+    def _report(self, token: int, failure: ExitOrder | None, *, is_silent: bool = False) -> None:
         if token == self._token:
-            self._heartbeats.run = replace(self._heartbeats.run, token=token, failure=failure)
+            self._heartbeats.run = Enrolled(self._heartbeats.run.number, token, failure, is_silent)
             self._heartbeats.send()
