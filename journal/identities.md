@@ -1,5 +1,7 @@
 # Restoring who is who
 
+`pure-snapshots.md` has since replaced the counts of references, and the first object that played its replacement.
+
 ## The problem
 
 A restore loaded each value into whatever lay at its place in the new process. That is right only

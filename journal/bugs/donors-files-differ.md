@@ -22,3 +22,5 @@ header and moves every byte after it.
 
 **A test that changed.** `test_a_fault_during_a_resize` strikes a worker while it gives its state. It waited for
 rank 1, which is no longer asked, and now strikes rank 0, which is.
+
+**Since then.** A snapshot no longer tells of the program's variables: see `../pure-snapshots.md`.

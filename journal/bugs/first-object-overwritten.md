@@ -1,4 +1,4 @@
-# A restore loads a replacement's values into a first object that the program keeps (fixed in part)
+# A restore loads a replacement's values into a first object that the program keeps
 
 **Found by** an independent test of the fix of `first-best-called-carried`.
 
@@ -15,7 +15,13 @@ Anything else is named. Inside an object, where `load_state_dict` may write in p
 
 **Cost.** A look walks each container of the state that a variable names. It was not timed. A long job that keeps such a list is refused at a resume, even if it never reads it.
 
-**What is left.** A variable that names the object itself, or a short container that its `load_state_dict` refills, is overwritten in silence, as in 0.3.0. Two ways were
+**What that left.** A variable that names the object itself, or a short container that its `load_state_dict` refills, is overwritten in silence, as in 0.3.0. Two ways were
 reasoned about, and neither was built. Naming each object that the state lets go would refuse the resume of every program that replaces an optimizer or a scheduler
 and leaves the old variable unused. Letting a copy play the replacement would leave behind a variable that is meant to move on with the state, as in
-`state["model"] = model = new`. It has an expected failure in `tests/open/test_silent_results.py`.
+`state["model"] = model = new`.
+
+## The rest
+
+A copy now plays the replacement, and a variable that moved on is pointed at it: see `../pure-snapshots.md`.
+The test is `test_a_first_object_that_the_program_keeps_outlives_a_restore`. A checkpoint of 0.4.0 that was
+written after a replacement does not say that there was one, so it is still loaded into the first object.

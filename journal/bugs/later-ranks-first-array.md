@@ -1,4 +1,4 @@
-# A restore overwrote a first array that a later rank alone kept (fixed in part)
+# A restore overwrote a first array that a later rank alone kept
 
 **Found by** a review of what the fix of `other-ranks-snapshot-overwrites-first.md` had left.
 
@@ -29,7 +29,13 @@ counted too. And a rank that had dropped its reference after `join` looked like 
 counted again when the loop begins, and one that is gone by then counts as never held. That costs one more walk of the state.
 `test_so_does_a_first_buffer` and the test after it, in `tests/state/test_identities.py`, show both.
 
-**What is left.** Both by reasoning, with nothing built. A reference that is dropped during the loop cannot be told from
+**What that left.** Both by reasoning, with nothing built. A reference that is dropped during the loop cannot be told from
 `state["w"] = w = w - update`, whose variable must get the saved values. And for a rank that a resize adds after the array was left, no
 process has followed that array, so nothing knows whether it was left. Following every array is among the other ways above, and refusing such a
-rank would stop one that rightly holds an array which is updated in place. It has an expected failure in `tests/open/test_silent_results.py`.
+rank would stop one that rightly holds an array which is updated in place.
+
+## The rest
+
+All of the above has gone. Every first array is followed, and no reference is counted: see `../pure-snapshots.md`.
+The test is `test_a_first_array_that_only_an_added_rank_keeps_outlives_its_restore`. A checkpoint of 0.4.0 is
+restored as that release did it, since it does not record the arrays that no rank had held.

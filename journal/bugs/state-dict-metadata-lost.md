@@ -1,4 +1,4 @@
-# A kept `state_dict()` lost its layers' versions in a restore (fixed in part)
+# A kept `state_dict()` lost its layers' versions in a restore
 
 **Found by** an independent test of PyTorch programs.
 
@@ -20,6 +20,11 @@ It gave dicts without them too. Now a snapshot's header has the versions of each
 `load_state` reads them. A model whose layers are all of version 1 keeps its bytes. `test_only_snapshots_after_the_first_have_the_layers_versions`
 shows it. It costs about 60 bytes for each layer.
 
-**What is left.** The snapshot of step 0 has none, since a replay with no checkpoint compares its digest with the one that an earlier release
+**What that left.** The snapshot of step 0 has none, since a replay with no checkpoint compares its digest with the one that an earlier release
 recorded. Older checkpoints never had them. Claiming the newest version for each layer was only reasoned about: layers test for exact versions too.
-It has an expected failure in `tests/open/test_silent_results.py`.
+
+## The rest
+
+Step 0 has the versions too. The ledger shows which release built a job's first state, and for an earlier one a worker writes step 0 in that
+release's form, so the digest still matches. For an older file, which never had them, `load_state` names the keys and says how to supply them.
+The tests are `test_the_model_of_step_0_has_its_layers_versions` and `test_a_run_whose_first_snapshot_has_other_bytes_now_resumes`.

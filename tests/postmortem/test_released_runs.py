@@ -14,14 +14,15 @@ from samestep.storage.run_files import RunFiles
 RELEASED = Path(__file__).with_name("released")
 EXPECTED = json.loads((RELEASED / "expected.json").read_text())
 slow = pytest.mark.slow
-since_1f57569 = pytest.mark.parametrize("release", ["1f57569", "d97963f"], indirect=True)
+LATER = ["1f57569", "d97963f", "32862d7"]
+since_1f57569 = pytest.mark.parametrize("release", LATER, indirect=True)
 
 
 def only(name):
     return pytest.mark.parametrize("release", [name], indirect=True)
 
 
-@pytest.fixture(autouse=True, params=[pytest.param("6cfad21", marks=slow), "1f57569", "d97963f"])
+@pytest.fixture(autouse=True, params=[pytest.param("6cfad21", marks=slow), *LATER])
 def release(request, shell):
     with tarfile.open(RELEASED / f"{request.param}.tar.xz") as archive:
         archive.extractall(shell.folder, filter="data")
@@ -82,6 +83,7 @@ def test_a_run_is_replayed_and_forked(shell, name, step):
     ("release", "name"),
     [
         ("d97963f", "unsaved"),
+        ("32862d7", "unsaved"),
         *(("1f57569", x) for x in ("unsaved", "trial-last-rank", "trial-all", "trial-origin")),
     ],
     indirect=["release"],
@@ -195,3 +197,26 @@ def test_an_old_runs_checkpoints_follow_it_to_another_shared_folder(shell):
     shutil.rmtree(shell.folder / "both-shared")
     shell.run("verify", "--dir", "both")
     assert samestep.load_state(shell.folder / "new", 3)["seen"] == 24
+
+
+@slow
+@only("32862d7")
+@pytest.mark.parametrize("lost", ["agent-0", "agent-1"])
+def test_either_of_two_writers_files_resumes_a_run_that_had_replaced_its_first_values(shell, lost):
+    assert RunFiles(shell.folder / "replacing").history().checkpoints[4].other_digests
+    shutil.rmtree(shell.folder / "replacing" / lost)
+    options = "--dir", "replacing", "--machines", 2
+    shell.run("run", "--workers", 2, *options, "--until", 8, "replacing_job.py", code=75)
+    ends_as_expected(shell, "replacing", *options, "replacing_job.py")
+
+
+@slow
+@pytest.mark.parametrize("release", ["d97963f-versioned", "32862d7"], indirect=True)
+@pytest.mark.parametrize("files", ["kept", "lost"])
+def test_a_run_whose_first_snapshot_has_other_bytes_now_resumes(shell, capsys, files):
+    pytest.importorskip("torch")
+    samestep.load_state(shell.folder / "versioned", 0)
+    assert "versions of ['model', 'best']" in capsys.readouterr().err
+    for each in shell.folder.glob("versioned/**/*.safetensors") if files == "lost" else ():
+        each.unlink()
+    ends_as_expected(shell, "versioned", "--dir", "versioned", "versioned_job.py")

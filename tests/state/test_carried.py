@@ -180,7 +180,7 @@ CARRIED = {
         "",
         [],
     ),
-    "moves with the state": ("w = state['w']", "state['w'] = w = w + 1", "", ["w"]),
+    "moves with the state": ("w = state['w']", "state['w'] = w = w + 1", "", []),
     "a constant that the state takes up": (
         "defaults = {'lr': 1, 'betas': (0.9, 0.99)}",
         "if n == 2: state['betas'] = defaults['betas']",

@@ -10,40 +10,41 @@ import numpy as np
 import pytest
 
 from samestep.core.errors import UsageError
+from samestep.state.outside.carried import Carried
 from samestep.state.state import State
 
 STEPS = 6
 
 
-def snapshot(state):
-    return bytes(state.snapshot(lambda nbytes: np.empty(nbytes, np.uint8)))
+def snapshot(state, links=""):
+    return bytes(state.snapshot(lambda nbytes: np.empty(nbytes, np.uint8), links))
 
 
-def run(program, saved=None, start=0, held=()):
+def begin_loop(state):
+    """Returns a function that gives what a worker donates: its snapshot, with its links."""
+    state.begin_loop()
+    carried = Carried(state.values, firsts=state.first_values(), links=state.links)
+    return lambda: snapshot(state, carried.links())
+
+
+def run(program, saved=None, start=0):
     """The snapshot before each step, and what the program sees in that step."""
     values, update = program()
     state = State(values)
-    state.follow(held)
     if saved is not None:
         state.restore(saved)
-    state.begin_loop()
-    history = []
+    donate, history = begin_loop(state), []
     for step in range(start, STEPS):
-        history.append((snapshot(state), update(step)))
+        history.append((donate(), update(step)))
         state.end_pass()
     return history
 
 
 def check_every_restore(program, note=""):
-    """Also from the snapshots of a worker that was itself restored."""
+    """The restored worker sees the same, and saves the same bytes."""
     donor = run(program)
-    seen = [each for _, each in donor]
     for start, (saved, _) in enumerate(donor):
-        joiner = run(program, saved, start)
-        assert [each for _, each in joiner] == seen[start:], f"{note} step {start}"
-        if start + 2 < STEPS:
-            again = run(program, joiner[2][0], start + 2)
-            assert [each for _, each in again] == seen[start + 2 :], f"{note} step {start}, twice"
+        assert run(program, saved, start) == donor[start:], f"{note} step {start}"
 
 
 class Schedule:
@@ -369,17 +370,15 @@ def test_the_arrays_of_a_first_deque_that_the_state_has_left_outlive_a_restore()
 
 def test_what_one_rank_keeps_of_the_first_state_outlives_a_restore_from_another():
     keeps, other = partial(rank, keeps_first=True), partial(rank, keeps_first=False)
-    values, _update = keeps()
-    in_job = partial(run, held=State(values).memory.unannounced())
-    unbroken = in_job(keeps)
+    unbroken = run(keeps)
     for first in keeps, other:  # All begin with rank 0's state.
-        donor = in_job(other, run(first)[0][0])
+        donor = run(other, run(first)[0][0])
         for start in range(STEPS):
             for saved in (
                 donor[start][0],
-                in_job(other, donor[start // 2][0], start // 2)[-(-start // 2)][0],
+                run(other, donor[start // 2][0], start // 2)[-(-start // 2)][0],
             ):
-                seen = [each for _, each in in_job(keeps, saved, start)]
+                seen = [each for _, each in run(keeps, saved, start)]
                 assert seen == [each for _, each in unbroken[start:]], start
 
 
@@ -394,9 +393,6 @@ def test_so_does_an_objects_first_tensor(owner, rebinds):
     theirs, ours = made(), made()
     first = ours["module"].weight.data if owner == "module" else ours["holder"].held
     donor, keeper = State(theirs), State(ours)
-    held = keeper.memory.unannounced()
-    assert len(held) == 1 and not donor.memory.unannounced()
-    donor.follow(held), keeper.follow(held)
     add = torch.Tensor.add if rebinds else torch.Tensor.add_
     theirs["module"].weight.data = add(theirs["module"].weight.data, 1)
     theirs["holder"].held = add(theirs["holder"].held, 1)
@@ -411,9 +407,6 @@ def test_so_does_a_first_buffer(rebinds):
     theirs, ours = (torch.nn.BatchNorm1d(1) for _ in range(2))
     first = ours.running_var
     donor, keeper = State({"model": theirs}), State({"model": ours})
-    held = keeper.memory.unannounced()
-    assert held == ("model.running_var",) and not donor.memory.unannounced()
-    donor.follow(held), keeper.follow(held)
     theirs.running_var = (torch.Tensor.add if rebinds else torch.Tensor.add_)(theirs.running_var, 1)
     keeper.restore(snapshot(donor))
     assert (first.item(), ours.running_var.item()) == (1 if rebinds else 2, 2)
@@ -423,10 +416,10 @@ def test_so_does_a_first_buffer(rebinds):
 def test_so_does_an_array_that_the_other_ranks_drop_before_the_loop(kind):
     ones = np.ones if kind == "array" else pytest.importorskip("torch").ones
 
-    def joined(*, keeps, held=(), saved=None):
+    def joined(*, keeps, saved=None):
         values = {"w": ones(1)}
         first = values["w"]
-        (state := State(values)).follow(held)
+        state = State(values)
         if saved:
             state.restore(saved)
         first = first if keeps else None
@@ -434,15 +427,12 @@ def test_so_does_an_array_that_the_other_ranks_drop_before_the_loop(kind):
         return state, first
 
     donor, _ = joined(keeps=False)
-    held = joined(keeps=True)[0].memory.unannounced()
-    assert held == ("w",)
-    donor.follow(held)
     for value in 2, 3:  # The second donor has itself been restored.
         donor.values["w"] = donor.values["w"] + 1
         donor.end_pass()
-        keeper, first = joined(keeps=True, held=held, saved=snapshot(donor))
+        keeper, first = joined(keeps=True, saved=snapshot(donor))
         assert (first[0], keeper.values["w"][0]) == (1, value)
-        donor, _ = joined(keeps=False, held=held, saved=snapshot(donor))
+        donor, _ = joined(keeps=False, saved=snapshot(donor))
 
 
 def scaled(factor):
@@ -497,3 +487,9 @@ def test_a_wrapper_must_give_back_the_function_that_it_had():
     assert restored(rebuilds=True).shape(1) == 3
     with pytest.raises(UsageError, match=r"'stages.held' .* 'shape'"):
         restored(rebuilds=False)
+
+
+def test_an_object_that_a_wrapper_makes_when_it_loads_stands_for_the_first():
+    donor, joiner = (State({"stages": Stages(rebuilds=True)}) for _ in range(2))
+    joiner.restore(snapshot(donor))
+    assert snapshot(joiner) == snapshot(donor)

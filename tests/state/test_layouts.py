@@ -8,7 +8,7 @@ import pytest
 from samestep.core.errors import UsageError
 from samestep.state.state import State, decode
 from samestep.worker.seeding import seed_generators
-from tests.state.test_identities import Holder
+from tests.state.test_identities import Holder, begin_loop, snapshot
 
 torch = pytest.importorskip("torch")
 prune = pytest.importorskip("torch.nn.utils.prune")
@@ -17,10 +17,6 @@ parametrize, parametrizations = nn.utils.parametrize, nn.utils.parametrizations
 
 STEPS = 6
 CHANGES = {}
-
-
-def snapshot(state):
-    return bytes(state.snapshot(lambda nbytes: np.empty(nbytes, np.uint8)))
 
 
 class Program:
@@ -539,10 +535,9 @@ def run(kind, saved=None, start=0):
         state.restore(saved)
     program.first_step = start
     program.before_loop()
-    state.begin_loop()
-    history = []
+    donate, history = begin_loop(state), []
     for step in range(start, STEPS):
-        history.append((snapshot(state), program.update(step)))
+        history.append((donate(), program.update(step)))
         state.end_pass()
     return history
 
@@ -630,5 +625,7 @@ def test_a_replacement_with_another_function_is_refused_when_it_appears(make):
     program.values["helper"] = make(program, 0.5)
     state.check()
     program.values["helper"] = make(program, 0.9)
-    with pytest.raises(UsageError, match=r"'helper' was replaced by .* that differs in"):
+    with pytest.raises(
+        UsageError, match=r"'helper' was (replaced by .* that differs in|added .*avg_fn)"
+    ):
         state.check()

@@ -1,4 +1,4 @@
-"""Version 0.2.0's checkpoints restore and load."""
+"""Earlier releases' checkpoints restore and load."""
 
 import runpy
 from copy import deepcopy
@@ -7,8 +7,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from samestep.core.errors import UsageError
+from samestep.core.past import FirstFile, Past
 from samestep.state.digest import digests
-from samestep.state.state import State, decode
+from samestep.state.state import State, decode, unversioned
 from tests.state.test_identities import Holder
 
 FOLDER = Path(__file__).parent / "written"
@@ -21,6 +23,11 @@ def written(name, step):
 
 def snapshot(state):
     return bytes(state.snapshot(lambda nbytes: np.empty(nbytes, np.uint8)))
+
+
+def as_of_0_3(values):
+    (state := State(values)).admitted(0, past=Past(first_file=FirstFile.OF_0_3))
+    return snapshot(state)
 
 
 def start(name):
@@ -43,15 +50,15 @@ def test_a_replay_from_an_older_checkpoint_gives_the_next_one(name):
 
 
 @pytest.mark.parametrize("name", ["arrays", "model"])
-def test_a_state_that_needs_no_record_keeps_its_bytes(name):
+def test_a_first_snapshot_can_have_the_bytes_of_an_earlier_release(name):
     state, update = start(name)
     state.begin_loop()
     update()
     state.end_pass()
-    assert snapshot(state) == written(name, 1)
+    assert as_of_0_3(state.values) == written(name, 1)
 
 
-def test_only_snapshots_after_the_first_have_the_layers_versions():
+def test_a_snapshot_has_the_layers_versions_and_an_older_one_names_what_lacks_them():
     torch = pytest.importorskip("torch")
 
     def made():
@@ -60,7 +67,7 @@ def test_only_snapshots_after_the_first_have_the_layers_versions():
 
     state, other = made(), made()
     first = snapshot(state)
-    assert b"samestep.layers" not in first
+    assert not unversioned(first) and unversioned(as_of_0_3(made().values)) == ["model", "kept"]
     state.end_pass()
     loaded, model = decode(later := snapshot(state)), state.values["model"]
     for each in loaded["model"], loaded["kept"][0]:
@@ -86,7 +93,7 @@ def test_two_names_in_an_older_checkpoint_stay_one_unless_their_values_differ():
         values = {"rng": rng, "again": copy(rng), "log": log, "inside": Holder(copy(log))}
         return values | {"parted": copy(rng) if parted is None else np.random.default_rng(parted)}
 
-    saved = snapshot(State(made(deepcopy, 1)))  # It has no record, as if 0.3.0 had written it.
+    saved = as_of_0_3(made(deepcopy, 1))
     State(values := made(lambda each: each, None)).restore(saved)
     assert values["rng"] is values["again"] is not values["parted"]
     assert values["log"] is values["inside"].held
@@ -101,7 +108,7 @@ def test_so_do_they_if_its_record_names_only_an_array():
         return values | {"parted": copy(rng) if parted is None else np.random.default_rng(parted)}
 
     # As 0.3.0 wrote it: the record says that the array has two names, and nothing else.
-    saved = snapshot(State(made(lambda each: deepcopy(each, {id(array): array}), 1)))
+    saved = as_of_0_3(made(lambda each: deepcopy(each, {id(array): array}), 1))
     array = np.ones(1)
     State(values := made(lambda each: each, None)).restore(saved)
     assert values["rng"] is values["again"] is not values["parted"]
@@ -115,7 +122,7 @@ def test_equal_copies_in_an_older_checkpoint_stay_apart_if_it_shows_that(place):
         weights, log = {"w": np.zeros(2)}, [1]
         return {"now": weights, "best": place(copy(weights)), "log": log, "again": copy(log)}
 
-    State(values := made(lambda each: each)).restore(snapshot(State(made(deepcopy))))
+    State(values := made(lambda each: each)).restore(as_of_0_3(made(deepcopy)))
     assert values["now"] is not getattr(values["best"], "held", values["best"])
     assert values["log"] is not values["again"]
 
@@ -125,7 +132,7 @@ def test_an_older_checkpoint_that_records_a_lists_two_names_keeps_a_generators_t
         rng, log = np.random.default_rng(0), [1]
         return {"rng": rng, "again": copy(rng), "log": log, "same": log}
 
-    State(values := made(lambda each: each)).restore(snapshot(State(made(deepcopy))))
+    State(values := made(lambda each: each)).restore(as_of_0_3(made(deepcopy)))
     assert values["rng"] is values["again"] and values["log"] is values["same"]
 
 
@@ -134,6 +141,45 @@ def test_two_names_that_have_parted_with_equal_values_stay_apart():
     donor.values["b"] = deepcopy(donor.values["a"])
     joiner.restore(snapshot(donor))
     assert joiner.values["a"] is not joiner.values["b"]
+
+
+def in_doubt(saved=None):
+    """The program begins with one list. In the checkpoint, the object had an equal copy."""
+    state = State({"log": (log := [1]), "inside": Holder(log)})
+    state.restore(saved or as_of_0_3({"log": [1], "inside": Holder([1])}))
+    state.admitted(5, past=Past(compared=6))
+    return state
+
+
+@pytest.mark.parametrize("word", ["APART", "SHARED"])
+def test_equal_lists_that_may_be_one_are_refused_when_it_matters_until_the_user_says(
+    monkeypatch, word
+):
+    (state := in_doubt()).end_pass(6)
+    state = in_doubt(later := snapshot(state))
+    state.values["log"].append(2)
+    with pytest.raises(
+        UsageError, match=f"'inside.held' and 'log' .*SAMESTEP_{word}='inside.held'"
+    ):
+        state.end_pass(7)
+    monkeypatch.setenv(f"SAMESTEP_{word}", "inside.held")
+    for state in in_doubt(), in_doubt(later):
+        state.values["log"].append(2)
+        state.end_pass(7)
+        assert state.values["inside"].held == ([1] if word == "APART" else [1, 2])
+
+
+@pytest.mark.parametrize("how", ["replayed", "replaced"])
+def test_the_doubt_ends_once_a_replay_has_tested_it_or_a_list_is_replaced(how):
+    state = in_doubt()
+    if how == "replayed":
+        state.values["log"].append(2)
+    else:
+        state.values["inside"].held = []
+    state.end_pass(6)
+    state.values["log"].append(3)
+    state.end_pass(7)
+    assert b"doubts" not in snapshot(state)
 
 
 def test_an_older_checkpoint_loads():

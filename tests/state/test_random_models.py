@@ -4,9 +4,12 @@ import copy
 import random
 from itertools import chain
 
+import numpy as np
 import pytest
 
 from samestep.core.errors import UsageError
+from samestep.protocol.ports import Gathered
+from samestep.state.checkpoint_file import parts_of
 from samestep.state.state import State
 from tests.state.test_identities import STEPS, random_program, snapshot
 
@@ -153,9 +156,48 @@ def run(seed, saved=None, start=0):
 @pytest.mark.parametrize("seed", range(24))
 def test_any_change_to_a_model_is_restored_or_refused_when_it_is_made(seed):
     donor = run(seed)
-    seen = [each for _, each in donor]
     for start, (saved, _) in enumerate(donor):
-        joiner = run(seed, saved, start)
-        assert [each for _, each in joiner] == seen[start:], f"step {start}"
-        if start == 2 and len(joiner) > 2:
-            assert [each for _, each in run(seed, joiner[2][0], 4)] == seen[4:], "restored twice"
+        assert run(seed, saved, start) == donor[start:], f"step {start}"
+
+
+def rank(seed, number, saved=None, start=0):
+    """Each step's layout, snapshot and modes, on a rank that has habits of its own."""
+    program, habits, kept = Program(seed), random.Random(number), []
+    head = nn.Sequential(nn.Linear(3, 3), nn.Dropout(), nn.Linear(3, 1))
+    kind = (optim.AdamW, optim.Adagrad, optim.RMSprop)[seed % 3]
+    program.values |= {"head": head, "other": (other := kind(head.parameters()))}
+    state, history = State(program.values), []
+    if saved is not None:
+        state.restore(saved)
+    state.admitted(start)
+    state.begin_loop()
+    for step in range(start, STEPS):
+        found = [*program.values.values(), *program.model.modules(), *program.model.buffers()]
+        found += [x for each in program.model.parameters() for x in (each, each.data)]
+        kept = [each for each in kept + found if habits.random() < number / 3]
+        history.append((state.layout(), snapshot(state), state.own_modes()))
+        head[1].train(habits.random() < 0.5).p = habits.random()
+        kept += [other.state[each] for each in habits.sample([*head.parameters()], number)]
+        other.zero_grad()
+        head[2 if step < 2 else 0](torch.ones(3)).sum().backward()
+        other.step()
+        program.update(step)
+        if program.may_be_refused:
+            break
+        state.end_pass()
+    return history
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_every_rank_writes_the_same_checkpoint_before_and_after_a_restore(seed):
+    def files(history, start=0):
+        return [
+            (layout, b"".join(parts_of(np.frombuffer(saved, np.uint8), Gathered(modes=modes))))
+            for (layout, saved, _), (_, _, modes) in zip(history, highest[start:], strict=True)
+        ]
+
+    highest = rank(seed, 3)
+    expected, start = files(highest), random.Random(seed).randrange(len(highest))
+    assert files(rank(seed, 0)) == expected
+    for number in 1, 2:
+        assert files(rank(seed, number, expected[start][1], start), start) == expected[start:]

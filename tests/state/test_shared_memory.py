@@ -9,12 +9,9 @@ import safetensors.numpy
 
 from samestep.core.errors import UsageError
 from samestep.state.state import State, decode
+from tests.state.test_identities import begin_loop, snapshot
 
 STEPS = 6
-
-
-def snapshot(state):
-    return bytes(state.snapshot(lambda nbytes: np.empty(nbytes, np.uint8)))
 
 
 def best_parts_from_the_weights(keys):
@@ -229,10 +226,9 @@ def run(program, saved=None, start=0):
     state = State(values)
     if saved is not None:
         state.restore(saved)
-    state.begin_loop()
-    history = []
+    donate, history = begin_loop(state), []
     for step in range(start, STEPS):
-        history.append((snapshot(state), update(step)))
+        history.append((donate(), update(step)))
         state.end_pass()
     return history
 

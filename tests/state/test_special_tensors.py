@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from samestep.core.errors import UsageError
+from samestep.core.past import Past
 from samestep.state.digest import digests
 from samestep.state.state import State, decode
 
@@ -80,7 +81,7 @@ def history(kind, *, reads, saved=None, start=0, tidy_from=0):
     state, seen = State({"weights": weights, "optimizer": optimizer}), []
     if saved:
         state.restore(saved)
-    state.admitted(start, tidy_from)
+    state.admitted(start, Past(tidy_from))
     state.begin_loop()
     for step in range(start, 4):
         seen.append((snapshot(state), digests(state.values)))

@@ -169,7 +169,7 @@ def test_an_object_that_forgets_part_of_its_state_is_caught():
 
 def test_a_damaged_or_newer_snapshot_is_refused():
     whole = bytes(snapshot(State({"w": np.ones(100)})))
-    newer = whole.replace(b'version":"1"', b'version":"3"')
+    newer = whole.replace(b'version":"3"', b'version":"4"')
     for broken in (b"", whole[:20], whole[:-8], newer):
         with pytest.raises(DataError):
             decode(broken)
@@ -207,7 +207,7 @@ def test_torch_is_never_imported():
         s.end_pass()
         print("torch" in sys.modules, sorted(environment.describe()))"""
     output = subprocess.check_output([sys.executable, "-c", program], text=True)
-    assert output == "False ['cpu', 'numpy', 'python', 'threads']\n"
+    assert output == "False ['cpu', 'hash seed', 'numpy', 'python', 'threads']\n"
 
 
 @pytest.mark.parametrize(("check_s", "period"), [(0.004, 1), (0.03, 8), (0.035, 8), (0.05, 16)])
@@ -219,7 +219,7 @@ def test_ranks_whose_checks_cost_differently_still_check_at_the_same_steps(
     monkeypatch.setattr("samestep.state.state.time", clocks)
     state = State({"w": np.zeros(3)})
     state.check()
-    monkeypatch.setattr(state, "_checked_layout", lambda _: checked.append(step))
+    monkeypatch.setattr(state, "_check_surroundings", lambda _: checked.append(step))
     for step in range(1, 50):
         state.end_pass(step)
     assert checked == list(range(period, 50, period))

@@ -63,6 +63,12 @@ class Start(Record, frozen=True, tag=1):
     altered: dict[str, int] = {}
     # None up to 0.3. Version 0.4 listed the variables that it let a job go on without.
     harmless: tuple[str, ...] | None = None
+    setup: dict[str, dict[str, int]] = {}  # Digests of the first state, by `Aspect` and name.
+
+    @property
+    def program(self) -> "Start":
+        """Without `setup`, which differs at each launch if the first weights have no seed."""
+        return msgspec.structs.replace(self, setup={})
 
     @property
     def phases(self) -> tuple[DataPhase, ...]:
@@ -224,8 +230,7 @@ class Commit(Record, frozen=True, tag=3):
     late_metrics: LateMetrics = {}
     # Files of `Start.inputs` that the program has turned out to write, so that a change is no edit.
     written: tuple[str, ...] = ()
-    # Arrays of the state that a rank has turned out to keep a reference to. See `state.aliasing`.
-    held: tuple[str, ...] = ()
+    retired: tuple[str, ...] = ()  # Only version 0.4 filled this, and nothing reads it.
     delivered: int = 0  # As `Delivered.step`.
 
 
@@ -240,8 +245,7 @@ class Checkpoint(Record, frozen=True, tag=4):
     lasting: bool = False  # `--keep-every` asked for it.
     metrics: dict[str, float] = {}  # As in `Commit`, since no commit may follow.
     late_metrics: LateMetrics = {}
-    # Of the files of writers that have the same state in other bytes. A snapshot also tells of the
-    # process that made it, such as which of the state's first arrays its variables still refer to.
+    # Only version 0.4 filled this. Its writers could save one state in different bytes.
     other_digests: tuple[int, ...] = ()
 
     @property

@@ -1,6 +1,7 @@
 """`load_state`: a job's checkpoint as plain values, for any program, with no cluster."""
 
 import os
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -10,7 +11,7 @@ from samestep.core.errors import DataError, Exit, UsageError, trying_to
 from samestep.core.order.steps import whole_number
 from samestep.core.reduce.spec import spell
 from samestep.protocol.history import History
-from samestep.state.state import decode
+from samestep.state.state import decode, unversioned
 from samestep.storage.archive import Archive
 from samestep.storage.claims import FolderClaim
 from samestep.storage.run_files import RunFiles
@@ -48,7 +49,15 @@ def load_state(run: str | os.PathLike[str], step: int | str | None = None) -> di
         )
     *firsts, last = (file for file in known[step].files if file in found)
     file = next((each for each in firsts if store.sound_copy(*each)), last)
-    return decode(store.load(*file, lambda size: np.empty(size, np.uint8)))
+    snapshot = store.load(*file, lambda size: np.empty(size, np.uint8))
+    if keys := unversioned(snapshot):
+        print(
+            f"samestep: the release that wrote this checkpoint did not save the layers' versions "
+            f"of {keys}. Some layers, such as quantization observers, load other values without "
+            "them, so first set `saved._metadata = model.state_dict()._metadata`",
+            file=sys.stderr,
+        )
+    return decode(snapshot)
 
 
 def _current_history(files: RunFiles, step: int | str | None) -> History:

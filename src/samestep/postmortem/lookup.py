@@ -43,7 +43,7 @@ def _step(ledger: LedgerReader, order: Order, step: int) -> Facts:
     facts: Facts = {"step": step, "epoch": order.epoch(step), "state": _fate(ledger, step)}
     # The next step has no commit, but it is shown because it may be the one that keeps crashing.
     if step == ledger.history.cursor < ledger.start.limit:
-        if ledger.start != ledger.history.start:
+        if ledger.start.program != (ledger.history.start or ledger.start).program:
             facts["plan"] = "that of the last run, which failed before it committed a step"
         return facts | {"slots": ledger.slots(step)}
     commit, view = ledger.commit(step), ledger.in_force(View, step)

@@ -80,9 +80,9 @@ def _checked_at(ledger: LedgerReader, stop: int) -> int:
 
     If the program's steps end before there is one, their results are all that can be compared.
     """
-    start, end = ledger.in_force(Start, max(stop - 1, 0)), stop
+    start, end = ledger.in_force(Start, max(stop - 1, 0)).program, stop
     while 0 < end < ledger.history.cursor and ledger.state(end) is None:
-        if ledger.commit(end).state_sample or ledger.in_force(Start, end) != start:
+        if ledger.commit(end).state_sample or ledger.in_force(Start, end).program != start:
             break  # Version 0.2 recorded a sample in place of the state.
         end += 1
     return end

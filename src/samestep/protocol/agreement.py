@@ -121,8 +121,8 @@ def require_unaltered(
 
 def changes(history: History) -> list[str]:
     """How the newest program differs from the one before, in words for the user."""
-    was, now, first = history.previous_start, history.start, history.first_start
-    if was is None or now is None or first is None:
+    was, now = history.previous_start, history.start
+    if was is None or now is None:
         return []
     inputs = edited_inputs(was, now)
     found = [f"{name} has been edited" for name in (edited_files(was, now) + inputs)[:_MAX_NAMED]]
@@ -133,10 +133,4 @@ def changes(history: History) -> list[str]:
         )
     if plan_of(was) != plan_of(now):
         found.append("the phases or the batch sizes of the steps to come have changed")
-    overridden = [
-        f"the state's {name!r} began as {value} and is now given as {now.values[name]}, "
-        "which the restored state overrides"
-        for name, value in first.values.items()
-        if now.values.get(name, value) != value
-    ]
-    return found + overridden[:_MAX_NAMED] * history.begun
+    return found

@@ -36,6 +36,7 @@ from samestep.core.errors import DISMISSAL, Exit
 from samestep.core.messages.agents import ExitOrder, Reading
 from samestep.core.order.order import ORDER_VERSION
 from samestep.core.os_text import as_given
+from samestep.core.past import FirstFile, Past
 from samestep.protocol.commit_index import CommitIndex
 from samestep.protocol.data_plan import PLAN_SETTINGS, moves_the_past, plan_of, refusal
 from samestep.protocol.metric_rows import RowIndex
@@ -84,6 +85,7 @@ class History:
         self.job = 0  # The job's id, once it has a view.
         self.start: Start | None = None
         self.first_start: Start | None = None
+        self.origin_start: Start | None = None  # The program that built the initial state.
         self.previous_start: Start | None = None
         self.last_recorded: Start | None = None  # It differs from `start` after a refused resume.
         self.edited = False  # The code or the command has changed, and has yet to prove itself.
@@ -118,7 +120,6 @@ class History:
         self.resize: Resize | None = None
         self.pacing = Pacing()
         self.written: tuple[str, ...] = ()  # See `Commit`.
-        self.held: tuple[str, ...] = ()  # Likewise.
         self.forks: list[Fork] = []
         self.shared_folders: list[str] = []  # Each that the job has had, with the present one last.
         self.proven_folder = ""  # Which of them it had when it last got further, or stopped.
@@ -179,6 +180,11 @@ class History:
     def reading(self) -> Reading:
         return Reading(self.order_version, tuple(run for fork in self.forks for run in fork.skips))
 
+    @property
+    def past(self) -> Past:
+        first_file = FirstFile.written_by(self.origin_start)
+        return Past(self.checks.tidy_from, first_file, self.checks.step)
+
     def objection(self, start: Start) -> str:
         """Why the job may not go on with these arguments of `join`. Empty if it may.
 
@@ -212,6 +218,9 @@ class History:
             "--min-machines to accept another size"
         )
 
+    def _is_proven(self, start: Start | None) -> bool:
+        return bool(start and self._proven and start.program == self._proven.program)
+
     def skips(self, step: int) -> bool:
         return any(start <= step < stop for fork in self.forks for start, stop in fork.skips)
 
@@ -230,7 +239,6 @@ class History:
                 self.delivered = entry.delivered
                 self.pacing = entry.pacing or self.pacing
                 self.written += entry.written
-                self.held += entry.held
                 if not (self.resize and self.view) or self.resize.machines == len(
                     self.view.machines
                 ):
@@ -278,9 +286,10 @@ class History:
                     self.edited |= is_edit(old, entry)
                 if self.start and (self.edited or plan_of(self.start) != plan_of(entry)):
                     self.trial = None  # Its step is not committed, and may now come out otherwise.
-                self.refuted |= self._change_refuted and entry != self._proven
+                self.refuted |= self._change_refuted and not self._is_proven(entry)
                 self.start, self.last_recorded, self.previous_start = entry, entry, old
                 self.first_start = self.first_start or entry
+                self.origin_start = self.origin_start if self.begun else entry
                 self.finished &= self.limit == self.cursor
                 if not self.slots and self.view is not None:
                     self.slots = entry.settings.slots or self.view.world_size
@@ -378,7 +387,7 @@ class History:
 
     def _note_failure(self, code: Exit) -> None:
         """A run that failed before it took the job any further leaves the job as it found it."""
-        changed = self._proven is not None and self.start != self._proven
+        changed = self._proven is not None and not self._is_proven(self.start)
         if changed:
             self.start, self.edited = self._proven, False
             self._change_refuted |= code is Exit.NOT_REPRODUCIBLE

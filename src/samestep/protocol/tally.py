@@ -90,9 +90,8 @@ class Tally:
     def add_rank(self, findings: Findings, timing: Timing) -> None:
         """Adds what one worker found. Its rank is in `timing`."""
         if findings != self._last_merged:
-            filled = [
-                name for name in ("state", "work", "modes", "layers") if getattr(findings, name)
-            ]
+            compared = "state", "work", "modes", "layers", "layout"
+            filled = [name for name in compared if getattr(findings, name)]
             filled += ["names"] * (findings.names is not None)
             self._merge(findings, dict.fromkeys(filled, timing.slowest_rank))
         self.checked &= bool(findings.state)
@@ -159,6 +158,14 @@ class Tally:
                 "call eval(), call train() in the same pass of the loop.",
             )
         layers = compare_passes(ours, theirs, self.step, between)
+        if key := _differing(ours.layout, theirs.layout):
+            raise MustHalt(
+                Exit.NOT_REPRODUCIBLE,
+                f"before step {self.step}: the state's key {key!r} is laid out differently "
+                f"{between('layout')}, though its values are equal. Only some ranks have replaced "
+                "or moved an array, a container or a layer there. Do that on every rank, or write "
+                "in place, as with `copy_`.",
+            )
         if key := _differing(ours.work, theirs.work):
             self.dispute = f"the same slots' key {key!r} differs {between('work')}"
         self._ranks = ranks | self._ranks
@@ -178,7 +185,7 @@ class Tally:
             broke=ours.broke or theirs.broke,
             searched=ours.searched and theirs.searched,
             modes_set=ours.modes_set or theirs.modes_set,
-            held=tuple(sorted({*ours.held, *theirs.held})),
+            layout=ours.layout or theirs.layout,
             saved=tuple(sorted({*ours.saved, *theirs.saved})[:MOST_NAMED]),
             lost=dict(sorted([*ours.lost.items(), *theirs.lost.items()])),
         )

@@ -1,13 +1,11 @@
 """Finds the objects and arrays inside a value, including those that no `state_dict` lists."""
 
-from collections.abc import Callable, Iterator
-from types import ModuleType
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 
+from samestep.state.holders import LONGEST_ATTRIBUTE
 from samestep.state.tensors import is_module, is_optimizer
 from samestep.state.tree import CONTAINERS, child_name, is_array, is_stateful, items_of
-
-_LONGEST_ATTRIBUTE = 10_000  # A longer container in an object is data, and is not searched.
 
 
 class Content(NamedTuple):
@@ -39,7 +37,7 @@ def _parts(value: Any, name: str, wrapped: bool, seen: set[int]) -> Iterator[Con
     seen.add(id(value))
     if type(value) not in CONTAINERS:
         value, wrapped = getattr(value, "__dict__", {}), True
-    elif wrapped and len(value) > _LONGEST_ATTRIBUTE:
+    elif wrapped and len(value) > LONGEST_ATTRIBUTE:
         return
     for key, item in items_of(value):
         if type(item) in CONTAINERS:
@@ -48,35 +46,3 @@ def _parts(value: Any, name: str, wrapped: bool, seen: set[int]) -> Iterator[Con
             yield Content(child_name(name, key), value, key, wrapped)
             if not (is_array(item) or is_module(item) or is_optimizer(item)):
                 yield from _parts(item, child_name(name, key), wrapped, seen)
-
-
-def array_holders(owner: Any, skipped: set[int]) -> Iterator[tuple[Any, Any]]:
-    """Each container and key under which `owner` keeps an array, at any depth.
-
-    It leaves out other objects whose ids are in `skipped`.
-    """
-    return _holders(owner, is_array, skipped)
-
-
-def holders_of(owner: Any, value: Any) -> list[tuple[Any, Any]]:
-    """Each container and key under which `owner` keeps that very value, at any depth."""
-    return list(_holders(owner, lambda item: item is value, set()))
-
-
-def _holders(
-    owner: Any, is_wanted: Callable[[Any], bool], skipped: set[int]
-) -> Iterator[tuple[Any, Any]]:
-    todo, seen = [owner], skipped | {id(owner)}
-    for value in todo:
-        holder = value if type(value) in CONTAINERS else getattr(value, "__dict__", {})
-        for key, item in items_of(holder) if len(holder) <= _LONGEST_ATTRIBUTE else ():
-            if is_wanted(item):
-                yield holder, key
-            elif id(item) not in seen and (type(item) in CONTAINERS or _has_attributes(item)):
-                seen.add(id(item))
-                todo.append(item)
-
-
-def _has_attributes(value: Any) -> bool:
-    is_code = isinstance(value, ModuleType | type) or (callable(value) and not is_stateful(value))
-    return not is_code and hasattr(value, "__dict__")

@@ -7,8 +7,6 @@ existing state is digested must also stop comparing the digests that older relea
 """
 
 import json
-from collections.abc import Iterator
-from itertools import islice
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,21 +14,19 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest as _digest
 
 from samestep.state.bulk import scan_all
-from samestep.state.tensors import as_array, is_module
-from samestep.state.tree import Flattener, child_name, is_array, is_stateful
+from samestep.state.tensors import as_array
+from samestep.state.tree import Flattener, child_name
 
 LONGEST_PERIOD = 64
 """The most steps from one check of the state to the next."""
 
-_KEYS = "(the set of keys)"
+_KEYS, _ORDER = "(the set of keys)", "(the order of the keys)"
+_NESTED = "objects", "layout", "memory"  # These parts of a record have parts of their own.
 _BYTES_A_STEP = 1 << 20  # A state that costs more to digest than this is checked less often.
 _BYTES_A_CHARACTER = 256  # What a character of the state's outline costs, in bytes of an array.
 _HEADER_BYTES_A_CHARACTER = 8  # A generous bound for a snapshot's header, by the same measure.
 _MAX_NAMES_PER_KEY = 2048  # Further arrays share their key's digest, so that votes stay small.
 _MAX_NANS_PER_KEY = 8
-_MAX_PLAIN_VALUES = 2000
-_MOST_SETTINGS = 8  # A longer list of numbers is data.
-_LONGEST_PLAIN = 80  # In characters.
 
 
 class StateDigests(NamedTuple):
@@ -85,27 +81,13 @@ def array_digest(array: NDArray[Any]) -> int:
     return scan_all([array])[0][0]
 
 
-def plain_values(values: dict[Any, Any]) -> dict[str, str]:
-    """The numbers and words in the state, such as learning rates, by name."""
-    return dict(islice(_plain(values, ""), _MAX_PLAIN_VALUES))
-
-
-def _plain(value: Any, name: str) -> Iterator[tuple[str, str]]:
-    if is_stateful(value):
-        value = {} if is_module(value) else value.state_dict()
-    if isinstance(value, dict):
-        for key, item in value.items():
-            if not (type(key) is str and key == "params"):  # An optimizer numbers its parameters.
-                yield from _plain(item, child_name(name, key))
-    elif isinstance(value, list | tuple) and any(isinstance(item, dict) for item in value[:1]):
-        for index, item in enumerate(value):
-            yield from _plain(item, child_name(name, index))
-    elif _is_setting(value := value.item() if is_array(value) and not value.ndim else value):
-        yield name, ascii(str(value))[1:-1][:_LONGEST_PLAIN]
-
-
-def _is_setting(value: Any) -> bool:
-    if isinstance(value, list | tuple):
-        return 0 < len(value) <= _MOST_SETTINGS and all(map(_is_setting, value))
-    is_small = isinstance(value, int) and abs(value) < 2**64
-    return is_small or isinstance(value, float | str | np.number)
+def layout_digests(values: dict[Any, Any], record: dict[str, Any]) -> dict[str, int]:
+    """Digests of a snapshot's record, by the top-level key of which each of its entries speaks."""
+    found: dict[str, list[Any]] = {child_name("", key).split(".")[0]: [] for key in values}
+    found[_ORDER] = [child_name("", key) for key in values]
+    for title, section in record.items():
+        for key, part in section.items() if title in _NESTED else [(title, section)]:
+            for name in part:
+                entry = key, name, part[name] if isinstance(part, dict) else None
+                found.setdefault(name.lstrip("+").split(".")[0], []).append(entry)
+    return {name: _digest(json.dumps(entries).encode()) for name, entries in found.items()}

@@ -1,16 +1,19 @@
 """Which object lies at each place of the state. Modules are left to `torch/structure.py`.
 
-A restore cannot make an object, so each must be one that the state had at `join`, and is known by
-the place that it had then. One that training has made anew is *played* by the one that it replaced,
-or by a copy if that is still in the state. The record is empty while nothing has moved:
+An object that the state had at `join` is known by the place that it had then, and a later one by
+"+" and its first place now. A restore makes a later one as a copy of a first one, which it leaves
+alone. The record is empty while nothing has moved:
 
-    places  place -> the object that lies there. A copy is known by "+" and its first place.
-    copies  copy -> the object that it is made from.
-    plain   object -> the plain settings in which it differs from how it began.
+    places  place -> the object that lies there.
+    copies  later object -> the first one that it is made from.
+    shared  later object -> the attributes that hold the very same as that one's did.
+    plain   object -> the plain attributes in which it differs from that one.
     others  place -> digests of the other settings that differ. Only a wrapper can give those back.
+
+The last three tell of attributes that no `state_dict` lists, so ranks may differ in them.
 """
 
-import copy
+from numbers import Number
 from typing import Any
 
 from samestep.core.errors import UsageError
@@ -19,12 +22,22 @@ from samestep.state.contents import Content, parts
 from samestep.state.digest import array_digest
 from samestep.state.outside.kinds import attributes_of, is_scratch
 from samestep.state.outside.saved import Saved
-from samestep.state.tensors import is_module, is_optimizer, parameters_of
-from samestep.state.torch.modules import replaced
-from samestep.state.tree import Builder, Flattener, class_name, is_array, is_stateful, unique_name
+from samestep.state.tensors import is_module, is_optimizer, is_trainable, parameters_of
+from samestep.state.torch.modules import unrestorable
+from samestep.state.tree import (
+    FUNCTIONS,
+    Builder,
+    Flattener,
+    class_name,
+    is_array,
+    is_stateful,
+    unique_name,
+)
+from samestep.state.weak import reference
 
 Record = dict[str, Any]
 
+OF_THE_RANK = "shared", "plain", "others"
 _CLASS = "its class"
 
 
@@ -35,42 +48,42 @@ class Objects:
         places = _places(values)
         self._began = {place: labels.setdefault(id(x.get()), place) for place, x in places.items()}
         first = {label: places[label].get() for label in labels.values()}
-        self._first = {label: settings.reference(each) for label, each in first.items()}
+        self._first = {label: reference(each) for label, each in first.items()}
         self._kinds = {label: type(each) for label, each in first.items()}
         self._settings = {x: settings.settings_of(_attributes(each)) for x, each in first.items()}
-        self._playing: set[str] = set()  # Those that a restore has given another's settings.
+        self._held = {
+            label: {key: reference(x) for key, x in _attributes(each).items() if _may_change(x)}
+            for label, each in first.items()
+        }
+        # The attributes that a checkpoint of 0.4.0 gave to a first object, to play its replacement.
+        self._inherited: Record = {}
 
     def describe(self) -> Record:
         """What has changed. Raises `UsageError` if a restore could not do the same."""
-        places = {x: part for x, part in _places(self._values).items() if x in self._began}
-        first = {id(each): x for x, held in self._first.items() if (each := held()) is not None}
-        record: Record = {"places": {}, "copies": {}, "plain": {}, "others": {}}
-        labels: dict[int, str] = {}
-        for wrapped in False, True:  # What an object only refers to must not keep a label in use.
-            own = {place: part.get() for place, part in places.items() if part.wrapped == wrapped}
-            taken = set(labels.values())
-            known = {id(x): first[id(x)] for x in own.values() if id(x) in first}
-            labels |= {key: label for key, label in known.items() if label not in taken}
-            for place, each in own.items():
-                if id(each) not in first and id(each) not in labels:
-                    self._find_player(place, each, labels, record, wrapped=wrapped)
-                if labels.get(id(each), self._began[place]) != self._began[place]:
-                    record["places"][place] = labels[id(each)]
-        for label in sorted(self._playing & set(labels.values())):
-            if (each := self._first[label]()) is not None and labels.get(id(each)) == label:
-                record["plain"][label] = self._difference(label, each).plain
-        record["plain"] = {label: plain for label, plain in record["plain"].items() if plain}
-        return {key: dict(sorted(found.items())) for key, found in record.items() if found}
+        record: Record = {key: {} for key in ("places", "copies", *OF_THE_RANK)}
+        labels = self._labels()
+        for place, part in _places(self._values).items():
+            each, began = part.get(), self._began.get(place)
+            if began is None:
+                continue
+            if id(each) not in labels:
+                self._describe_new(place, each, labels, record, wrapped=part.wrapped)
+            if (label := labels.get(id(each), began)) != began:
+                record["places"][place] = label
+            if label in self._inherited:
+                record["plain"][label] = self._inherited[label]
+        found = {key: {x: y for x, y in sorted(own.items()) if y} for key, own in record.items()}
+        return {key: own for key, own in found.items() if own}
 
     def arrange(self, record: Record) -> None:
         """Puts the objects in their places, with their plain settings, ready to be loaded."""
         found = {label: held() for label, held in self._first.items()}
         for label, model in record.get("copies", {}).items():
-            found[label] = self._copy(found[model])
+            found[label] = self._copy(model, record.get("shared", {}).get(label, []))
         for label, plain in record.get("plain", {}).items():
             for key, node in plain.items():
                 object.__setattr__(found[label], key, Builder({}).build(node))
-        self._playing = record.get("plain", {}).keys() & self._first.keys()
+        self._inherited = {k: x for k, x in record.get("plain", {}).items() if k in self._first}
         wanted = self._began | record.get("places", {})
         # A wrapper takes its own places along, so those are looked up after it has moved.
         for _ in range(1 + max((place.count(".") for place in wanted), default=0) if record else 0):
@@ -86,6 +99,12 @@ class Objects:
 
     def restored(self, record: Record) -> None:
         """Raises `UsageError` if a wrapper has not given back the object that it had."""
+        labels, wanted = self._labels(), self._began | record.get("places", {})
+        for place, part in _places(self._values).items():
+            each, label = part.get(), wanted.get(place, "")
+            is_first = label in self._first and place not in record.get("others", ())
+            if is_first and id(each) not in labels:  # The wrapper's own now stands for it.
+                labels[id(each)], self._first[label] = label, reference(each)
         ours = self.describe().get("others", {}) if "others" in record else {}
         for place, others in record.get("others", {}).items():
             if keys := [key for key in others if ours.get(place, {}).get(key) != others[key]]:
@@ -95,23 +114,30 @@ class Objects:
                     "load_state_dict of the object that holds it make the right one"
                 )
 
-    def _find_player(
+    def _labels(self) -> dict[int, str]:
+        return {id(each): x for x, held in self._first.items() if (each := held()) is not None}
+
+    def _describe_new(
         self, place: str, new: Any, labels: dict[int, str], record: Record, *, wrapped: bool
     ) -> None:
-        own, taken = self._began[place], set(labels.values())
         if wrapped and not Saved(self._values, [new]).has(new):
             return  # No snapshot reaches it.
+        own, attributes = self._began[place], _attributes(new)
         others = [] if wrapped else [x for x, kind in self._kinds.items() if kind is type(new)]
-        for label in [own, *others]:
-            if not (difference := self._difference(label, new)).others:
-                is_free = label not in taken and (label == own or own in taken)
-                labels[id(new)] = name = label if is_free else f"+{place}"
-                record["copies"] |= {} if is_free else {name: label}
-                record["plain"][name] = difference.plain
+        for model in [own, *others]:
+            if not (difference := self._difference(model, new)).others:
+                labels[id(new)] = label = f"+{place}"
+                record["copies"][label], record["plain"][label] = model, difference.plain
+                record["shared"][label] = [
+                    key
+                    for key, held in self._held[model].items()
+                    if attributes.get(key) is held() is not None
+                ]
                 return
         unlike = self._difference(own, new).others
         if not wrapped:
-            raise replaced(place, new, next(iter(unlike)))
+            what = f"was replaced by a {type(new).__name__} that differs in {next(iter(unlike))!r}"
+            raise unrestorable(place, what)
         record["others"][place] = unlike
 
     def _difference(self, label: str, new: Any) -> settings.Difference:
@@ -120,14 +146,30 @@ class Objects:
         attributes = _attributes(new)
         return settings.difference(self._settings[label], attributes, _saved(new, attributes))
 
-    def _copy(self, model: Any) -> Any:
-        """It refers to the same other objects and parameters as `model`."""
-        kept = [
-            x for part in parts(self._values) if is_stateful(x := part.get()) and x is not model
+    def _copy(self, label: str, shared: list[str]) -> Any:
+        """It refers to the same other objects, layers and parameters as that first one."""
+        model = self._first[label]()
+        found = [part.get() for part in parts(self._values)]
+        kept = [each for each in found if is_stateful(each) or is_trainable(each)]
+        kept += [
+            x for each in filter(is_module, kept) for x in (*each.modules(), *each.parameters())
         ]
-        kept += [x for each in filter(is_module, kept) for x in each.parameters()]
         kept += parameters_of(model) if is_optimizer(model) else []
-        return copy.deepcopy(model, {id(each): each for each in kept})
+        # `copy` would go by `__getstate__`, which omits most of an optimizer.
+        new = model.__new__(type(model))
+        memo = {id(each): each for each in kept} | {id(model): new}
+        for key, value in attributes_of(model).items():
+            if key in shared and key in self._held[label]:
+                object.__setattr__(new, key, self._held[label][key]())
+            # A scheduler wraps its optimizer's `step`.
+            elif not (key == "step" and is_optimizer(model)):
+                object.__setattr__(new, key, settings.copied(value, memo))
+        return new
+
+
+def _may_change(value: Any) -> bool:
+    is_fixed = isinstance(value, Number | str | bytes | tuple | frozenset | None)
+    return not (is_fixed or type(value) in FUNCTIONS or is_stateful(value))
 
 
 def _places(values: dict[Any, Any]) -> dict[str, Content]:

@@ -1,7 +1,7 @@
 """Loads a snapshot's tree into the arrays, containers and objects that the program refers to."""
 
 from collections.abc import Container
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from typing import Any
 
 from numpy.typing import NDArray
@@ -9,11 +9,12 @@ from numpy.typing import NDArray
 from samestep.core.errors import UsageError
 from samestep.device.arrays import on_device
 from samestep.state.addresses import MemoryPlace, place_of
-from samestep.state.aliasing import Arrays
+from samestep.state.aliasing import Arrays, readable
 from samestep.state.attributes import give
 from samestep.state.bulk import copy_changed, scan_all
-from samestep.state.contents import array_holders
+from samestep.state.holders import Spot, spots
 from samestep.state.identities import fits, refill
+from samestep.state.subclasses import is_wrapper, text_of, unwrap
 from samestep.state.tensors import (
     imported_torch,
     is_module,
@@ -37,10 +38,10 @@ from samestep.state.tree import (
 class Restorer(Builder):
     """A `Builder` that reuses the program's own containers, objects and arrays.
 
-    `targets` already hold the saved values, and `sources` are the program's arrays as they were
-    before the restore. `first_places` maps each later place of a container or a generator to its
-    first. `claims` has the one to fill at a first place, and `reserved` the ids of all that may be
-    filled only so. `attributes` are those of the dict at each place.
+    `targets` already hold the saved values. `sources` are the arrays that the state has now, and
+    `firsts` those that it began with. `first_places` maps each later place of a container or a
+    generator to its first. `claims` has the one to fill at a first place, and `reserved` the ids of
+    all that may be filled only so. `attributes` are those of the dict at each place.
     """
 
     def __init__(
@@ -49,17 +50,20 @@ class Restorer(Builder):
         targets: Arrays,
         sources: dict[str, Any],
         *,
+        firsts: list[Any],
         first_places: dict[str, str],
         claims: dict[str, Any],
         reserved: set[int],
+        settings: dict[str, Any],
         attributes: dict[str, dict[str, Any]],
     ) -> None:
         super().__init__(arrays)
+        self.settings = settings
         self._targets, self._sources, self._attributes = targets, sources, attributes
         self._first_places, self._claims, self._reserved = first_places, claims, reserved
         self._by_place: dict[tuple[MemoryPlace, bool], Any] = {}
-        for name, source in sources.items():
-            self._by_place.setdefault((place_of(array_of(source, name)), is_tensor(source)), source)
+        for source in *firsts, *sources.values():
+            self._by_place.setdefault((place_of(array_of(source, "")), is_tensor(source)), source)
         self.made: dict[str, Any] = {}
         """By their first places, the containers outside objects and the generators."""
         self._places: set[str] = set()
@@ -102,6 +106,20 @@ class Restorer(Builder):
         if not target.size or (place, tensor) not in self._by_place:
             self._by_place[place, tensor] = _wrap(target, old, tensor)
         return self._by_place[place, tensor]
+
+    def build_wrapper(self, node: Node, current: Any, name: str) -> Any:
+        if not is_wrapper(built := super().build_wrapper(node, current, name)):
+            raise UsageError(
+                f"state {name!r} was saved as a {node[1]}, which this worker has not imported, or "
+                "has only with other settings; set it up as the job's first program did"
+            )
+        if type(current) is type(built) and current.shape == built.shape:
+            (ours, context), (saved, wanted) = unwrap(current), unwrap(built)
+            if all(ours.get(k) is x for k, x in saved.items()) and text_of(context) == text_of(
+                wanted
+            ):
+                return current
+        return built
 
     def build_object(self, node: Node, frozen: list[str], current: Any, name: str) -> Any:
         if not is_stateful(current):
@@ -153,31 +171,27 @@ class Restorer(Builder):
             if matters and now.size and place_of(now) != place_of(target):
                 by_place = wrong.setdefault(loaded.owners[name], {})
                 by_place.setdefault(place_of(now), []).append(name)
-        others = set(map(id, loaded.code.values()))
         for owner, by_place in wrong.items():
-            for holder, key in list(array_holders(loaded.code[owner], others)):
-                with suppress(UsageError, TypeError):  # It is unreadable, or in a tuple.
-                    names = sorted(by_place.get(place_of(array_of(holder[key], owner)), []))
-                    if names:
-                        name = next((x for x in names if x.endswith(f".{key}")), names[0])
-                        self._rebind(holder, key, name)
+            for spot, place in _arrays_of(owner, loaded):
+                if names := sorted(by_place.get(place, [])):
+                    name = next((x for x in names if x.endswith(f".{spot.key}")), names[0])
+                    self._rebind(spot, name)
         if wrong:
             # Copy the values again. A `load_state_dict` may have written through two arrays that
             # shared memory then, but should not.
             copy_changed([(target, saved[name]) for name, target in self._targets.items()])
 
-    def _rebind(self, holder: Any, key: Any, name: str) -> None:
-        old = holder[key]
+    def _rebind(self, spot: Spot, name: str) -> None:
+        old = spot.get()
         new = self.build_array(name, self._targets[name], is_tensor(old))
         if is_trainable(old):  # Optimizers refer to this very object.
             old.data = new.detach()
         else:
-            holder[key] = new
+            spot.put(new)
 
 
 def restride(loaded: Flattener, strides: dict[str, list[int]]) -> None:
     """Gives each named tensor's axes of length 1 these strides, which are in bytes."""
-    others = set(map(id, loaded.code.values()))
     in_objects: dict[str, dict[MemoryPlace, list[int]]] = {}
     for name in strides.keys() & loaded.sources.keys():
         _restride(loaded.sources[name], strides[name])
@@ -185,9 +199,13 @@ def restride(loaded: Flattener, strides: dict[str, list[int]]) -> None:
             place = place_of(array_of(loaded.sources[name], name))
             in_objects.setdefault(loaded.owners[name], {})[place] = strides[name]
     for owner, by_place in in_objects.items():
-        for holder, key in array_holders(loaded.code[owner], others):
-            with suppress(UsageError):  # It is unreadable.
-                _restride(holder[key], by_place.get(place_of(array_of(holder[key], owner))))
+        for spot, place in _arrays_of(owner, loaded):
+            _restride(spot.get(), by_place.get(place))
+
+
+def _arrays_of(owner: str, flat: Flattener) -> list[tuple[Spot, MemoryPlace]]:
+    found = ((spot, readable(x)) for spot, x in spots([flat.code[owner]], flat.code.values()))
+    return [(spot, place_of(array)) for spot, array in found if array is not None]
 
 
 def _restride(tensor: Any, strides: list[int] | None) -> None:

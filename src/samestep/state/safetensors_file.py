@@ -31,6 +31,8 @@ DTYPE_NAMES: dict[np.dtype[Any], str] = {
 _DTYPES = {name: dtype for dtype, name in DTYPE_NAMES.items()}
 METADATA = "__metadata__"
 CARRIED = "samestep.carried"  # See `checkpoint_file`.
+# These two keys of the metadata tell of the rank that wrote it. All else is the same on every rank.
+MODES, LINKS = "samestep.modes", "samestep.links"
 _LENGTH_BYTES = 8
 _MAX_HEADER_BYTES = 100_000_000  # The safetensors library opens nothing larger.
 

@@ -17,17 +17,21 @@ _LEAVES = {int, float, str, bool, bytes, type(None)}
 _SETS = set, frozenset
 
 
-def settle_sets(values: dict[Any, Any]) -> None:
+def settle_sets(values: dict[Any, Any]) -> list[Any]:
+    """Returns the objects with a `state_dict` that it has met on its way."""
     objects: list[Any] = []
     for holder, key in _sets_in(values, objects):
         _settle(holder, key)
     for each in objects:  # The list grows.
+        if is_module(each) or is_optimizer(each):
+            continue
         # An object's other sets are its own business. A thread may be using them.
         if own := _sets_in(getattr(each, "__dict__", {}), objects):
             saved = [holder[key] for holder, key in _sets_in(each.state_dict(), [])]
             for holder, key in own:
                 if holder[key] in saved:
                     _settle(holder, key)
+    return objects
 
 
 def _sets_in(value: Any, objects: list[Any]) -> list[tuple[Any, Any]]:
@@ -42,8 +46,9 @@ def _sets_in(value: Any, objects: list[Any]) -> list[tuple[Any, Any]]:
         for kind in kinds - CONTAINERS:
             if has_state_dict(kind):
                 known = set(map(id, objects))
-                new = {id(x): x for x in items if type(x) is kind and id(x) not in known}.values()
-                objects += [x for x in new if not (is_module(x) or is_optimizer(x))]
+                objects += {
+                    id(x): x for x in items if type(x) is kind and id(x) not in known
+                }.values()
         inner = [x for x in items if type(x) in CONTAINERS] if kinds & CONTAINERS else []
         # A container may hold itself, but not through tuples alone.
         level = [x for x in inner if type(x) is tuple or id(x) not in seen]

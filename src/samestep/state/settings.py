@@ -4,7 +4,7 @@ If training replaces an object, a restarted worker has only the first one to loa
 right if the two have the same settings, or differ in plain values, which a snapshot can hold.
 """
 
-import re
+import copy
 import weakref
 from collections.abc import Callable, Collection
 from contextlib import suppress
@@ -18,6 +18,7 @@ from xxhash import xxh3_64_hexdigest
 from samestep.core.errors import UsageError
 from samestep.state.digest import array_digest
 from samestep.state.outside.kinds import attributes_of, has_state_dict
+from samestep.state.subclasses import text_of
 from samestep.state.tensors import is_trainable
 from samestep.state.tree import (
     CONTAINERS,
@@ -29,12 +30,11 @@ from samestep.state.tree import (
     is_array,
     items_of,
 )
-from samestep.state.weak import weak
+from samestep.state.weak import reference
 
 _DEEPEST, _MOST_ITEMS = 6, 200
 _LARGEST_BYTES = 1 << 20  # A larger array may be a mapped data set, and is known by its shape.
 _HANDLE = "torch.utils.hooks.RemovableHandle"
-_ADDRESS = re.compile(r" at 0x[0-9a-f]+")
 
 
 class Difference(NamedTuple):
@@ -57,13 +57,16 @@ def setting_of(value: Any) -> Setting:
     return Setting(whole, _digest(describer.functions), same)
 
 
-def reference(value: Any) -> Callable[[], Any]:
-    """It is weak if it can be, so that what training has replaced frees its memory."""
-    return weak(value) if type(value).__weakrefoffset__ else lambda: value
-
-
 def settings_of(attributes: dict[str, Any]) -> dict[str, Setting]:
     return {key: setting_of(value) for key, value in attributes.items()}
+
+
+def copied(value: Any, memo: dict[int, Any]) -> Any:
+    """A setting for a replacement. A file, a lock or a computed tensor is shared instead."""
+    with suppress(TypeError, RuntimeError):
+        value = copy.deepcopy(value, trial := dict(memo))
+        memo.update(trial)
+    return value
 
 
 def plain_node(value: Any) -> Node:
@@ -157,7 +160,7 @@ def _name(value: Any, *, has_parts: bool) -> object:
         return value.__qualname__ if is_named else _instructions(value.__code__)
     if type(value) in (set, frozenset):
         return sorted(map(repr, value))
-    return class_name(type(value)) if has_parts else _ADDRESS.sub("", repr(value))
+    return class_name(type(value)) if has_parts else text_of(value)
 
 
 def _instructions(code: CodeType) -> object:

@@ -3,34 +3,39 @@
 After `restore(snapshot)`, the state gives that same snapshot again, byte for byte. If an
 object's `load_state_dict` breaks this, the restore fails rather than train on other values.
 
-A snapshot of version 1 holds values alone. One of version 2 also holds a record of modes, layouts,
-identities, shared memory and the tensors that lay on a device. A state that needs no such record is
-written as version 1.
+A snapshot holds the values, and a record of layouts, identities, shared memory and the tensors that
+lay on a device. Both depend on the state alone, and not on the program's variables or on whether
+this worker was restored. Only the layers' modes and settings may rightly differ between ranks, so
+they lie apart, under the key `MODES`.
 """
 
 import json
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from contextlib import ExitStack
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from samestep.core.errors import DataError, UsageError
+from samestep.core.past import FirstFile, Past
 from samestep.device import cuda
 from samestep.device.arrays import on_device
-from samestep.state import safetensors_file
+from samestep.state import older, safetensors_file, twins
 from samestep.state.aliasing import Aliasing, Arrays, Kinds, views_of
 from samestep.state.attributes import Attributes
 from samestep.state.bulk import scan_all
 from samestep.state.contents import Content, parts
+from samestep.state.departed import Departed
+from samestep.state.digest import layout_digests
 from samestep.state.identities import Identities
 from samestep.state.mapped_files import MappedFiles
-from samestep.state.objects import Objects
-from samestep.state.old_sharing import still_shared
+from samestep.state.objects import OF_THE_RANK, Objects
 from samestep.state.outside.guard import Guard
+from samestep.state.outside.kinds import is_scratch
 from samestep.state.restore import Restorer, restride
+from samestep.state.safetensors_file import LINKS, MODES
 from samestep.state.sets import settle_sets
 from samestep.state.tensors import is_module, is_optimizer, is_tensor
 from samestep.state.torch import modules
@@ -48,10 +53,13 @@ from samestep.state.tree import (
     items_of,
 )
 from samestep.state.versions import VersionedBuilder, versions_in
+from samestep.state.weak import reference
 
 Record = dict[str, Any]
 
-_VERSIONS = ("1", "2")
+_VERSIONS = "1", "2", "3"  # For the first two, see `older.py`.
+_ATTRIBUTES = "plain", "borrowed", "members", "copied"  # Those of a layer that training has added.
+_NO_PAST = Past()
 _TIME_PER_CHECK_TIME = 200  # Checks between passes take at most 0.5% of the time.
 
 
@@ -64,51 +72,55 @@ class State:
             )
         self.values = {} if user_state is None else user_state
         self._lookups: Lookups | None = None
-        self._tidy_from = 0
         self._flatten()  # Refuses at once what could not be saved later.
-        settle_sets(self.values)
-        self._identities, self._objects = Identities(self.values), Objects(self.values)
+        objects = settle_sets(self.values)
         found, flat = list(parts(self.values)), self._flatten()[1]
+        self._identities, self._objects = Identities(flat, self._flatten()[1]), Objects(self.values)
         # Training may add keys and grow arrays, so a snapshot's contents cannot show whether it
         # came from another program. How the state began can, so every snapshot carries that.
         self._declared = _outline(self.values, "")
-        self._attributes = Attributes(flat)
-        self.memory, self._flags = Aliasing(flat), _gradient_flags(flat)
+        self._attributes, self._settings = Attributes(flat), dict(flat.settings.values())
+        self.memory, self._flags = Aliasing(flat, found), _gradient_flags(flat)
         self._layout, self.modes = Structure(found, flat.code), Modes(found)
         self._guard: Guard | None = None
         self._files: MappedFiles | None = None
         self._check_s, self._pass_ended_at = 0.0, time.monotonic()
         self._is_checked = False  # Whether it has been checked since the loop's last pass.
-        # A replay compares the first snapshot with that of whichever release began the job.
-        self._saves_versions = False
+        self._members = objects + self.modes.layers
+        self._doubts, self._past = twins.Doubts({}, flat), _NO_PAST
+        self._kind = FirstFile.CURRENT  # The form that a snapshot is to have.
+        self._firsts = [reference(x) for x in (*flat.sources.values(), *flat.code.values())]
+        self.links = ""  # Those that came with the restored snapshot. See `outside.links`.
 
-    def admitted(self, step: int, tidy_from: int = 0) -> None:
-        """Call once it is the state of `step`.
+    def first_values(self) -> list[Any]:
+        """The arrays, containers and objects that it had at `join`, unless they have been freed."""
+        alive = (x for held in self._firsts if (x := held()) is not None)
+        return [*self._identities.first.values(), *alive]
 
-        From step `tidy_from` on, look-ups in an optimizer's state are neither saved nor digested.
-        """
-        self._tidy_from = tidy_from
+    def admitted(self, step: int, past: Past = _NO_PAST) -> None:
+        """Call once it is the state of `step`."""
+        self._past = past
+        self._doubts.places = self._doubts.places if step else {}  # No pass has parted any.
+        self._kind = FirstFile.CURRENT if step else past.first_file
         self._tidy(step)
-
-    def follow(self, held: Collection[str]) -> None:
-        """`held` names the arrays that any rank refers to. Call before a restore or a pass."""
-        if not self.memory.announced.issuperset(held):
-            self.memory.follow(held, self._flatten()[1].sources)
 
     def begin_loop(self) -> None:
         """Call once, when the program's own preparations are over."""
         self.modes.begin()
-        self.memory.begin_loop(self._flatten()[1])
         self._files = MappedFiles(self._flatten()[1].arrays)
         self._guard, self._is_checked = Guard(self.values), False
 
     def end_pass(self, step: int = 1) -> None:
         """Call after each pass of the loop, before any snapshot of `step`, which follows it."""
-        self.memory.end_pass()
         self.modes.note()
-        settle_sets(self.values)
+        members = settle_sets(self.values) + self.modes.layers
         self._tidy(step)
-        self._is_checked, self._saves_versions = False, True
+        self._is_checked, self._kind = False, FirstFile.CURRENT
+        if self._doubts.places:
+            self._doubts.review(self._flatten()[1], is_compared=step <= self._past.compared)
+        known, self._members = {id(each): each for each in self._members}, members
+        if any(id(each) not in known and not is_scratch(each) for each in members):
+            self._described(self._flatten()[1])  # It refuses what a restore could not make.
         before, self._pass_ended_at = self._pass_ended_at, time.monotonic()
         # A step waits for every rank that checks, so all ranks should check at the same steps. Each
         # takes the multiples of some power of two, and those coincide even if the powers differ.
@@ -119,7 +131,8 @@ class State:
     def check(self) -> None:
         """Raises `UsageError` if training has changed anything that a restore would miss."""
         began = time.thread_time()
-        self._checked_layout(self._flatten()[1])
+        self._described(flat := self._flatten()[1])
+        self._check_surroundings(flat)
         self._check_s = time.thread_time() - began
 
     def check_once(self) -> None:
@@ -127,36 +140,48 @@ class State:
         if not self._is_checked:
             self.check()
 
-    def snapshot(self, allocate: Callable[[int], NDArray[np.uint8]]) -> NDArray[np.uint8]:
+    def layout(self) -> dict[str, int]:
+        """By key, digests of what a snapshot holds besides the values and the `MODES`."""
+        record = self._record(self._flatten()[1])
+        _take_modes(record)
+        return layout_digests(self.values, record)
+
+    def own_modes(self) -> str:
+        """What this rank's snapshot has under `MODES`."""
+        modes = _take_modes(self._described(self._flatten()[1])) if self._members else {}
+        return json.dumps(modes, separators=(",", ":")) if modes else ""
+
+    def snapshot(
+        self, allocate: Callable[[int], NDArray[np.uint8]], links: str = ""
+    ) -> NDArray[np.uint8]:
         """Writes the state as a safetensors file, into the buffer from one call of `allocate`."""
         tree, flat = self._flatten()
-        record: Record = {
-            **self._checked_layout(flat),
-            "requires_grad": {
-                name: flag
-                for name, flag in _gradient_flags(flat).items()
-                if flag != self._flags.get(name, False)
-            },
-            "memory": self.memory.describe(views_of(flat.sources)),
-            "device": [name for name in flat.sources if on_device(flat.arrays[name])],
-        }
+        record = self._record(flat)
+        self._check_surroundings(flat)
+        modes, versions = _take_modes(record), versions_in(flat)
+        if is_older := self._kind is not FirstFile.CURRENT:
+            record, versions = older.first_record(self._kind, record, flat, self._flatten()[1]), {}
         record = {key: value for key, value in record.items() if value}
         metadata = {
-            "samestep.version": _VERSIONS[bool(record)],
+            "samestep.version": _VERSIONS[bool(record) if is_older else -1],
             "samestep.tree": json.dumps(tree, separators=(",", ":")),
             "samestep.declared": json.dumps(self._declared, separators=(",", ":"), sort_keys=True),
         }
-        if record:
-            metadata["samestep.record"] = json.dumps(record, separators=(",", ":"))
-        if self._saves_versions and (versions := versions_in(flat)):
-            metadata["samestep.layers"] = json.dumps(versions, separators=(",", ":"))
+        for key, value in (
+            ("samestep.record", record),
+            ("samestep.layers", versions),
+            (MODES, modes),
+        ):
+            if value:
+                metadata[key] = json.dumps(value, separators=(",", ":"))
+        metadata |= {LINKS: links} if links else {}
         repeated = record.get("memory", {}).get("same", {})
         arrays = {name: array for name, array in flat.arrays.items() if name not in repeated}
         return safetensors_file.write(arrays, metadata, allocate)
 
     def restore(self, buffer: Any) -> None:
         """Loads the snapshot in `buffer` into the state, in place, and keeps no reference to it."""
-        tree, arrays, declared, record, versions = _read(buffer)
+        tree, arrays, declared, record, _, is_older, self.links = _read(buffer)
         for name in sorted(declared.keys() | self._declared.keys()):
             saved, ours = declared.get(name, "absent"), self._declared.get(name, "absent")
             if saved != ours:
@@ -164,16 +189,23 @@ class State:
                     f"state {name!r} is {ours} in this program, but was {saved} when the job "
                     "began; give every rank and every restart the same state, or start a new run"
                 )
-        self._saves_versions = bool(versions)
-        record = self._identities.as_seen_here(record)
-        if twins := self._identities.undescribed(record):
-            shared = still_shared(twins, tree, arrays, self._flatten()[1].mutable_owners)
-            record["containers"] = shared | record.get("containers", {})
+        behind: set[int] | None = None
+        if is_older:
+            behind = older.left_behind(record, self._identities.first)
+            places = twins.saved_places(tree, arrays)
+            record["doubts"] = twins.in_doubt(record, places, self._flatten()[1])
+            stored = Builder(arrays).arrays_in(tree)[0]
+            record = older.as_current(twins.as_stated(record), list(places), stored)
+        else:
+            record = twins.as_stated(record)
         # These keep the arrays and objects that began in the state from being freed meanwhile.
-        kept = self.memory.live_homes(), [part.get() for part in parts(self.values)]
-        self._load(tree, arrays, record)
-        del kept
-        settle_sets(self.values)
+        kept = (
+            self.memory.live_homes(),
+            self.memory.live_tensors(),
+            [part.get() for part in parts(self.values)],
+        )
+        self._load(tree, arrays, record, behind)
+        objects = settle_sets(self.values)
         self.modes.follow(list(parts(self.values)))
         self.modes.restore(record.get("modes", {}), rebuilt="layout" in record)
         our_tree, flat = self._flatten()
@@ -191,65 +223,99 @@ class State:
                 flat.sources[name].requires_grad_(flag)
         self._identities.restored(record, flat)
         self._objects.restored(record.get("objects", {}))
-        self.memory.restored(record.get("memory", {}), views_of(flat.sources))
+        self._layout.restored(found := list(parts(self.values)))
+        self.memory.restored(record.get("memory", {}), flat, found)
+        self._doubts = twins.Doubts(record["doubts"], flat)
+        self._members = objects + self.modes.layers
+        del kept
 
     def _tidy(self, step: int) -> None:
         if self._lookups is not None:
             self._lookups.settle()
-        elif step >= self._tidy_from:
+        elif step >= self._past.tidy_from:
             self._lookups = Lookups(list(parts(self.values)))
 
-    def _load(self, tree: Node, arrays: Arrays, record: Record) -> None:
+    def _load(self, tree: Node, arrays: Arrays, record: Record, behind: set[int] | None) -> None:
+        """`behind` is given for a snapshot of an older version. See `older.left_behind`."""
+        claims = self._identities.claims(record)
+        departed = Departed(self._flatten()[1], claims, record["containers"])
         # Objects are moved in a copy of the containers, since the program may keep one as it is.
-        spared = self._identities.spared_arrays(record)
         self.values.update(_scratch_copy(self.values))
         self._objects.arrange(record.get("objects", {}))
+        memory, (saved, tensors) = record.get("memory", {}), Builder(arrays).arrays_in(tree)
+        self.memory.reshape(memory, saved)
         groups = self._layout.rebuild(record.get("layout", {}), list(parts(self.values)))
         objects = {id(part.get()): part.get() for part in parts(self.values)}.values()
         optimizers = list(filter(is_optimizer, objects))
-        memory, sources = record.get("memory", {}), self._flatten()[1].sources
-        saved, tensors = Builder(arrays).arrays_in(tree)
+        flat = self._flatten()[1]
         kinds: Kinds = {name: name in tensors for name in saved}
         if cuda.is_present():  # Otherwise what lay on a device comes back on the CPU.
             kinds |= dict.fromkeys(record.get("device", ()), "cuda")
-        names = {name for name, source in sources.items() if id(source) in spared}
-        targets = self.memory.fill(memory, saved, views_of(sources), kinds, names)
+        spared = set() if behind is None else older.not_reusable(memory, flat, saved, behind)
+        targets = self.memory.fill(memory, saved, views_of(flat.sources), kinds, spared)
+        self.memory.repoint(memory, targets)
+        firsts = [*self.memory.live_tensors().values(), *flat.sources.values()]
+        departed.spare_arrays(flat := self._flatten()[1], targets)
         restorer = Restorer(
             arrays,
             targets,
-            sources,
+            flat.sources,
+            firsts=firsts,
             first_places=record.get("containers", {}),
-            claims=self._identities.claims(record),
-            reserved=self._identities.followed(),
+            claims=claims,
+            settings=self._settings,
+            reserved=set(map(id, self._identities.first.values())),
             attributes=self._attributes.wanted(record.get("attributes", {})),
         )
-        # A `load_state_dict` that copies in place must not reach memory that the state has left.
-        restorer.rebind(self._flatten()[1], memory.get("left", {}).keys(), saved)
+        del flat  # A bytearray cannot be refilled while it has a view.
         with ExitStack() as stack:
             for optimizer in optimizers:
                 stack.enter_context(optimizer_kept(optimizer, groups.get(optimizer)))
+            for module in filter(is_module, objects):
+                stack.enter_context(modules.own_keys_accepted(module))
             restorer.build(tree, self.values)
-        self._identities.rejoin(record, self._flatten()[1], restorer.made)
         restorer.rebind(self._flatten()[1], self.memory.placed(memory), saved)
+        self._identities.rejoin(record, self._flatten()[1], restorer.made)
         if "strides" in memory:
             restride(self._flatten()[1], memory["strides"])
-        for optimizer in () if memory.keys() & {"orders", "strides"} else optimizers:
+        for optimizer in (
+            () if behind is None or memory.keys() & {"orders", "strides"} else optimizers
+        ):
             lay_out_like_parameters(optimizer)
         for module in filter(is_module, objects):
             module.apply(modules.apply_masks)
+        departed.finish(self._flatten()[1])
 
-    def _checked_layout(self, flat: Flattener) -> Record:
+    def _record(self, flat: Flattener) -> Record:
+        flags = _gradient_flags(flat).items()
+        return self._described(flat) | {
+            **self._identities.describe(flat),
+            "doubts": self._doubts.places,
+            "requires_grad": {name: x for name, x in flags if x != self._flags.get(name, False)},
+            "memory": self.memory.describe(flat, list(parts(self.values))),
+            "device": [name for name in flat.sources if on_device(flat.arrays[name])],
+        }
+
+    def _described(self, flat: Flattener) -> Record:
+        """The part of the record for which `UsageError` is raised if it cannot be restored."""
+        for name, (text, _) in flat.settings.items():
+            if text not in self._settings:
+                raise modules.unrestorable(name, f"became a tensor with the setting {text}")
         found: list[Content] = list(parts(self.values))
         self.modes.follow(found)
-        record = {"layout": self._layout.describe(found, flat.code), "modes": self.modes.saved()}
-        record |= {"objects": self._objects.describe(), **self._identities.describe(flat)}
-        record["attributes"] = self._attributes.describe(flat)
+        return {
+            "objects": self._objects.describe(),
+            "layout": self._layout.describe(found, flat.code),
+            "modes": self.modes.saved(),
+            "attributes": self._attributes.describe(flat),
+        }
+
+    def _check_surroundings(self, flat: Flattener) -> None:
         if self._guard is not None:
             self._guard.check()
         if self._files is not None:
             self._files.check(flat.arrays)
         self._is_checked = True
-        return record
 
     def _flatten(self) -> tuple[Node, Flattener]:
         flattener = Flattener()
@@ -264,28 +330,62 @@ def decode(buffer: Any) -> dict[Any, Any]:
 
     Tensors come back as tensors if torch has been imported, and as arrays otherwise.
     """
-    tree, arrays, *_, versions = _read(buffer)
+    tree, arrays, _, _, versions, *_ = _read(buffer)
     values: dict[Any, Any] = VersionedBuilder(arrays, versions).build(tree)
     return values
 
 
+def unversioned(buffer: Any) -> list[str]:
+    """The keys with a `state_dict()` whose layers' versions an older release did not save."""
+    found = _read(buffer)
+    keys = found.tree[1] if found.is_older and not found.versions else ()
+    return [str(key) for key, node in keys if '["OrderedDict", [[' in json.dumps(node)]
+
+
 def has_changed_modes(buffer: Any) -> bool:
     """Whether the loop had left a layer in another train or eval mode than it began in."""
-    return any("training" in own for own in _read(buffer)[3].get("modes", {}).values())
+    return any("training" in own for own in _read(buffer).record.get("modes", {}).values())
 
 
-def _read(buffer: Any) -> tuple[Node, Arrays, dict[str, str], Record, dict[str, Node]]:
+def _take_modes(record: Record) -> Record:
+    """Removes what a step function may set to suit its own records, and returns that."""
+    layers = record["layout"].get("modules", {}).items()
+    added = {
+        name: {k: x.pop(k) for k in _ATTRIBUTES if k in x} for name, x in layers if "class" in x
+    }
+    objects = {key: record["objects"].pop(key) for key in OF_THE_RANK if key in record["objects"]}
+    taken = {"modes": record.pop("modes"), "added": added, "objects": objects}
+    return {key: each for key, each in taken.items() if each}
+
+
+class _Contents(NamedTuple):
+    tree: Node
+    arrays: Arrays
+    declared: dict[str, str]
+    record: Record
+    versions: dict[str, Node]
+    is_older: bool
+    links: str
+
+
+def _read(buffer: Any) -> _Contents:
     arrays, metadata = safetensors_file.read(buffer)
     if (version := metadata.get("samestep.version")) not in _VERSIONS:
         raise DataError(
             f"the snapshot has format version {version}, and this samestep reads versions "
-            f"{' and '.join(_VERSIONS)}; use the samestep that wrote it"
+            f"up to {_VERSIONS[-1]}; use the samestep that wrote it"
         )
     record = json.loads(metadata.get("samestep.record", "{}"))
+    modes = json.loads(metadata.get(MODES, "{}"))
+    for name, attributes in modes.pop("added", {}).items():
+        record["layout"]["modules"][name] |= attributes
+    record |= modes | {"objects": record.get("objects", {}) | modes.get("objects", {})}
     for name, stored in record.get("memory", {}).get("same", {}).items():
         arrays[name] = arrays[stored]
     tree, declared = (json.loads(metadata[f"samestep.{key}"]) for key in ("tree", "declared"))
-    return tree, arrays, declared, record, json.loads(metadata.get("samestep.layers", "{}"))
+    versions = json.loads(metadata.get("samestep.layers", "{}"))
+    is_older = version != _VERSIONS[-1]
+    return _Contents(tree, arrays, declared, record, versions, is_older, metadata.get(LINKS, ""))
 
 
 def _differing(saved: Arrays, ours: Arrays) -> list[str]:

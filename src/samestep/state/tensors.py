@@ -242,7 +242,10 @@ def _tensor_as_array(tensor: Any) -> NDArray[Any]:
         if not tensor.numel():
             return np.empty(tuple(tensor.shape), dtype)
         if not tensor.data_ptr():
-            raise TypeError("it has no memory of its own")
+            raise TypeError(
+                f"this {type(tensor).__name__} has no memory of its own. Use a plain tensor. The "
+                "state also takes a subclass with __tensor_flatten__ and __tensor_unflatten__"
+            )
         # `Tensor.numpy` would forbid resizing the tensor for good, and some modules need that.
         storage, size = tensor.untyped_storage(), dtype.itemsize
         memory = memory_at(storage.data_ptr(), storage.nbytes(), storage)

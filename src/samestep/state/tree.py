@@ -22,12 +22,14 @@ from samestep.core.errors import UsageError
 from samestep.core.reduce.arithmetic import NANS_SCANNED
 from samestep.device.arrays import copy_of, on_device
 from samestep.state import generators, safetensors_file
+from samestep.state.subclasses import is_wrapper, text_of, unwrap, wrapper_class
 from samestep.state.tensors import (
     imported_torch,
     is_module,
     is_size,
     is_sparse,
     is_tensor,
+    is_torch_dtype,
     tensor_copy,
     view_of,
 )
@@ -47,7 +49,9 @@ _HAS_PADDING = np.finfo(np.longdouble).nmant == 63  # x87's numbers fill 10 byte
 
 
 def is_array(value: object) -> bool:
-    return type(value) in (np.ndarray, np.memmap) or (is_tensor(value) and not is_sparse(value))
+    if type(value) in (np.ndarray, np.memmap):
+        return True
+    return is_tensor(value) and not is_sparse(value) and not is_wrapper(value)
 
 
 def is_stateful(value: object) -> bool:
@@ -135,9 +139,11 @@ class Flattener:
         self.has_plain_nan = False  # Whether a number outside the arrays is NaN.
         # The arrays of floats that `scan` cannot search for a NaN, in their own dtypes.
         self.odd_floats: dict[str, NDArray[Any]] = {}
+        # The settings of tensor subclasses that are no plain values, each with its text.
+        self.settings: dict[str, tuple[str, Any]] = {}
         self._depth = 0
         self._objects: list[str] = []
-        self._in_generator = False
+        self._in_generator = self._in_context = False
 
     def flatten(self, value: Any, name: str) -> Node:
         kind = type(value)
@@ -179,9 +185,11 @@ class Flattener:
             inner = self.flatten(value.state_dict(), name)
             self._objects.pop()
             return ["object", inner, _frozen_parameters(value)]
-        if kind in FUNCTIONS and self._objects:
+        if kind in FUNCTIONS and self._objects and not self._in_context:
             self.code.setdefault(name, value)
             return ["function"]
+        if is_wrapper(value):
+            return self._flatten_wrapper(value, name)
         if is_sparse(value):
             parts = {"indices": value._indices(), "values": value._values()}
             stored = [self._store(array_of(x, name), f"{name}.{key}") for key, x in parts.items()]
@@ -190,6 +198,8 @@ class Flattener:
             return ["generator", generator, self._flatten_generator(value, name)]
         if is_size(value):
             return ["size", list(value)]
+        if is_torch_dtype(value):
+            return ["dtype", str(value).removeprefix("torch.")]
         if self._depth > DEEPEST:
             raise UsageError(
                 f"state {name[:60]!r} is nested more than {DEEPEST} deep, or contains itself, so "
@@ -207,6 +217,14 @@ class Flattener:
         self._in_generator = False
         self.opaque.update(islice(reversed(self.arrays), len(self.arrays) - before))
         return node
+
+    def _flatten_wrapper(self, value: Any, name: str) -> Node:
+        tensors, context = unwrap(value)
+        inner = [[key, self.flatten(each, child_name(name, key))] for key, each in tensors.items()]
+        self._in_context = True
+        settings = self.flatten((context, value.shape, value.stride()), name)
+        self._in_context = False
+        return ["wrapper", class_name(type(value)), inner, settings]
 
     def _flatten_container(self, value: Any, name: str) -> Node:
         kind = type(value)
@@ -226,13 +244,16 @@ class Flattener:
                 return [kind.__name__, items]
             if value.default_factory in _FACTORIES.values():
                 return [kind.__name__, items, value.default_factory.__name__]
+        if self._in_context:
+            self.settings[unique_name(name, self.settings)] = text_of(value), value
+            return ["setting", text_of(value)]
         raise UsageError(
             f"state {name!r} is a {class_name(kind)}, which cannot be saved; "
             "use arrays, tensors, plain values, or an object with state_dict and load_state_dict"
         )
 
     def _note_mutable(self, value: Any, name: str, is_mutable: bool) -> None:
-        if is_mutable and not self._in_generator:
+        if is_mutable and not (self._in_generator or self._in_context):
             self.mutable[place := unique_name(name, self.mutable)] = value
             if self._objects:
                 self.mutable_owners[place] = self._objects[-1]
@@ -253,6 +274,8 @@ class Builder:
 
     def __init__(self, arrays: dict[str, NDArray[Any]]) -> None:
         self._arrays = arrays
+        self.settings: dict[str, Any] = {}  # By their texts. See `Flattener`.
+        self._lacks_setting = False
 
     def build(self, node: Node, current: Any = None, name: str = "") -> Any:
         """`current` is the value that this one replaces, for a subclass to reuse."""
@@ -267,6 +290,13 @@ class Builder:
                 return current if callable(current) else _NO_FUNCTION
             case ["object", inner, frozen]:
                 return self.build_object(inner, frozen, current, name)
+            case ["wrapper", *_]:
+                return self.build_wrapper(node, current, name)
+            case ["setting", text]:
+                self._lacks_setting |= text not in self.settings
+                return self.settings.get(text, text)
+            case ["dtype", dtype]:
+                return getattr(imported_torch(), dtype, dtype)
             case ["size", lengths]:
                 return (torch.Size if (torch := imported_torch()) else tuple)(lengths)
             case ["int", digits]:
@@ -303,6 +333,16 @@ class Builder:
 
     def build_array(self, stored: str, source: NDArray[Any], tensor: bool) -> Any:
         return tensor_copy(source) if tensor and imported_torch() else source.copy()
+
+    def build_wrapper(self, node: Node, current: Any, name: str) -> Any:
+        """It is a dict of the inner tensors and the context, if the class cannot be made here."""
+        old = unwrap(current)[0] if is_wrapper(current) else {}
+        inner = {key: self.build(x, old.get(key), child_name(name, key)) for key, x in node[2]}
+        (plain := Builder(self._arrays)).settings = self.settings
+        context, shape, strides = plain.build(node[3])
+        if (kind := wrapper_class(node[1])) is None or plain._lacks_setting:
+            return inner | {"context": context, "shape": shape}
+        return kind.__tensor_unflatten__(inner, context, shape, strides)
 
     def build_object(self, node: Node, frozen: list[str], current: Any, name: str) -> Any:
         return self.build(node, None, name)

@@ -5,8 +5,11 @@ their holder rely on its content. Ours only ask which object it is, and a swap k
 """
 
 import weakref
+from collections.abc import Callable
 from types import SimpleNamespace
 from typing import Any
+
+import numpy as np
 
 from samestep.state.tensors import imported_torch, is_tensor
 
@@ -19,6 +22,13 @@ def weak(value: Any) -> Reference:
     if is_tensor(value):
         imported_torch().utils.weakref = _FOR_TORCH
     return Reference(value)
+
+
+def reference(value: Any) -> Callable[[], Any]:
+    """It is weak if it can be, so that what has left the state frees its memory."""
+    # NumPy will not resize an array that has a weak reference.
+    can_be_weak = type(value).__weakrefoffset__ and not isinstance(value, np.ndarray)
+    return weak(value) if can_be_weak else lambda: value
 
 
 def _others(value: Any) -> list[Any]:

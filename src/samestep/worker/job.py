@@ -17,7 +17,7 @@ from samestep.data.manifest import Manifest
 from samestep.data.phases import PhaseList, Phases, as_manifest, as_phases
 from samestep.device import cuda
 from samestep.state.checkpoint_file import carried_in
-from samestep.state.digest import plain_values
+from samestep.state.setup import plain_values, setup_digests
 from samestep.state.state import State
 from samestep.transport.memory import check_mappings
 from samestep.worker.body.run import BodyRun
@@ -94,6 +94,7 @@ def join(
         inputs=files.inputs,
         altered=files.altered,
         harmless=(),
+        setup=setup_digests(kept.values, kept.modes.first()),
     )
     return Job(link, start, corpus, kept)
 
@@ -129,10 +130,9 @@ class Job:
         """The step at which this process's loop begins."""
         self.restarted = admit.step > 0 or admit.replayed
         """Whether the job had committed steps before this process joined it."""
-        state.follow(admit.held)
         if snapshot is not None:
             state.restore(snapshot)
-        state.admitted(admit.step, admit.tidy_from)
+        state.admitted(admit.step, admit.past)
         if snapshot is None:
             link.give_initial_state()
         program = digest_of((start.command, sorted(own_files().reached.items())))

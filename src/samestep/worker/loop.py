@@ -94,6 +94,7 @@ class Loop:
             self.self_check.begin_loop(self._saved, self.rank, self._step)
             self._state.begin_loop()  # Its guard must not take that restore for training.
             self._saved, self._session.carried_bytes = (), self.self_check.carried_bytes
+            self._session.links = self.self_check.links
             while not self.over:
                 # Nothing here refers to the last step's results, so their memory can be reused.
                 committed = self._next(body, collect)
@@ -198,7 +199,8 @@ class Loop:
         session, self_check, value, work = self._session, self.self_check, None, None
         gives_soon = go.saves_soon or (go.records and go.check)
         session.snapshots.expect(self_check.snapshot_size if gives_soon else 0)
-        if step.number and (go.save or self_check.has_names):  # The body may change them.
+        saves = go.save or self_check.has_names
+        if step.number and saves:  # The body may change them.
             session.give_carried(step.number)
         # For a checkpoint, only the worker that gave its state checks that the body left it
         # unchanged. A change on any other rank shows later, when the ranks compare digests.
@@ -207,6 +209,9 @@ class Loop:
             self._state.check_once()
         if thorough:
             self_check.look_once()
+        # It costs more than the digests, and only a snapshot depends on it.
+        is_early_warning = step.number.bit_count() == 1
+        layout = self._state.layout() if thorough or saves or is_early_warning else {}
         if go.assignment.action is Action.RUN:
             value = self._run_body(body, step, run)
             work = run.work if 0 in run.held.slots else None
@@ -219,14 +224,14 @@ class Loop:
             why = "A body may run twice"
             now = self_check.require_unchanged("the body", why) if thorough else self_check.look()
             if go.records:
-                session.queue(Compared(go.run), self._state.snapshot(session.snapshots.allocate))
+                session.queue(Compared(go.run), session.snapshot(step.number))
         busy_s = time.perf_counter() - self._resumed_at - session.waited_s
 
         def computed() -> bool:
             return go.assignment.action is Action.RUN and self._has_records(run)
 
         findings = self_check.findings(now, work.digests if work else None, computed=computed)
-        run.finish(with_files(findings), busy_s)
+        run.finish(with_files(replace(findings, layout=layout)), busy_s)
         session.step_took(time.perf_counter() - self._resumed_at)
         self._resumed_at, session.waited_s = time.perf_counter(), 0.0
         return value

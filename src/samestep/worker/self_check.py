@@ -41,7 +41,15 @@ class SelfCheck:
 
     def begin_loop(self, saved: Sequence[bytes | None], rank: int, step: int) -> None:
         """`saved` has what each rank's `carried_bytes` gave for the restored checkpoint."""
-        self._carried = Carried(self._values, saved, rank=rank, step=step, joined=self._joined)
+        self._carried = Carried(
+            self._values,
+            saved,
+            rank=rank,
+            step=step,
+            joined=self._joined,
+            firsts=self._state.first_values(),
+            links=self._state.links,
+        )
         self._lost = self._carried.lost
         if any(saved):
             self.require_unchanged("restoring the program's own data", "It runs generators again")
@@ -55,6 +63,10 @@ class SelfCheck:
         assert self._carried is not None
         self._searched = True
         return self._carried.save()
+
+    def links(self) -> str:
+        assert self._carried is not None
+        return self._carried.links()
 
     def look_outside(self, *, surely: bool) -> None:
         """Looks for data that the program carries outside the state."""
@@ -141,7 +153,6 @@ class SelfCheck:
             layers=layers,
             lost=self._lost,
             modes_set=self._state.modes.were_set(),
-            held=self._state.memory.unannounced(),
         )
         found = found.with_work(work) if work else found
         if now is None:

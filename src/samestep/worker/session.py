@@ -60,6 +60,7 @@ class Session:
         self.donated_step: int | None = None
         self.state: State | None = None
         self.carried_bytes: Callable[[], bytes] = bytes
+        self.links: Callable[[], str] | None = None  # It is set when the loop begins.
         self._carried_step: int | None = None  # The last for which it has sent them.
         self.waited_s = 0.0
         self.in_body = False  # It stays true if the body raises.
@@ -129,6 +130,12 @@ class Session:
         """The other ranks wait in `join` for it, so it cannot be left until the loop begins."""
         self._donate(self._read_only(Donate)[0].step)
 
+    def snapshot(self, step: int) -> Bytes:
+        """That of step 0 has no links, since the ledger has its digest."""
+        assert self.state is not None
+        links = self.links() if self.links and step else self.state.links
+        return self.state.snapshot(self.snapshots.allocate, links)
+
     def give_carried(self, step: int) -> None:
         """Sends what the program carries outside its state, at most once for a step."""
         if step == self._carried_step:
@@ -136,7 +143,9 @@ class Session:
         self._carried_step, carried = step, np.frombuffer(self.carried_bytes(), np.uint8)
         data = memory.allocate(len(carried))
         data[:] = carried
-        self.queue(CarriedBytes(step, BlobId(len(data), checksum(data))), data)
+        assert self.state is not None
+        blob = BlobId(len(data), checksum(data))
+        self.queue(CarriedBytes(step, blob, self.state.own_modes()), data)
         self.flush()
 
     def receive_in_run(self) -> tuple[ToWorker, Bytes | None]:
@@ -192,9 +201,8 @@ class Session:
         (self._donate if isinstance(request, Donate) else self.give_carried)(request.step)
 
     def _donate(self, step: int) -> None:
-        assert self.state is not None
         self.donated_step = step
-        self.queue(Donation(step), self.state.snapshot(self.snapshots.allocate))
+        self.queue(Donation(step), self.snapshot(step))
         self.flush()  # Send it now. If the job is finishing, no later message would flush it.
 
     def _read(self) -> tuple[ToWorker, Bytes | None]:

@@ -1,6 +1,6 @@
 """Writes the runs of one release. Run `make.py COMMIT` with the Python that has that release.
 
-`6cfad21-frozen` and `d97963f-ended` name more runs of those releases, and `1d03edf` its only one.
+Names such as `6cfad21-frozen` give more runs of those releases, and `1d03edf` its only one.
 They go to COMMIT.tar.xz, and how each program ends goes to expected.json.
 """
 
@@ -89,6 +89,19 @@ def runs_since_1f57569(expected):
     return [*names, "both", "both-shared"]
 
 
+def runs_since_32862d7(expected):
+    expected["replacing"] = ending(run("replaced", "replacing_job.py"))
+    run("replacing", "--machines=2", "--workers=1", "--until", "5", "replacing_job.py", code=75)
+    return ["replacing", *versioned_run(expected)]
+
+
+def versioned_run(expected):
+    if RELEASE == "32862d7":  # Earlier releases parted the shared list on all ranks but the first.
+        expected["versioned"] = ending(run("straight", "versioned_job.py"))
+    run("versioned", "--workers", "1", "--until", "5", "versioned_job.py", code=75)
+    return ["versioned"]
+
+
 def frozen_run(expected):
     expected["frozen"] = ending(run("unbroken", "frozen_job.py"))
     run("frozen", "--checkpoint-every", "0", "--until", "8", "frozen_job.py", code=75)
@@ -115,10 +128,12 @@ with tempfile.TemporaryDirectory(prefix="runs-") as scratch:
         shutil.copy(script, ".")
     found = {}
     lone = {"6cfad21-frozen": frozen_run, "1d03edf": run_of_the_first_release}
-    lone["d97963f-ended"] = ended_runs
+    lone |= {"d97963f-ended": ended_runs, "d97963f-versioned": versioned_run}
     names = lone.get(RELEASE, runs_of_every_release)(found)
     if RELEASE not in (*lone, "6cfad21"):
         names += runs_since_1f57569(found)
+    if RELEASE == "32862d7":
+        names += runs_since_32862d7(found)
     known = json.loads((HERE / "expected.json").read_text())
     assert found | known == known | found, "two releases gave different bits"
     with tarfile.open(HERE / f"{RELEASE}.tar.xz", "w:xz") as archive:

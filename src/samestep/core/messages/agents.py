@@ -16,6 +16,7 @@ from samestep.core.errors import Exit
 from samestep.core.messages.evaluation import Answer, Ask, Grant
 from samestep.core.messages.metrics import MetricRows
 from samestep.core.order.order import ORDER_VERSION
+from samestep.core.past import Past
 from samestep.core.reduce.spec import Name, Spec
 from samestep.core.reduce.teams import Learned, Routing
 from samestep.core.reduce.tree import Spans
@@ -73,7 +74,6 @@ class Directive(Record, frozen=True, tag=True):
     needs_witness: bool = False
     witness: int | None = None  # The rank whose slots such workers compute too.
     restart: int | None = None  # Replace this rank's worker, for the self-test.
-    tidy_from: int = 0  # For new workers. See `StateChecks`.
     counts: tuple[int, ...] | None = None  # With `balance`, each place's slots. Empty means even.
     # The rest is for `balance` too. See `protocol.leader.cover`.
     following: tuple[int, ...] = ()  # The ids of the machines that hold no slot and have no vote.
@@ -84,7 +84,7 @@ class Directive(Record, frozen=True, tag=True):
     hashes: bool = False  # Report the digests of slot 0, since a new worker is to repeat it.
     reading: Reading = Reading()  # For new workers.
     written: tuple[str, ...] = ()  # All that the ledger has. See `Commit`.
-    held: tuple[str, ...] = ()  # Likewise.
+    past: Past = Past()  # For new workers.
     held_back: tuple[
         int, ...
     ] = ()  # Machines of the view's `behind` that may not take a state yet.
@@ -197,7 +197,8 @@ class Findings(Record, frozen=True):
     searched: bool = True  # See `StateCheck`.
     # Whether the last pass changed a train or eval mode. Before any pass, whether the body did.
     modes_set: bool = False
-    held: tuple[str, ...] = ()  # See `Commit`.
+    # By key, digests of what a snapshot holds besides values. They are compared, but not recorded.
+    layout: dict[str, int] = field(default_factory=dict)
     saved: tuple[str, ...] = ()  # Like `unsaved`.
     # The carried data that its checkpoint could not give it, each up to some step.
     lost: dict[str, int] = field(default_factory=dict)

@@ -11,6 +11,7 @@ from samestep.core.messages.evaluation import Answer, Evaluated, Grant, Wanted
 from samestep.core.messages.gathering import BlobId
 from samestep.core.messages.meeting import Meet, Met
 from samestep.core.messages.metrics import MetricRows, RowsTaken
+from samestep.core.past import Past
 from samestep.core.reduce.spec import Name, Spec
 from samestep.core.reduce.tree import Span, Spans
 
@@ -66,7 +67,7 @@ class Result(Record, frozen=True, tag=True):
 
 
 class Committed(Record, frozen=True, tag=True):
-    held: tuple[str, ...] = ()  # See `Directive`.
+    """The step is committed, so the loop's pass may begin."""
 
 
 class Donate(Record, frozen=True, tag=True):
@@ -88,10 +89,9 @@ class Admit(Record, frozen=True, tag=True):
     rank: int
     world_size: int
     replayed: bool = False  # That step is committed already.
-    tidy_from: int = 0  # See `StateChecks`.
+    past: Past = Past()
     reading: Reading = Reading()
     job: int = 0
-    held: tuple[str, ...] = ()  # See `Directive`.
 
 
 class Joined(Record, frozen=True, tag=True):

@@ -10,7 +10,6 @@ both cases, every copy must also have taken an entry of this ledger's since the 
 listed. Otherwise the file may be that of another run, which has taken the shared folder over.
 """
 
-from collections import Counter
 from collections.abc import Container, Mapping
 from math import inf
 
@@ -145,7 +144,7 @@ class CheckpointSchedule:
         writers = [each for each in checkpoint_writers(asked) if each.id in members]
         reports = [heartbeats[each.id].saved for each in writers if each.id in heartbeats]
         answers = [r for r in reports if r and (r.view, r.step) == (asked.number, self.step)]
-        digests = Counter(answer.digest for answer in answers if not answer.error)
+        digests = {answer.digest for answer in answers if not answer.error}
         if len(answers) < len(writers):
             if not answers or not self._others_are_late(policy, date, synced=bool(digests)):
                 return None
@@ -164,12 +163,17 @@ class CheckpointSchedule:
         if not digests:
             self._tried_at = self._tried_at if writers else 0.0
             return None
+        if len(digests) > 1:
+            raise MustHalt(
+                Exit.NOT_REPRODUCIBLE,
+                f"the machines saved different files as the checkpoint of step {step}, though "
+                "their ranks agreed on the state, so none counts. Does a thread or the body change "
+                "the state? If not, check the machines' memory. Every commit is safe.",
+            )
         old = self._history.checkpoints.get(step) or draft
-        commonest, *others = (digest for digest, _ in digests.most_common())
         self._written = replace(
             draft,
-            digest=commonest,
-            other_digests=tuple(others),
+            digest=digests.pop(),
             time=date,
             state=draft.state or old.state,
             names=tuple(sorted({*draft.names, *self._history.names_of(step)})),

@@ -9,6 +9,7 @@ from samestep.protocol.agreement import changes
 from samestep.protocol.history import History
 from samestep.protocol.leader.cover import may_cover
 from samestep.protocol.leader.proofs import rank_to_restart
+from samestep.protocol.overrides import overrides
 from samestep.protocol.state_checks import TurnedNan
 
 
@@ -65,11 +66,14 @@ def _about_entry(history: History, entry: Entry) -> Iterator[str]:
             "pass until they have the state, so what only their ranks do there is missing"
         )
     match entry:
-        case Start() if found := changes(history):
-            yield (
-                f"this is not the program that last ran this job: {'; '.join(found)}. The job goes "
-                "on if its last steps come out the same"
-            )
+        case Start():
+            if found := changes(history):
+                yield (
+                    f"this is not the program that last ran this job: {'; '.join(found)}. The job "
+                    "goes on if its last steps come out the same"
+                )
+            if history.begun and history.origin_start:
+                yield from overrides(history.origin_start, entry, is_edited=bool(found))
         case View() if entry.unproven:
             yield (
                 f"no checkpoint before that of step {entry.start} is left, so the restored "

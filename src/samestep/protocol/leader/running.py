@@ -123,8 +123,6 @@ class Running:
             if isinstance(closed, Commit) and (written := self._tally.findings.written):
                 new = (name for name in written if name not in term.history.written)
                 closed = replace(closed, written=tuple(new))
-            if isinstance(closed, Commit) and (held := self._tally.findings.held):
-                closed = replace(closed, held=tuple(sorted({*held} - {*term.history.held})))
             if decision := self.pass_step() if closed is REPLAYED else closed:
                 return decision
         if monitor.fault:
@@ -332,9 +330,8 @@ class Running:
             lingers=cover.lingers(step),
             keep_from=cover.keep_from,
             hashes=self._hashes,
-            tidy_from=history.checks.tidy_from,
+            past=history.past,
             written=history.written,
-            held=history.held,
             reading=history.reading,
             held_back=cover.held_back,
             may_save=policy.keeps(step)

@@ -27,7 +27,6 @@ class Term:
             history.step_in_view,
             Action.WAIT,
             written=history.written,
-            held=history.held,
         )
         self.members: dict[int, Machine] = {}  # By agent id. There are none after a halt.
         self.deadlines = Deadlines()

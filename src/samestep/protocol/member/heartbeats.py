@@ -120,15 +120,17 @@ class Heartbeats:
         self._number += 1
         context, local_workers = self._context, self._context.local_workers
         workers, attempt, idle = local_workers.all, context.attempt, self._idle()
+        start, view = local_workers.start, context.view.number if context.view else 0
+        is_recorded = context.directive.admit and context.directive.view == view
         return Heartbeat(
             context.me,
             self.own_policy,
             self._number,
             heard=(context.directive.term, context.directive.serial),
-            view=context.view.number if context.view else 0,
+            view=view,
             holds=local_workers.holds,
             files=tuple(self._port.disk.files()),
-            start=local_workers.start,
+            start=start.program if start and is_recorded else start,
             trouble=self.trouble,
             unreachable=tuple(self._unreachable),
             failure=self.failure,

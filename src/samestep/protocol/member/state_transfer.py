@@ -27,8 +27,6 @@ def supplier(view: View, machine: int) -> Machine:
 
     The first few such machines ask the donors, and the rest get the state from those, down a tree.
     A lone donor outside the view is asked by the first alone, as no other link to it may work.
-    Pieces from two donors would not fit together: a snapshot also says which of the state's first
-    arrays the program still refers to, and that may differ between ranks whose states are equal.
     """
     turn, roots = view.needy.index(machine), max(2, len(view.donors))
     if len(view.donors) == 1 and view.donors[0] not in view.machines:
@@ -225,9 +223,8 @@ class StateTransfer:
             worker.rank,
             self._view.world_size,
             directive.replayed,
-            directive.tidy_from,
+            directive.past,
             directive.reading,
             self._view.job,
-            directive.held,
         )
         self._port.workers.send(worker.local_rank, order, state)

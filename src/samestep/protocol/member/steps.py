@@ -159,7 +159,7 @@ class Steps:
         # Ending the attempt first frees the workers' buffers, which the next message gives back.
         self._begin_step(step + 1)
         for worker in workers:
-            self._port.workers.send(worker.local_rank, Committed(context.directive.held))
+            self._port.workers.send(worker.local_rank, Committed())
         context.rows.offer(context.directive.view)
 
     def _begin_step(self, step: int) -> None:

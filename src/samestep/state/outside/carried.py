@@ -24,6 +24,7 @@ from samestep.state.outside.changes import Change, Search
 from samestep.state.outside.encoding import Encoder
 from samestep.state.outside.interpreter import CannotSave
 from samestep.state.outside.kinds import is_a
+from samestep.state.outside.links import Links, as_text
 from samestep.state.outside.parts import containers, objects, running
 from samestep.state.outside.parts.base import CANNOT_BE_SET
 from samestep.state.outside.restoring import VERSION, Load, Restore, share_of
@@ -39,6 +40,7 @@ class Carried:
     """Make it, and call its methods, while the program's loop waits for a step.
 
     The loop begins at `step`. `saved` has what `save` gave on each rank, for that step.
+    `firsts` are the state's values at `join`, and `links` are those of the worker that it copied.
     """
 
     def __init__(
@@ -49,6 +51,8 @@ class Carried:
         rank: int = 0,
         step: int = 0,
         joined: AfterJoin | None = None,
+        firsts: Iterable[Any] = (),
+        links: str = "",
     ) -> None:
         self.names: tuple[str, ...] = ()  # What a checkpoint would hold,
         self.unsaved: tuple[str, ...] = ()  # and what it would lack.
@@ -64,10 +68,12 @@ class Carried:
         roots, covered = find_roots(self._relative)
         self._census.roots = known = {key: Known((key,), root.kind) for key, root in roots.items()}
         reached = self._census.take([(roots[x].value, known[x]) for x in roots], sampler, covered)
+        self._links = Links(self._census, reached, [*firsts, *sampler.saved.by_name.values()])
         copies, sure = joined.copies.find(reached, sampler) if joined else ([], [])
         self._copy = {COPY} if copies else set()
         places = [*(reader.places() if reader else ()), *((value, "") for value, _ in copies)]
         first = self._carry_first_values(places, roots, sampler.saved)
+        self._links.apply(links, roots, sampler.saved)
         self._restore(saved, rank, roots, sampler.saved, [each for _, each in sure])
         self._digest_first_values(first, sampler)
 
@@ -86,6 +92,10 @@ class Carried:
         for known in self._census.roots.values():
             if isinstance(known.kind, running.Frame):
                 known.kind.has_left = True
+
+    def links(self) -> str:
+        """For a worker that copies this one's state."""
+        return as_text(self._links.find(find_roots(self._relative)[0], Saved(self._values)))
 
     def save(self) -> bytes:
         """Compares all of the program's data, and returns what has changed."""
@@ -108,8 +118,11 @@ class Carried:
 
     def _search(self, *, whole: bool) -> tuple[Search, set[str]]:
         roots, covered = find_roots(self._relative)
-        search = Search(self._census, Sampler(Saved(self._values)), self._modules, whole=whole)
+        saved = Saved(self._values)
+        search = Search(self._census, Sampler(saved), self._modules, whole=whole)
         search.run(roots, covered)
+        links = {each.label: each for each in self._links.find(roots, saved)}
+        search.changes = [*links.values(), *(x for x in search.changes if x.label not in links)]
         if whole:
             self._unsaved_by_last_save = search.unsaved
         unsaved = search.unsaved | self._unsaved_by_last_save

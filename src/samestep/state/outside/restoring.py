@@ -115,7 +115,7 @@ class Restore:
         self.gone: set[str] = set()  # The program has no place for them any more.
         self.failed: set[str] = set()
         self._census, self._saved = census, saved
-        self._finder = _Finder(census, roots, saved)
+        self._finder = Finder(census, roots, saved)
         self._decoders: list[Decoder] = []
         self._ready: list[tuple[Change, Any, Kind, Known | None, Any]] = []
 
@@ -163,7 +163,7 @@ class Restore:
             names.add(change.name)
 
 
-class _Finder:
+class Finder:
     def __init__(self, census: Census, roots: dict[str, Root], saved: Saved) -> None:
         self._census, self._roots, self._saved = census, roots, saved
         self._inner: dict[Path, Any] = {}

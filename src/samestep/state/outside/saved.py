@@ -4,6 +4,7 @@ from bisect import bisect_right
 from collections.abc import Iterable
 from contextlib import ExitStack
 from functools import cached_property
+from itertools import chain
 from typing import Any
 
 import numpy as np
@@ -11,7 +12,7 @@ from numpy.lib.array_utils import byte_bounds
 
 from samestep.state.contents import parts
 from samestep.state.outside.kinds import is_a
-from samestep.state.tensors import imported_torch, is_optimizer
+from samestep.state.tensors import imported_torch, is_module, is_optimizer
 from samestep.state.tree import Flattener, Node
 
 
@@ -68,6 +69,15 @@ class Saved(Flattener):
     def by_name(self) -> dict[str, Any]:
         """The program's own values in the state. An object and its `state_dict` share a name."""
         tables = {"array": self.sources, "container": self.mutable, "object": self.code}
+        modules = {name: x for name, x in self.code.items() if is_module(x)}
+        tables["member"] = {
+            f"{name}.{label}": x
+            for name, module in modules.items()
+            for label, x in chain(
+                module.named_modules(), module.named_parameters(), module.named_buffers()
+            )
+            if label and (is_module(x) or self.holds(x))
+        }
         return {f"{kind} {name}": x for kind, each in tables.items() for name, x in each.items()}
 
     @cached_property

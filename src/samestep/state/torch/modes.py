@@ -42,6 +42,7 @@ class Modes:
         self.set_by_loop: Layers = {}
         # A digest of the train or eval modes as the last pass left them, once there has been one.
         self.after_pass: tuple[int, ...] = ()
+        self.layers: list[Any] = []  # As they were last seen.
         self._roots = [part for part in parts if is_module(part.get())]
         self._first, self._before_pass = self._read(), self._read()
         self._originals = {name: module for name, module, _ in self._modules()}
@@ -65,6 +66,13 @@ class Modes:
             for name, own in changed.items()
         }
         self._rebuilt, self._before_pass = rebuilt, self._read()
+
+    def first(self) -> Settings:
+        """Call before the loop. It leaves out the modes, which count from the loop's start."""
+        return {
+            name: {key: x for key, x in own.items() if key not in ("training", _FROZEN)}
+            for name, own in self._first.items()
+        }
 
     def saved(self) -> Settings:
         """`changed` as a snapshot holds it. Raises `UsageError` if none can."""
@@ -135,8 +143,9 @@ class Modes:
         self.set_by_loop = {who: done} if now else {}
 
     def _read(self) -> Settings:
-        found = {}
+        found, self.layers = {}, []
         for name, module, root in self._modules():
+            self.layers.append(module)
             own = vars(module)
             keys = setting_names(type(module))
             found[name] = {key: _kept(own[key]) for key in keys if key in own}

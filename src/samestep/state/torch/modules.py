@@ -4,16 +4,19 @@ A new module is made without its constructor, from a class that the program has 
 """
 
 import importlib
+from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from enum import Enum
 from functools import cache
+from inspect import getclosurevars
+from types import FunctionType
 from typing import Any
 
 from samestep.core.errors import UsageError
 from samestep.state import settings
-from samestep.state.tensors import imported_torch, is_tensor
-from samestep.state.tree import Builder, class_name, is_array
+from samestep.state.tensors import imported_torch, is_module, is_tensor, is_trainable
+from samestep.state.tree import FUNCTIONS, Builder, class_name
 
 Description = dict[str, Any]
 
@@ -35,7 +38,8 @@ class Model:
     def __init__(self, module: Any) -> None:
         self.kind = class_of(module)
         self.attributes = _attributes(module)
-        self.hooks = _hooks(module)
+        self.hooks, self.hook_tables = _hooks(module), _hook_tables(module)
+        self.has_full_backward_hooks = vars(module).get("_is_full_backward_hook")
         self._sizes = _sizes(module)
 
     def changed_sizes(self, module: Any, resized: set[tuple[int, int]]) -> dict[str, int]:
@@ -44,18 +48,6 @@ class Model:
         `resized` has the old and new length of each axis that has changed.
         """
         return {k: n for k, n in _sizes(module).items() if (self._sizes.get(k), n) in resized}
-
-    def difference(self, module: Any) -> settings.Difference:
-        """How a module that has taken this one's place was made otherwise."""
-        now = _attributes(module)
-        found = settings.difference(settings.settings_of(self.attributes), now)
-        # Its numbers may describe a cache, and would be wrong without it.
-        return settings.Difference({}, {}) if any(map(_holds_arrays, now.values())) else found
-
-
-def _holds_arrays(value: Any) -> bool:
-    items = value.values() if isinstance(value, dict) else value
-    return any(map(is_array, items if isinstance(value, dict | list | tuple) else [value]))
 
 
 def counts(module: Any) -> dict[str, Any]:
@@ -70,12 +62,6 @@ def unrestorable(name: str, what: str) -> UsageError:
     return UsageError(
         f"state {name.lstrip('+')!r} {what} during training, and a restarted worker could not do "
         "the same; set it up before join, and let the loop decide when to use it"
-    )
-
-
-def replaced(name: str, new: Any, attribute: str) -> UsageError:
-    return unrestorable(
-        name, f"was replaced by a {type(new).__name__} that differs in {attribute!r}"
     )
 
 
@@ -114,21 +100,33 @@ def describe_new(label: str, module: Any, models: dict[str, Model]) -> Descripti
     """Describes a module that was added during training, so that `make` can create it.
 
     An attribute that is not a plain value is "borrowed": a module that was there at `join` must
-    have an equal one, which a restore then uses.
+    have an equal one, which a restore then uses. Or it is "copied", like the hooks, from the
+    module of the same class that it has replaced.
     """
     kind, plain, borrowed, members = class_of(module), [], [], []
     if _is_local(kind, imported_torch().nn.Module) and not any(
         model.kind is kind for model in models.values()
     ):
         raise unrestorable(label, f"became a {kind.__name__}, a class that was defined")
-    if hooks := _hooks(module):
-        raise unrestorable(label, f"was added with the hook {hooks[0]}")
+    first, copied = models.get(label.removeprefix("+")), []
+    had = first.attributes | first.hook_tables if first and first.kind is kind else {}
+    for key, table in _hook_tables(module).items() if (hooks := _hooks(module)) else ():
+        if not _is_made_alike([*had.get(key, {}).values()], [*table.values()]):
+            raise unrestorable(label, f"was added with the hook {hooks[0]}")
+        copied.append(key)
     for key, value in _attributes(module).items():
         if (node := settings.plain_node(value)) is not None or value is None:
             plain.append([key, node])
             continue
         lenders = (name for name, x in models.items() if _equal(x.attributes.get(key), value))
-        if (lender := next(lenders, None)) is not None:
+        lender = next(lenders, None)
+        if (
+            key in had
+            and (lender is None or type(value) in FUNCTIONS)
+            and _is_made_alike(had[key], value)
+        ):
+            copied.append(key)
+        elif lender is not None:
             borrowed.append([key, lender])
         elif _is_member(value):
             members.append([key, class_name(type(value)), value.name])
@@ -136,7 +134,38 @@ def describe_new(label: str, module: Any, models: dict[str, Model]) -> Descripti
             raise unrestorable(label, f"was added with an attribute {key!r} that cannot be saved")
     caches = sorted(module._non_persistent_buffers_set)
     found = {"class": class_name(kind), "plain": plain, "borrowed": borrowed, "caches": caches}
-    return found | ({"members": members} if members else {})
+    return found | {key: x for key, x in (("members", members), ("copied", copied)) if x}
+
+
+def _is_made_alike(old: Any, new: Any) -> bool:
+    """Whether a copy of `old` will do. That of a closure would still refer to the first layers."""
+    olds, news = (each if type(each) is list else [each] for each in (old, new))
+    for each in (x for x in news if type(x) is FunctionType and all(x is not y for y in olds)):
+        if any(is_module(x) or is_trainable(x) for x in getclosurevars(each).nonlocals.values()):
+            return False
+    return settings.setting_of(old).whole == settings.setting_of(new).whole
+
+
+def _hook_tables(module: Any) -> dict[str, Any]:
+    pruning = _pruning_hooks(module)
+    tables = {key: vars(module).get(key) for key in sorted(_module_fields()) if "_hooks" in key}
+    found = {
+        key: OrderedDict((number, x) for number, x in table.items() if number not in pruning)
+        for key, table in tables.items()
+        if table
+    }
+    return {key: table for key, table in found.items() if table}
+
+
+def copy_settings(module: Any, keys: list[str], first: Model, memo: dict[int, Any]) -> None:
+    """`memo` has what now lies at the place of each first layer and parameter, by that one's id."""
+    for key in keys:
+        if key in first.hook_tables:
+            vars(module)[key].update(settings.copied(first.hook_tables[key], memo))
+            module._is_full_backward_hook = first.has_full_backward_hooks
+        else:
+            own = module._buffers if key in module._non_persistent_buffers_set else vars(module)
+            own[key] = settings.copied(first.attributes[key], memo)
 
 
 def check_hooks(label: str, module: Any, model: Model, old: Description, new: Description) -> None:
@@ -230,6 +259,24 @@ def writable(root: Any) -> Iterator[None]:
             yield
     finally:
         torch.__future__.set_swap_module_params_on_conversion(swaps)
+
+
+@contextmanager
+def own_keys_accepted(root: Any) -> Iterator[None]:
+    """Inside this block, a strict load takes every key that the module itself lists.
+
+    A 4-bit layer of bitsandbytes lists its scales, and does not load them. The restore has already
+    filled those in place, and checks them afterwards.
+    """
+
+    def accept(module: Any, keys: Any) -> None:
+        if keys.unexpected_keys:
+            own = module.state_dict()
+            keys.unexpected_keys[:] = [key for key in keys.unexpected_keys if key not in own]
+
+    # A TorchScript module hides the method, but runs the hooks.
+    with imported_torch().nn.Module.register_load_state_dict_post_hook(root, accept):
+        yield
 
 
 def apply_masks(module: Any) -> None:

@@ -3,7 +3,8 @@
 A `state_dict` loads only into an object that already has the right layers, tensors and groups. So
 a snapshot describes each module and optimizer whose layout is no longer the one at `join`, and a
 restore rebuilds it first. A parameter is known by the name that it had at `join`, wherever it has
-moved since. A new one is known by "+" and its present name.
+moved since, and so is a module. A new one is known by "+" and its present name. A restore makes it
+anew, and leaves alone the one that it has replaced.
 """
 
 from collections.abc import Iterator
@@ -33,7 +34,9 @@ class Structure:
                 if is_module(value):
                     self._models[name] = modules.Model(value)
         self._began = self._describe(parts)
-        self._playing: set[str] = set()  # The modules that a restore has given another's settings.
+        # The attributes that a checkpoint of 0.4.0 gave to a first module, to play its replacement.
+        self._inherited: Record = {}
+        self._rebuilt: dict[str, str] = {}  # The label at each name, before loading.
 
     def describe(self, parts: list[Content], code: dict[str, Any]) -> Record:
         """What has changed. Raises `UsageError` if a restore could not rebuild it."""
@@ -52,14 +55,19 @@ class Structure:
         }
         if changed["modules"]:
             self._add_attributes(changed["modules"], now["modules"], parts)
-        self._add_settings(changed["modules"], now["modules"], parts)
+        for label, plain in sorted(self._inherited.items()):
+            if plain and label in now["modules"]:
+                layout = changed["modules"].setdefault(label, now["modules"][label])
+                layout["settings"] = layout.get("settings", {}) | plain
         return {kind: found for kind, found in changed.items() if found}
 
     def rebuild(self, record: Record, parts: list[Content]) -> dict[Any, list[list[Any]]]:
         """Rebuilds the modules. Returns the parameters of each group, by optimizer."""
         found: dict[str, Any] = {name: first() for name, first in self._first.items()}
         changed = record.get("modules", {})
-        self._playing = {label for label, layout in changed.items() if "settings" in layout}
+        for label in changed.keys() & found.keys():
+            own, counts = changed[label].get("settings", {}), modules.counts(found[label])
+            self._inherited[label] = {key: x for key, x in own.items() if key not in counts}
         for label, layout in changed.items():
             if label not in found:
                 found[label] = modules.make(layout, self._models, label)
@@ -70,10 +78,30 @@ class Structure:
         by_name = {part.name: part for part in parts}
         for name, label in record.get("roots", {}).items():
             by_name[name].holder[by_name[name].key] = found[label]
+        now = dict(self._members(parts))
+        memo = {
+            id(found[name]): now.get(name, found[name])
+            for name in self._first
+            if found[name] is not None
+        }
+        for label, layout in changed.items():
+            if keys := layout.get("copied"):
+                modules.copy_settings(found[label], keys, self._models[label[1:]], memo)
+        labels = {id(value): label for label, value in found.items() if label in self._first}
+        self._rebuilt = {name: labels[id(x)] for name, x in now.items() if id(x) in labels}
         return {
             by_name[name].get(): [[found[label] for label in group] for group in groups]
             for name, groups in record.get("optimizers", {}).items()
         }
+
+    def restored(self, parts: list[Content]) -> None:
+        """A layer or a parameter that loading has made stands for the one that it replaced."""
+        present = self._labels(parts)
+        for name, value in self._members(parts):
+            label = self._rebuilt.get(name)
+            if label is not None and label not in present and f"+{name}" in present:
+                self._first[label] = weak(value)
+        self._rebuilt = {}
 
     def _members(self, parts: list[Content]) -> Iterator[tuple[str, Any]]:
         """Every module, and every tensor that an optimizer might train."""
@@ -93,25 +121,8 @@ class Structure:
 
     def _labels(self, parts: list[Content]) -> dict[str, Any]:
         """Each module and parameter under its label: its name at `join`, or "+" and a new name."""
-        members = list(self._members(parts))
-        alive = {name: x for name, first in self._first.items() if (x := first()) is not None}
-        labels = {id(value): name for name, value in alive.items()}
-        present = {labels.get(id(value)) for _, value in members}
-        found = {}
-        for name, value in members:
-            if id(value) not in labels:
-                # A replacement of the same kind takes over the original's label, and a restore then
-                # changes the original in place. But if the original is still in use, the
-                # replacement counts as new.
-                if is_module(value):
-                    model = self._models.get(name)
-                    alike = model is not None and model.kind is modules.class_of(value)
-                    inherits = alike and name not in present
-                else:
-                    inherits = name in self._first and name not in alive
-                labels[id(value)] = name if inherits else f"+{name}"
-            found[labels[id(value)]] = value
-        return found
+        labels = {id(x): name for name, first in self._first.items() if (x := first()) is not None}
+        return {labels.setdefault(id(x), f"+{name}"): x for name, x in self._members(parts)}
 
     def _describe(self, parts: list[Content]) -> Record:
         found = self._labels(parts)
@@ -144,25 +155,13 @@ class Structure:
             if (first := self._began["modules"].get(label)) is not None:
                 resized |= modules.resized(first, layout)
                 modules.check_hooks(label, found[label], self._models[label], first, layout)
+                if counts := modules.counts(found[label]):
+                    layout["settings"] = counts
             else:
                 layout |= modules.describe_new(label, found[label], self._models)
         for label, model in self._models.items():
             if label in now and (sizes := model.changed_sizes(found[label], resized)):
                 changed[label] = (now | changed)[label] | {"sizes": sizes}
-
-    def _add_settings(self, changed: Record, now: Record, parts: list[Content]) -> None:
-        """Adds the attributes in which a module differs from the one that a restore starts from."""
-        for label, module in self._labels(parts).items():
-            if label not in self._models:
-                continue
-            plain = modules.counts(module) if label in changed else {}
-            if module is not self._first[label]() or label in self._playing:
-                difference = self._models[label].difference(module)
-                if difference.others and module is not self._first[label]():
-                    raise modules.replaced(label, module, next(iter(difference.others)))
-                plain |= difference.plain
-            if plain:
-                changed[label] = (now | changed)[label] | {"settings": plain}
 
 
 def _identity(value: Any) -> Any:

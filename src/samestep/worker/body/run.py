@@ -260,10 +260,8 @@ class BodyRun:
             self._buffers.clear()
             read_us, compute_us = round(self.read_s * 1e6), round((busy_s - self.read_s) * 1e6)
             self._session.queue(Done(self._number, findings, read_us, compute_us))
-            while not isinstance(message := self._receive(), Committed):
+            while not isinstance(self._receive(), Committed):
                 pass
-            if self._session.state is not None:
-                self._session.state.follow(message.held)
 
     def release(self) -> None:
         """Drops the run's memory, since the program may keep its `Step` for a long time."""

@@ -57,7 +57,7 @@ def catch_up(context: Context, heartbeats: Heartbeats) -> None:
             worker.compare_pass(run, voted)
             local_workers.keep_metrics(worker.step - 1, [run.done])
             worker.commit_alone()
-            port.workers.send(worker.local_rank, Committed(context.directive.held))
+            port.workers.send(worker.local_rank, Committed())
             if run.assignment.proof is not None:
                 heartbeats.send()
 

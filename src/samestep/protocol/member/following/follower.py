@@ -67,10 +67,9 @@ class Follower:
                 state.step,
                 worker.rank,
                 context.view.world_size,
-                tidy_from=context.directive.tidy_from,
+                past=context.directive.past,
                 reading=context.directive.reading,
                 job=context.view.job,
-                held=context.directive.held,
             )
             self._port.workers.send(worker.local_rank, order, state.items[0].data)
         return state.step

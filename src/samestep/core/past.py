@@ -1,0 +1,26 @@
+"""What a new worker must know of the job's past, if an earlier release began it."""
+
+from enum import IntEnum
+
+from samestep.core.entries import Record, Start
+
+
+class FirstFile(IntEnum):
+    """The form of the snapshot of step 0, whose digest a replay with no checkpoint compares."""
+
+    CURRENT = 0
+    OF_0_3 = 1
+    OF_0_4 = 2
+
+    @staticmethod
+    def written_by(start: Start | None) -> "FirstFile":
+        if start is None or start.setup:
+            return FirstFile.CURRENT
+        return FirstFile.OF_0_3 if start.harmless is None else FirstFile.OF_0_4
+
+
+class Past(Record, frozen=True):
+    # From this step on, look-ups in an optimizer's state are neither saved nor digested.
+    tidy_from: int = 0
+    first_file: FirstFile = FirstFile.CURRENT
+    compared: int = 0  # The last step whose state the ledger has. See `state.twins`.
