@@ -1,0 +1,54 @@
+"""A checkpoint's listing, which names its blocks. It is stored data.
+
+It says nothing of where the blocks lie or who wrote them, so one state has one listing. Its file is
+a safetensors file with one tensor, and the ledger has that file's checksum.
+"""
+
+import json
+
+import msgspec
+
+from samestep.core.blocks import Block
+from samestep.core.errors import DataError
+from samestep.core.reduce.arithmetic import checksum
+
+_TENSOR = "This file only lists blocks. Use `samestep export` or `samestep.load_state`"
+_BEGINNING = b'{"' + _TENSOR.encode()  # A snapshot's header begins with its metadata.
+TELLING_BYTES = 8 + len(_BEGINNING)
+
+
+class Listing(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    state: tuple[Block, ...]  # The header's, and then the tensors'.
+    carried: tuple[Block, ...] = ()  # What the ranks carry outside the state.
+    pieces: tuple[Block, ...] = ()  # Sharded state, which no worker gets whole.
+
+    @property
+    def whole(self) -> tuple[Block, ...]:
+        """End to end, these are the safetensors file from which a worker is restored."""
+        return self.state + self.carried
+
+    @property
+    def blocks(self) -> tuple[Block, ...]:
+        return self.whole + self.pieces
+
+    @property
+    def digest(self) -> int:
+        return checksum(self.file())
+
+    def file(self) -> bytes:
+        body = msgspec.msgpack.encode(self)
+        entry = {"dtype": "U8", "shape": [len(body)], "data_offsets": [0, len(body)]}
+        header = json.dumps({_TENSOR: entry}, separators=(",", ":")).encode()
+        return len(header).to_bytes(8, "little") + header + body
+
+
+def is_listing(beginning: bytes) -> bool:
+    """Takes at least the first `TELLING_BYTES` of a checkpoint's file."""
+    return beginning[8:TELLING_BYTES] == _BEGINNING
+
+
+def listing_in(file: bytes) -> Listing:
+    try:
+        return msgspec.msgpack.decode(file[8 + int.from_bytes(file[:8], "little") :], type=Listing)
+    except msgspec.DecodeError as error:
+        raise DataError(f"a checkpoint is damaged, or from a later release: {error}") from None
